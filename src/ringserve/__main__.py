@@ -1,0 +1,3 @@
+from ringserve.cli import main
+
+main()

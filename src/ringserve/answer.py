@@ -1,0 +1,56 @@
+"""The options that shape an answer, and the rule for where it ends."""
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+
+class Options(Struct, frozen=True):
+    max_tokens: int
+    min_tokens: int = 0
+    ignore_eos: bool = False
+    stop: tuple[bytes, ...] = ()
+    """Stop strings, in UTF-8. None is empty."""
+    seed: int = 0
+    """From 0 to 2**64 - 1."""
+    temperature: float = 1.0
+    top_p: float = 1.0
+
+
+class Finish(IntEnum):
+    NOT_YET = 0
+    END_TOKEN = 1
+    STOP_STRING = 2
+    LENGTH = 3
+
+
+class Ending:
+    """Judges each token of one answer. The head and the reference share it."""
+
+    __slots__ = ("_options", "_tail", "count")
+
+    def __init__(self, options: Options, count: int = 0, text: bytes = b"") -> None:
+        """Start after `count` tokens. Of their `text`, the longest stop string's length is enough."""
+        self._options = options
+        self._tail = text
+        self.count = count
+
+    @property
+    def may_end(self) -> bool:
+        """Whether the model may end the answer with its next token."""
+        return not self._options.ignore_eos and self.count + 1 >= self._options.min_tokens
+
+    def judge(self, text: bytes, ends: bool) -> Finish:
+        """Count a token. A stop string ends the answer only if this token completes it."""
+        options = self._options
+        self.count += 1
+        if options.stop:
+            known, tail = len(self._tail), self._tail + text
+            self._tail = tail[-max(map(len, options.stop)) :]
+            if self.count >= options.min_tokens and any(
+                stop in tail[max(0, known - len(stop) + 1) :] for stop in options.stop
+            ):
+                return Finish.STOP_STRING
+        if ends:
+            return Finish.END_TOKEN
+        return Finish.LENGTH if self.count >= options.max_tokens else Finish.NOT_YET

@@ -1,0 +1,1 @@
+"""Model back ends. Nothing outside this package knows which model it serves."""

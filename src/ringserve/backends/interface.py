@@ -1,0 +1,90 @@
+"""What a model back end provides."""
+
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any, Protocol
+
+from msgspec import Struct
+
+from ringserve.errors import RingserveError
+from ringserve.rows import Rows, Table, TokenIds
+
+Token = tuple[int, bytes, bool]
+"""An id, its text in UTF-8 (perhaps part of a character), and whether it ends the answer."""
+
+
+class ModelError(RingserveError):
+    """A model folder is missing, unreadable or not the pinned one. Trying again will not help."""
+
+
+class PromptError(RingserveError):
+    """The model cannot take this prompt."""
+
+
+class Pin(Struct, frozen=True):
+    """Everything that decides a generation's answers, by content."""
+
+    backend: str
+    arithmetic: str
+    """The back end's version, and whatever else must match for results to be bit-identical."""
+    layers: int
+    row_bytes: int
+    digests: dict[str, str]
+    """A digest of each tensor, and of each file that matters, such as the tokenizer's."""
+    context_tokens: int | None = None
+    """The model's own limit, if it has one."""
+    load_s: float = 0
+    """About how long a stage takes to start."""
+    can_slow: bool = False
+    """Whether slices honour `slowdown`."""
+
+
+class Tokenizer(Protocol):
+    random_seed: bool
+    """Whether a request with no seed gets one of its own, instead of 0."""
+
+    def chat(self, messages: Sequence[tuple[str, str]]) -> TokenIds:
+        """Return the prompt for (role, content) pairs, or raise `PromptError`."""
+
+    def text(self, text: str) -> TokenIds: ...
+
+    def ids(self, ids: Sequence[int]) -> TokenIds:
+        """Return the ids as given, or raise `PromptError` for one that the model lacks."""
+
+
+class Slice(Protocol):
+    """Contiguous layers with their cache."""
+
+    def run(self, batches: Sequence[tuple[Table, Rows]], slowdown: float) -> list[list[Token]]:
+        """Run the batches together, in order, as one pass through the layers.
+
+        Rows are transformed in place, and the first slice fills them from the tables' tokens. A
+        row's result must not depend on the other rows. The result has a list for each batch: empty
+        but in the last slice, where it has a token for each row that is flagged `SAMPLE`.
+        """
+
+
+class Backend(Protocol):
+    settings_table: str
+    """The name of this back end's table in a plan."""
+
+    def pin(self, folder: Path, settings: Mapping[str, Any]) -> Pin:
+        """Digest a whole model folder. Raise `ModelError` if it or a setting is wrong."""
+
+    def verify(self, folder: Path, pin: Pin, layers: range) -> None:
+        """Raise `ModelError` unless `load` would find the pinned bytes and arithmetic."""
+
+    def load(
+        self,
+        folder: Path,
+        pin: Pin,
+        layers: range,
+        *,
+        blocks: int,
+        device: str,
+        settings: Mapping[str, Any],
+    ) -> Slice:
+        """Copy the slice's own tensors into memory, and verify those copies against the pin."""
+
+    def tokenizer(self, folder: Path, pin: Pin) -> Tokenizer:
+        """Load the pinned tokenizer and chat template. This reads no weights."""

@@ -1,0 +1,54 @@
+"""The `ringserve` command.
+
+Each command is the module of its name in this package, with `add_arguments(parser)` and
+`run(args)`. Only the chosen one is imported, which keeps HTTP and SQL out of agents and stages.
+"""
+
+import argparse
+import importlib
+import os
+import sys
+
+from ringserve import __version__
+from ringserve.errors import RingserveError
+
+COMMANDS = {
+    "up": "run a whole cluster on this machine",
+    "init": "create a cluster's journal and credentials",
+    "recover": "rebuild a lost journal from the agents",
+    "loader": "run a loader",
+    "agent": "run a host's agent",
+    "gateway": "run an HTTP gateway",
+    "check": "validate a plan and compare it with the running one",
+    "load": "journal a plan and place it",
+    "unload": "retire one generation",
+    "status": "show loads, stages and what is wrong",
+    "history": "list every load",
+    "usage": "report the rows that stages have run",
+    "slow": "slow one place down, to rehearse a fault",
+    "stand-in": "write a stand-in model folder",
+    "reference": "answer requests in one process, with no ring",
+    "chat": "talk to the model in a terminal",
+    "bench": "run a benchmark workload",
+}
+
+
+def main() -> None:
+    # BLAS threads would cost every node memory, and make forking stages unsafe.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    parser = argparse.ArgumentParser(prog="ringserve")
+    parser.add_argument("--version", action="version", version=__version__)
+    commands = parser.add_subparsers(metavar="COMMAND", required=True)
+    for name, summary in COMMANDS.items():
+        command = commands.add_parser(name, help=summary, description=summary)
+        if sys.argv[1:2] == [name]:
+            module = importlib.import_module(f"{__name__}.{name.replace('-', '_')}")
+            module.add_arguments(command)
+            command.set_defaults(run=module.run)
+    args = parser.parse_args()
+    try:
+        args.run(args)
+    except RingserveError as error:
+        sys.exit(f"ringserve: {error}")
+    except KeyboardInterrupt:
+        sys.exit(130)

@@ -1,0 +1,70 @@
+"""The cluster folder: who the loaders are, and the credentials that this machine holds.
+
+    cluster.json               `Settings`
+    credentials/trusted.pem    the authorities whose certificates count
+    credentials/ROLE.pem       a key and certificate for each role that runs here
+
+Files are read again when they change, so addresses and credentials rotate with no restart.
+"""
+
+import ssl
+from functools import lru_cache
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from ringserve.errors import RingserveError
+
+Role = Literal["loader", "agent", "gateway", "operator"]
+
+
+class Settings(msgspec.Struct, frozen=True):
+    cluster_id: str
+    loaders: tuple[str, ...]
+    version: int = 1
+
+
+class Cluster:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder.resolve()
+        self._settings: Settings | None = None
+        self.id = self.settings.cluster_id
+
+    @property
+    def settings(self) -> Settings:
+        """The settings on disk, or the last good ones while the file is unreadable."""
+        path = self.folder / "cluster.json"
+        try:
+            self._settings = msgspec.json.decode(path.read_bytes(), type=Settings)
+        except (OSError, msgspec.DecodeError) as error:
+            if self._settings is None:
+                raise RingserveError(
+                    f"no cluster at {self.folder} ({error}); "
+                    "start one with `ringserve up` or `ringserve init`, or pass --cluster"
+                ) from error
+        return self._settings
+
+    def tls(self, role: Role, *, server: bool) -> ssl.SSLContext:
+        """A context that proves `role`, and demands a certificate of this cluster in return."""
+        own = self.folder / "credentials" / f"{role}.pem"
+        trusted = own.with_name("trusted.pem")
+        try:
+            return _context(
+                own, trusted, server, own.stat().st_mtime_ns, trusted.stat().st_mtime_ns
+            )
+        except OSError as error:
+            raise RingserveError(f"cannot use the {role} credential {own}: {error}") from error
+
+
+@lru_cache(maxsize=8)
+def _context(own: Path, trusted: Path, server: bool, *_changed_at: int) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False  # A certificate names a role, which the handshake checks.
+    context.verify_mode = ssl.CERT_REQUIRED
+    if server:
+        context.num_tickets = 0
+    context.load_cert_chain(own)
+    context.load_verify_locations(trusted)
+    return context

@@ -1,0 +1,5 @@
+"""The error that reaches a person as a message instead of a traceback."""
+
+
+class RingserveError(Exception):
+    """Something outside the program is wrong. The message names the cause."""

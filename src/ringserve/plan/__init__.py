@@ -1,0 +1,1 @@
+"""Plans: the operator's written placement of layers on hosts."""

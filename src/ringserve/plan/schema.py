@@ -1,0 +1,85 @@
+"""A validated plan, as the journal and the wire carry it."""
+
+from pathlib import Path
+from typing import Any, Literal
+
+from msgspec import Struct
+
+
+class Stage(Struct, frozen=True):
+    host: str
+    first_layer: int
+    last_layer: int
+    device: str = ""
+
+    @property
+    def layers(self) -> range:
+        return range(self.first_layer, self.last_layer + 1)
+
+    @property
+    def layers_text(self) -> str:
+        return f"{self.first_layer}-{self.last_layer}"
+
+
+class Ring(Struct, frozen=True):
+    name: str
+    stages: tuple[Stage, ...]
+
+    @property
+    def head(self) -> str:
+        return self.stages[0].host
+
+    @property
+    def hosts(self) -> tuple[str, ...]:
+        """Each host once, in the order that a lap visits them."""
+        return tuple(dict.fromkeys(stage.host for stage in self.stages))
+
+
+class Reload(Struct, frozen=True):
+    strategy: Literal["overlap", "swap"] = "overlap"
+    drain_s: float = 180
+    place_s: float = 60
+    """How long a ring may take to serve, on top of twice the model's expected load time."""
+    rings_at_a_time: int = 0
+    """How many rings move at once. 0 means all for overlap, and one for swap."""
+    dead_rings: int = 0
+    """How many rings the rollout may go on without. They are placed when their hosts return."""
+
+
+class Limits(Struct, frozen=True):
+    context_tokens: int = 32_768
+    cache_rows: int = 1_500_000
+    sessions: int = 4096
+    """Sessions that one ring holds at once, running and waiting."""
+    queue_s: float = 10
+    """A request that would wait longer than this for its prompt to start is refused."""
+    stall_s: float = 60
+    """A request that gets no token for this long ends in an error."""
+    first_token_s: float = 2
+    """The scheduler's aim for the first token, plus `first_token_row_ms` a prompt token."""
+    first_token_row_ms: float = 0.25
+    token_gap_ms: float = 200
+    """The scheduler's aim for the mean gap between tokens."""
+    lease_s: float = 2
+    hung_s: float = 30
+    """A stage whose batch stays overdue for this long is restarted."""
+
+
+class Plan(Struct, frozen=True):
+    name: str
+    model: str
+    """The model folder's absolute path."""
+    rings: tuple[Ring, ...]
+    reload: Reload = Reload()
+    limits: Limits = Limits()
+    settings: dict[str, Any] = {}
+    """The plan's table for the model's back end, which alone interprets it."""
+    version: int = 1
+
+    def model_folder(self, root: Path | None) -> Path:
+        """Where a node with this model root finds the model."""
+        return root / Path(self.model).name if root else Path(self.model)
+
+    def lease_s(self, ring: Ring) -> float:
+        """A lease must outlast a lap, so it grows with the hosts that a lap visits."""
+        return self.limits.lease_s + 0.02 * len(ring.hosts)

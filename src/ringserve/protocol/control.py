@@ -1,0 +1,169 @@
+"""Messages between the loader and the agents and gateways, which dial it.
+
+A node opens with `Join`. The loader merges what the node knows into its journal, and only then
+sends an `Assignment`: the node's whole desired state, sent again whenever it changes. The node
+sends its status at least every `STATUS_S`, and the loader answers each with `Current`.
+"""
+
+from enum import IntEnum
+from typing import Literal
+
+from msgspec import Struct
+
+from ringserve.backends.interface import Pin
+from ringserve.plan.schema import Plan
+from ringserve.protocol.fence import RingId, Tombstones
+from ringserve.protocol.sessions import RingReport
+
+STATUS_S = 1.0
+SILENT_S = 3.0
+"""A link to or from the loader that carries nothing for this long is given up."""
+
+
+class RingState(IntEnum):
+    """A ring only ever moves forward through these, so the higher of two views is the newer."""
+
+    WAITING = 0
+    PLACING = 1
+    SERVING = 2
+    DRAINING = 3
+    RETIRED = 4
+
+    @property
+    def has_stages(self) -> bool:
+        return RingState.PLACING <= self <= RingState.DRAINING
+
+
+class Load(Struct, frozen=True):
+    generation: int
+    load_id: int
+    plan: Plan
+    pin: Pin
+    revision: int = 0
+    """Raised by each amendment: rings added, limits changed, or the share of traffic changed."""
+    share: float | None = None
+    """While the load is held as a canary, the share of new conversations that it takes."""
+    saved_at: float = 0
+    """Unix time."""
+    by: str = ""
+    reason: str = ""
+
+    def ring_id(self, ring: str) -> RingId:
+        return RingId(self.generation, self.load_id, ring)
+
+
+class AssignedLoad(Struct, frozen=True):
+    load: Load
+    """For an agent, `load.plan.rings` has only the rings that use its host."""
+    states: dict[str, RingState]
+    """The state of each ring in `load.plan.rings`."""
+    ring_names: tuple[str, ...] = ()
+    """Every ring of the whole plan, in order."""
+
+
+class Assignment(Struct, frozen=True, tag=True):
+    term: int
+    sequence: int
+    """The journal's sequence number. A node ignores a lower (term, sequence) than it has seen."""
+    highest_generation: int
+    loads: tuple[AssignedLoad, ...]
+    """The loads that are not retired, oldest first."""
+    tombstones: Tombstones
+    addresses: dict[str, str]
+    """Where the agents listen: those of the node's rings, or for a gateway, the heads."""
+    slowdowns: tuple[tuple[str, int, float], ...] = ()
+    """Ring name, stage index and factor, for an agent's places."""
+    resting: frozenset[str] = frozenset()
+    """For a gateway: names of rings that are drained for maintenance, and take no new request."""
+
+
+class Join(Struct, frozen=True, tag=True):
+    address: str
+    """Where others reach this node."""
+    known: Assignment | None
+    """The newest assignment that it has, with every tombstone that it has learnt since."""
+
+
+class StageStatus(Struct, frozen=True):
+    ring: RingId
+    index: int
+    state: Literal["starting", "ready", "suspended", "hung", "failed", "stopping"]
+    """`suspended` is ready but without a lease. A `stopping` stage's process still exists."""
+    pid: int | None = None
+    queued_rows: int = 0
+    busy: float = 0
+    """The recent share of time spent running batches."""
+    failures: int = 0
+    """Starts in a row that failed before the ring's probe had passed the stage."""
+    error: str = ""
+    bad_model: bool = False
+    """The failure was a `ModelError`."""
+
+
+class AgentStatus(Struct, frozen=True, tag=True):
+    asked_at: float
+    sequence: int
+    """The newest assignment that is in force here, and that the agent has tried to store."""
+    stages: tuple[StageStatus, ...]
+    rings: tuple[RingReport, ...]
+    """The rings whose head this is."""
+    problem: str = ""
+    """Something wrong with the host itself, such as a full disk."""
+
+
+class GatewayStatus(Struct, frozen=True, tag=True):
+    asked_at: float
+    sequence: int
+    """The newest assignment that is in force here."""
+    drained: tuple[RingId, ...] = ()
+    """Draining or resting rings that no request here runs on, waits for, or will be sent to."""
+    unready: dict[int, str] = {}
+    """Generations whose tokenizer is still loading (empty text) or failed to load (the error)."""
+    requests: int = 0
+
+
+class Leave(Struct, frozen=True, tag=True):
+    """A gateway will answer nothing more, so no load needs to wait for it."""
+
+
+class Current(Struct, frozen=True, tag=True):
+    """Every assignment that was due when the status arrived has been sent before this."""
+
+    asked_at: float
+
+
+class Verify(Struct, frozen=True, tag=True):
+    """Check that the host has the pinned bytes for its stages in this plan. Start nothing."""
+
+    question: int
+    plan: Plan
+    pin: Pin
+
+
+class Verified(Struct, frozen=True, tag=True):
+    question: int
+    error: str = ""
+
+
+class Bind(Struct, frozen=True, tag=True):
+    """Bind an idempotency key to a generation, unless it is bound already."""
+
+    question: int
+    request: bytes
+    """16 bytes, derived from the tenant and the key."""
+    input_hash: bytes
+    generation: int
+
+
+class Bound(Struct, frozen=True, tag=True):
+    """What the store durably holds for the key. With no store, no answer comes."""
+
+    question: int
+    input_hash: bytes
+    generation: int
+
+
+AgentToLoader = Join | AgentStatus | Verified
+LoaderToAgent = Assignment | Current | Verify
+GatewayToLoader = Join | GatewayStatus | Bind | Leave
+LoaderToGateway = Assignment | Current | Bound

@@ -1,0 +1,122 @@
+"""How every link begins.
+
+The dialler sends one byte that says whether messages or rows follow. Both ends then prove their
+role by mutual TLS. The dialler sends `Hello`, and the listener answers with its own or `Rejected`.
+A message is a 32-bit little-endian length and then MessagePack.
+"""
+
+import secrets
+import struct
+from dataclasses import dataclass, field
+from typing import Any, Literal
+
+import msgspec
+
+from ringserve import __version__
+from ringserve.cluster import Cluster, Role
+from ringserve.errors import RingserveError
+
+WIRE_VERSION = 1
+MESSAGES, ROWS = b"M", b"R"
+HANDSHAKE_S = 10.0
+MAX_HELLO_BYTES = 4096
+LENGTH = struct.Struct("<I")
+
+Purpose = Literal["control", "operator", "usage", "sessions", "ring", "rows"]
+DIALLERS: dict[Purpose, tuple[Role, ...]] = {
+    "control": ("agent", "gateway"),
+    "operator": ("operator",),
+    "usage": ("agent", "gateway", "operator"),
+    "sessions": ("gateway",),
+    "ring": ("agent",),
+    "rows": ("agent",),
+}
+LISTENERS: dict[Purpose, Role] = {
+    "control": "loader",
+    "operator": "loader",
+    "usage": "loader",
+    "sessions": "agent",
+    "ring": "agent",
+    "rows": "agent",
+}
+
+
+class LinkError(RingserveError):
+    """A link could not be made, or has ended."""
+
+
+class RejectedError(LinkError):
+    """One end turned the other away, and gave the reason."""
+
+
+class Hello(msgspec.Struct, frozen=True, tag=True):
+    version: int
+    software: str
+    cluster_id: str
+    role: Role
+    name: str
+    incarnation: int
+    purpose: Purpose
+
+
+class Rejected(msgspec.Struct, frozen=True, tag=True):
+    reason: str
+
+
+GREETING = msgspec.msgpack.Decoder(Hello | Rejected)
+
+
+@dataclass(frozen=True)
+class Identity:
+    """Who this process is."""
+
+    cluster: Cluster
+    role: Role
+    name: str
+    incarnation: int = field(default_factory=lambda: secrets.randbits(63))
+
+    def hello(self, purpose: Purpose) -> Hello:
+        return Hello(
+            WIRE_VERSION,
+            __version__,
+            self.cluster.id,
+            self.role,
+            self.name,
+            self.incarnation,
+            purpose,
+        )
+
+    def check(self, peer: Hello | Rejected, certificate: Any, *, dialled: Purpose | None) -> Hello:
+        """Return the peer's greeting if it may have this link, or raise `RejectedError`."""
+        if isinstance(peer, Rejected):
+            raise RejectedError(peer.reason)
+        who = f"{peer.role} {peer.name}"
+        if peer.version != WIRE_VERSION:
+            raise RejectedError(
+                f"{who} runs ringserve {peer.software} with wire version {peer.version}, but "
+                f"{self.role} {self.name} runs {__version__} with wire version {WIRE_VERSION}"
+            )
+        if peer.cluster_id != self.cluster.id:
+            raise RejectedError(f"{who} belongs to another cluster")
+        if (("commonName", peer.role),) not in certificate["subject"]:
+            raise RejectedError(f"{who} does not hold a credential for that role")
+        purpose = dialled or peer.purpose
+        dialler, listener = (self.role, peer.role) if dialled else (peer.role, self.role)
+        if dialler not in DIALLERS[purpose] or listener != LISTENERS[purpose]:
+            raise RejectedError(f"role {dialler} may not open a {purpose} link to role {listener}")
+        return peer
+
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+def frame(message: object) -> bytes:
+    body = _encode(message)
+    return LENGTH.pack(len(body)) + body
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or int(port) > 65535:
+        raise RingserveError(f"{address!r} is not an address of the form HOST:PORT")
+    return host.strip("[]"), int(port)

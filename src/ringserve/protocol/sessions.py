@@ -1,0 +1,86 @@
+"""Messages between a gateway and the head of a ring.
+
+A gateway keeps one link to each head's host. When that link closes, the head cancels the gateway's
+sessions and the gateway treats them as lost.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from ringserve.answer import Options
+from ringserve.protocol.fence import Refused, RingId
+
+
+class Open(Struct, frozen=True, tag=True):
+    """Start one attempt at a request. A replay continues after `generated` tokens."""
+
+    ring: RingId
+    session: int
+    """Random, from 1 to 2**63 - 1, and new for every attempt."""
+    request: bytes
+    """16 bytes, the same for every attempt and every resend."""
+    tenant: str
+    tokens: bytes
+    """The prompt and then the tokens generated so far, as little-endian 32-bit ids."""
+    options: Options
+    generated: int = 0
+    text: bytes = b""
+    """The end of the generated text: at least as much as the longest stop string."""
+
+
+class Cancel(Struct, frozen=True, tag=True):
+    ring: RingId
+    session: int
+
+
+class Confirm(Struct, frozen=True, tag=True):
+    """The reply to a `RingReport` about a ring that the gateway holds. Any other is `Refused`."""
+
+    ring: RingId
+    asked_at: float
+
+
+class Tokens(Struct, frozen=True, tag=True):
+    ring: RingId
+    tokens: list[tuple[int, int, int, bytes, int]]
+    """Session, index in the answer from 0, token id, text and `Finish`."""
+    cached: dict[int, int]
+    """For each session whose first token is here: how many of its `Open.tokens` were cached."""
+
+
+class Ended(Struct, frozen=True, tag=True):
+    """The head has dropped a session before its last token."""
+
+    ring: RingId
+    session: int
+    reason: Literal["overloaded", "lost", "too_large"]
+    """`lost`: the ring lost its state or is not up, so replay. `too_large`: it can never fit."""
+    retry_after_s: float = 0
+
+
+class RingReport(Struct, frozen=True, tag=True):
+    """A ring as its head sees it. Gateways get one at every tick, and when `healthy` changes."""
+
+    ring: RingId
+    asked_at: float
+    """The head's clock, for `Confirm` to echo."""
+    healthy: bool
+    """The head holds a lease, and a probe has gone round since the last stage started."""
+    intact: bool = False
+    """No stage is known to be down. An intact ring that is not healthy may only be paused."""
+    running: int = 0
+    waiting: int = 0
+    wait_s: float = 0
+    """How long a new prompt would wait before it starts."""
+    lap_s: float = 0
+    """The recent gap between a session's tokens."""
+    rows_per_s: float = 0
+    """How many prompt rows a second the ring could run, by its stages' measured costs."""
+    cache_used: float = 0
+    """The share of the cache that running sessions hold."""
+    slow_stages: tuple[int, ...] = ()
+
+
+GatewayToHead = Open | Cancel | Confirm | Refused
+HeadToGateway = Tokens | Ended | RingReport | Refused

@@ -1,0 +1,52 @@
+"""The table that describes a batch: one entry for each of its rows.
+
+The head writes the table and nothing changes it afterwards. It says all that a stage needs, so
+stages keep no list of sessions and are never told that one has ended.
+
+A stage's cache is an array of blocks of `BLOCK_ROWS` slots. Position `p` of a sequence always
+lies at offset `p % BLOCK_ROWS` of some block, and `previous` links it to position `p - 1`.
+Sequences that share a prefix share its full blocks, so the links form a tree.
+"""
+
+import hashlib
+
+import numpy as np
+import numpy.typing as npt
+
+BLOCK_ROWS = 16
+MAX_BATCH_ROWS = 256
+
+SAMPLE = 1
+"""Flag: the last stage picks a token from this row."""
+MAY_END = 2
+"""Flag: that token may end the answer. It is clear under `ignore_eos` and below `min_tokens`."""
+PROBE = 4
+"""Flag: the row is the head's own test of the ring, and counts in no usage."""
+
+ENTRY = np.dtype(
+    [
+        ("request", "<u8", (2,)),  # The same for every attempt at a request.
+        ("session", "<u8"),  # Different for every attempt, and never 0.
+        ("tenant", "<u8"),  # `tenant_id` of the tenant's name.
+        ("seed", "<u8"),
+        ("temperature", "<f4"),
+        ("top_p", "<f4"),
+        ("seat", "<u4"),  # Below MAX_SESSIONS. Reused only when all its session's rows are back.
+        ("position", "<u4"),
+        ("token", "<u4"),
+        ("slot", "<u4"),  # Block * BLOCK_ROWS + offset: where this row's cache entry goes.
+        ("previous", "<u4"),  # The slot of the position before. Unused at position 0.
+        ("flags", "<u4"),
+    ]
+)
+MAX_SESSIONS = 16_384
+
+Table = npt.NDArray[np.void]
+"""Entries in row order. Within a batch, a session's rows are adjacent and ascending."""
+Rows = npt.NDArray[np.uint8]
+"""Activations, of shape (rows, bytes a row)."""
+TokenIds = npt.NDArray[np.uint32]
+
+
+def tenant_id(name: str) -> int:
+    return int.from_bytes(hashlib.blake2b(name.encode(), digest_size=8).digest(), "little") >> 1
