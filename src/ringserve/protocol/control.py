@@ -59,6 +59,8 @@ class AssignedLoad(Struct, frozen=True):
     """The state of each ring in `load.plan.rings`."""
     ring_names: tuple[str, ...] = ()
     """Every ring of the whole plan, in order."""
+    resting: frozenset[str] = frozenset()
+    """For a gateway: the rings that are drained for maintenance, and take no new request."""
 
 
 class Assignment(Struct, frozen=True, tag=True):
@@ -73,8 +75,6 @@ class Assignment(Struct, frozen=True, tag=True):
     """Where the agents listen: those of the node's rings, or for a gateway, the heads."""
     slowdowns: tuple[tuple[str, int, float], ...] = ()
     """Ring name, stage index and factor, for an agent's places."""
-    resting: frozenset[str] = frozenset()
-    """For a gateway: names of rings that are drained for maintenance, and take no new request."""
 
 
 class Join(Struct, frozen=True, tag=True):

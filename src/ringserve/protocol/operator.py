@@ -1,0 +1,279 @@
+"""Messages between an operator's command and the loader, on an "operator" link.
+
+The command sends one request, and gets any number of `Progress` messages and then one answer or a
+`Failure`. It may then send another. While a request is open the loader sends `Progress` at least
+every `STATUS_S`, so a link that is silent for `SILENT_S` should be dialled again.
+
+Every request can be repeated, to the same loader or its successor, with no further effect. An
+answer leaves only once what it reports is durable, under a term that the store has confirmed.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from ringserve.backends.interface import Pin
+from ringserve.plan.schema import Plan
+from ringserve.protocol.control import Load
+
+LoadState = Literal["placing", "serving", "draining", "retired", "failed"]
+
+
+class Change(Struct, frozen=True, tag=True, kw_only=True):
+    """A request that `history` records."""
+
+    by: str = ""
+    reason: str = ""
+    if_generation: int | None = None
+    """Refuse unless this is the newest live generation. 0 means that none is live."""
+
+
+class Save(Change, frozen=True):
+    """Journal a load, or join the newest live one if it has the same plan and pin: `Saved`."""
+
+    load_id: int
+    """Random, from 1 to 2**63 - 1, and the same in every repeat."""
+    plan: Plan
+    pin: Pin
+    force: bool = False
+    share: float | None = None
+    """Hold the load as a canary, with this share of new conversations (0 to 1)."""
+    at_least: int = 0
+    """The lowest number that a new generation may get, in case the journal is an old copy."""
+
+
+class Amend(Change, frozen=True):
+    """Give the newest live load this plan, which may differ in whole rings and limits: `Saved`."""
+
+    plan: Plan
+    pin: Pin
+
+
+class Saved(Struct, frozen=True, tag=True):
+    generation: int
+    joined: bool = False
+    """No new load was made, because the newest live one was the same."""
+
+
+class Wait(Struct, frozen=True, tag=True):
+    """Wait until the load is complete, or serves as a canary: `Settled`."""
+
+    generation: int
+
+
+class Settled(Struct, frozen=True, tag=True):
+    generation: int
+    held: bool = False
+    missing_rings: tuple[str, ...] = ()
+    """Rings that the rollout went on without. They are placed when their hosts return."""
+    unconfirmed_hosts: tuple[str, ...] = ()
+    """Hosts that may still have silenced stages of older generations."""
+
+
+class Share(Change, frozen=True):
+    """Change a held load's share of new conversations: `Saved`."""
+
+    generation: int
+    share: float
+
+
+class Promote(Change, frozen=True):
+    """Let a held load replace the older ones: `Saved`. Follow it with `Wait`."""
+
+    generation: int
+
+
+class Abort(Change, frozen=True):
+    """Send a held load no more requests, let its answers finish, and retire it: `Unloaded`."""
+
+    generation: int
+
+
+class Unload(Change, frozen=True):
+    """Retire a generation at once, whatever its state: `Unloaded`."""
+
+    generation: int
+
+
+class Unloaded(Struct, frozen=True, tag=True):
+    generation: int
+    unconfirmed_hosts: tuple[str, ...] = ()
+
+
+class Drain(Change, frozen=True):
+    """Send no request to these rings, or to any on these hosts, and wait until idle: `Done`."""
+
+    hosts: tuple[str, ...] = ()
+    rings: tuple[str, ...] = ()
+    force: bool = False
+    """Go ahead even if no other ring can serve."""
+
+
+class Undrain(Change, frozen=True):
+    """Undo `Drain`: `Done`."""
+
+    hosts: tuple[str, ...] = ()
+    rings: tuple[str, ...] = ()
+
+
+class Forget(Change, frozen=True):
+    """Stop waiting for a node that is gone for good: `Done`. It may still join again."""
+
+    role: Literal["agent", "gateway"]
+    name: str
+
+
+class Slow(Struct, frozen=True, tag=True):
+    """Set a place's slowdown: `Done`."""
+
+    ring: str
+    stage: int
+    factor: float
+
+
+class Done(Struct, frozen=True, tag=True):
+    note: str = ""
+    """Anything that the operator should be told."""
+
+
+class CheckHosts(Struct, frozen=True, tag=True):
+    """Ask each of the plan's hosts whether it has the pinned bytes: `HostsChecked`."""
+
+    plan: Plan
+    pin: Pin
+
+
+class HostsChecked(Struct, frozen=True, tag=True):
+    errors: dict[str, str]
+    """For every host of the plan: what is wrong, or empty text."""
+
+
+class GetLoad(Struct, frozen=True, tag=True):
+    """Fetch a load's plan and pin: `Fetched`."""
+
+    which: int | Literal["newest", "previous"]
+    """A generation, the newest live load, or the last load that served before the current one."""
+
+
+class Fetched(Struct, frozen=True, tag=True):
+    load: Load | None
+    """None if there is no such load."""
+
+
+class GetStatus(Struct, frozen=True, tag=True):
+    """Answered by `Status`."""
+
+
+class Problem(Struct, frozen=True):
+    kind: str
+    """A stable word for alerts, such as `host_silent` or `stage_failed`."""
+    text: str
+    """What is wrong and why, for a person."""
+
+
+class LoadRow(Struct, frozen=True):
+    generation: int
+    state: LoadState
+    name: str = ""
+    model: str = ""
+    share: float | None = None
+    complete: bool = False
+    """It has replaced every older load."""
+    saved_at: float = 0
+    by: str = ""
+    reason: str = ""
+    outcome: str = ""
+    """Why it failed or ended."""
+
+
+class RingRow(Struct, frozen=True):
+    generation: int
+    ring: str
+    state: Literal["waiting", "placing", "serving", "draining"]
+    healthy: bool
+    drained: bool
+    """Taken out for maintenance."""
+    running: int = 0
+    waiting: int = 0
+    wait_s: float = 0
+    lap_s: float = 0
+    cache_used: float = 0
+
+
+class StageRow(Struct, frozen=True):
+    generation: int
+    ring: str
+    index: int
+    host: str
+    layers: str
+    state: str
+    """As in `StageStatus`, or `unknown` while its host is silent."""
+    pid: int | None = None
+    slow: bool = False
+    queued_rows: int = 0
+    busy: float = 0
+    error: str = ""
+
+
+class NodeRow(Struct, frozen=True):
+    role: Literal["agent", "gateway"]
+    name: str
+    address: str
+    connected: bool
+    version: str = ""
+    drained: bool = False
+    requests: int = 0
+
+
+class Status(Struct, frozen=True, tag=True):
+    problems: tuple[Problem, ...]
+    loads: tuple[LoadRow, ...]
+    """The live loads and the latest of the others, oldest first."""
+    rings: tuple[RingRow, ...]
+    stages: tuple[StageRow, ...]
+    nodes: tuple[NodeRow, ...]
+    loader: str
+    version: str
+    term: int
+    highest_generation: int
+    progress: str = ""
+    """What a reload under way is doing."""
+
+
+class GetHistory(Struct, frozen=True, tag=True):
+    """Answered by `History`."""
+
+
+class Event(Struct, frozen=True):
+    at: float
+    """Unix time."""
+    action: str
+    """Such as `load`, `amend`, `promote`, `unload` or `drain`."""
+    generation: int | None = None
+    detail: str = ""
+    by: str = ""
+    reason: str = ""
+
+
+class History(Struct, frozen=True, tag=True):
+    loads: tuple[LoadRow, ...]
+    """Every load, oldest first."""
+    events: tuple[Event, ...]
+    """The latest of the operators' changes, oldest first."""
+
+
+class Progress(Struct, frozen=True, tag=True):
+    text: str
+    """What the request is waiting for. It is often the same as the last, and may be empty."""
+
+
+class Failure(Struct, frozen=True, tag=True):
+    message: str
+
+
+OperatorToLoader = (
+    Save | Amend | Wait | Share | Promote | Abort | Unload | Drain | Undrain | Forget | Slow
+    | CheckHosts | GetLoad | GetStatus | GetHistory
+)  # fmt: skip
+Answer = Saved | Settled | Unloaded | Done | HostsChecked | Fetched | Status | History | Failure
+LoaderToOperator = Answer | Progress

@@ -1,0 +1,120 @@
+"""One connection to SQLite or PostgreSQL, which run the same SQL.
+
+Write `?` for parameters, and use the types BIGINT, DOUBLE PRECISION, TEXT and BYTEA. Every call
+blocks, so keep a `Database` on one thread, off the event loop. A commit that has returned survives
+a power loss. After a `StoreError` the next transaction connects afresh, and the failed one may or
+may not have been committed.
+"""
+
+import fcntl
+import os
+import sqlite3
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+from ringserve.errors import RingserveError
+from ringserve.files import sync_folder
+
+CONNECT_S = 2
+STALLED_MS = 2000
+"""PostgreSQL ends a session that idles this long in a transaction, as a paused loader's does."""
+DEAD_SERVER_MS = 5000
+
+
+class StoreError(RingserveError):
+    """The store cannot be reached, or did not do what was asked."""
+
+
+class Database:
+    def __init__(self, location: str | Path, name: str) -> None:
+        """`location` is a PostgreSQL URL, or the folder for the SQLite file `name`.sqlite."""
+        self._url = location if isinstance(location, str) else None
+        self.path = location / f"{name}.sqlite" if isinstance(location, Path) else None
+        self._connection: Any = None
+        self._lock: int | None = None
+        self._errors: tuple[type[Exception], ...] = (sqlite3.Error, OSError)
+
+    @contextmanager
+    def transaction(self) -> Iterator[None]:
+        """Commit what the block executes, or none of it if the block raises."""
+        try:
+            if self._connection is None:
+                self._connection = self._open_file(self.path) if self.path else self._dial()
+            self._connection.execute("BEGIN")
+            yield
+            self._connection.execute("COMMIT")
+        except BaseException as error:
+            self.close()
+            if isinstance(error, self._errors):
+                cause = " ".join(str(error).split())
+                raise StoreError(f"{self.path or 'PostgreSQL'}: {cause}") from error
+            raise
+
+    def execute(self, sql: str, parameters: Sequence[Any] = ()) -> list[tuple[Any, ...]]:
+        """Run one statement inside `transaction`, and return its rows."""
+        cursor = self._connection.execute(self._spell(sql), parameters)
+        return cursor.fetchall() if cursor.description else []
+
+    def execute_many(self, sql: str, rows: Iterable[Sequence[Any]]) -> None:
+        self._connection.cursor().executemany(self._spell(sql), rows)
+
+    def has_table(self, name: str) -> bool:
+        if self.path:
+            return bool(self.execute("SELECT 1 FROM sqlite_master WHERE name = ?", (name,)))
+        return bool(self.execute("SELECT 1 WHERE to_regclass(?) IS NOT NULL", (name,)))
+
+    def close(self) -> None:
+        if self._connection is not None:
+            with suppress(*self._errors):
+                self._connection.close()
+        if self._lock is not None:
+            os.close(self._lock)
+        self._connection = self._lock = None
+
+    def _spell(self, sql: str) -> str:
+        return sql if self.path else sql.replace("%", "%%").replace("?", "%s")
+
+    def _open_file(self, path: Path) -> sqlite3.Connection:
+        # Two connections that write and checkpoint together can lose commits before SQLite 3.51.3.
+        self._lock = os.open(path.with_suffix(".lock"), os.O_CREAT | os.O_RDWR, 0o600)
+        try:
+            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise StoreError(f"{path} is in use by another process") from None
+        connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+        try:
+            connection.execute("PRAGMA journal_mode = WAL")
+            connection.execute("PRAGMA synchronous = FULL")
+            sync_folder(path.parent)
+        except BaseException:
+            connection.close()
+            raise
+        return connection
+
+    def _dial(self) -> Any:
+        try:
+            import psycopg
+        except ImportError as error:
+            raise RingserveError("PostgreSQL needs `pip install 'ringserve[postgres]'`") from error
+        self._errors = (psycopg.Error, OSError)
+        try:
+            psycopg.conninfo.conninfo_to_dict(self._url or "")
+        except psycopg.Error:  # Its text would repeat the URL, and so any password.
+            raise RingserveError("the store is not a valid PostgreSQL URL") from None
+        self._connection = connection = psycopg.connect(
+            self._url or "",
+            autocommit=True,
+            target_session_attrs="read-write",
+            connect_timeout=CONNECT_S,
+            tcp_user_timeout=DEAD_SERVER_MS,
+            keepalives_idle=1,
+            keepalives_interval=1,
+        )
+        connection.execute(f"SET idle_in_transaction_session_timeout = {STALLED_MS}")
+        connection.execute(
+            "SELECT set_config('synchronous_commit', 'on', false) "
+            "WHERE current_setting('synchronous_commit') = 'off'"
+        )
+        return connection
