@@ -1,0 +1,88 @@
+"""Reading a model folder and checking it against a pin, for any back end."""
+
+import hashlib
+import json
+import mmap
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+from safetensors import SafetensorError, safe_open
+
+from ringserve.backends.interface import ModelError, Pin
+
+CONFIG = "config.json"
+WEIGHTS = "model.safetensors"
+
+T = TypeVar("T")
+
+
+def read_bytes(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise ModelError(f"cannot read {path}: {error.strerror}") from error
+
+
+def parse_object(path: Path, data: bytes) -> dict[str, Any]:
+    try:
+        value = json.loads(data)
+    except ValueError as error:
+        raise ModelError(f"{path} is not JSON: {error}") from error
+    if not isinstance(value, dict):
+        raise ModelError(f"{path} does not hold a JSON object")
+    return value
+
+
+def read_config(folder: Path) -> dict[str, Any]:
+    return parse_object(folder / CONFIG, read_bytes(folder / CONFIG))
+
+
+def convert(values: Mapping[str, Any], shape: type[T], source: str) -> T:
+    try:
+        return msgspec.convert(values, shape)
+    except msgspec.ValidationError as error:
+        raise ModelError(f"{source}: {error}") from error
+
+
+@contextmanager
+def open_tensors(path: Path, framework: str) -> Iterator[Any]:
+    try:
+        with safe_open(path, framework) as file:
+            yield file
+    except (OSError, SafetensorError) as error:
+        raise ModelError(f"cannot read {path}: {error}") from error
+
+
+def digest(*parts: bytes | memoryview) -> str:
+    state = hashlib.sha256()
+    for part in parts:
+        state.update(part)
+    return state.hexdigest()[:32]
+
+
+def check_digest(pin: Pin, path: Path, name: str, found: str) -> None:
+    if found != (pinned := pin.digests.get(name)):
+        what = path if name == path.name else f"tensor {name} in {path}"
+        raise ModelError(f"{what} is not the pinned one: its digest is {found}, not {pinned}")
+
+
+def check_arithmetic(pin: Pin, found: str) -> None:
+    if found != pin.arithmetic:
+        raise ModelError(
+            f"this host's arithmetic ({found}) differs from the generation's ({pin.arithmetic})"
+        )
+
+
+def untouched_memory(size: int) -> mmap.mmap:
+    """Return zeros that take no memory until they are written, a small page at a time."""
+    try:
+        memory = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
+    except OSError as error:
+        raise ModelError(
+            f"no room for a cache of {size:,} bytes; lower cache_rows in the plan's [limits]"
+        ) from error
+    memory.madvise(mmap.MADV_NOHUGEPAGE)
+    return memory

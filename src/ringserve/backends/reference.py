@@ -1,0 +1,106 @@
+"""Answers from one process with no ring: what every ring's answer must equal, bit for bit."""
+
+import threading
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import numpy as np
+
+from ringserve.answer import Ending, Finish, Options
+from ringserve.backends.interface import PromptError, Token
+from ringserve.backends.registry import backend_for
+from ringserve.rows import BLOCK_ROWS, ENTRY, MAX_BATCH_ROWS, MAY_END, SAMPLE, Table, TokenIds
+
+CACHE_ROWS = 1 << 22
+"""Room for all unfinished answers together, unless the model has a context limit: then twice it."""
+CHUNK_BYTES = 1 << 19
+"""A prompt runs in chunks that leave most of the processor's cache to the weights."""
+
+
+class Reference:
+    """A whole model. Answers may be interleaved, and threads may share it."""
+
+    def __init__(self, folder: Path) -> None:
+        backend = backend_for(folder)
+        self.pin = pin = backend.pin(folder, {})
+        self.tokenizer = backend.tokenizer(folder, pin)
+        self._blocks = _blocks_for(2 * pin.context_tokens if pin.context_tokens else CACHE_ROWS)
+        self._slice = backend.load(
+            folder, pin, range(pin.layers), blocks=self._blocks, device="", settings={}
+        )
+        chunk = min(MAX_BATCH_ROWS, max(1, CHUNK_BYTES // pin.row_bytes))
+        self._rows = np.empty((chunk, pin.row_bytes), np.uint8)
+        self._used = 0
+        self._free: list[int] = []
+        self._lock = threading.RLock()
+
+    def generate(
+        self, prompt_ids: Sequence[int] | TokenIds, options: Options
+    ) -> Iterator[tuple[int, bytes, Finish]]:
+        """Yield each token's id and text, and whether the answer ends with it."""
+        if not len(prompt_ids):
+            raise PromptError("the prompt is empty")
+        blocks: list[int] = []
+        try:
+            self._take(blocks, _blocks_for(len(prompt_ids)))
+            table = _prompt_table(prompt_ids, options, blocks)
+            while len(table) > len(self._rows):
+                self._run(table[: len(self._rows)])
+                table = table[len(self._rows) :]
+            yield from self._answer(table, Ending(options), blocks)
+        finally:
+            with self._lock:
+                self._free += reversed(blocks)
+
+    def _answer(
+        self, table: Table, ending: Ending, blocks: list[int]
+    ) -> Iterator[tuple[int, bytes, Finish]]:
+        entry = table[-1]
+        position, slot = int(entry["position"]), int(entry["slot"])
+        while True:
+            entry["flags"] = SAMPLE | MAY_END if ending.may_end else SAMPLE
+            [(token, text, ends)] = self._run(table)
+            finish = ending.judge(text, ends)
+            yield token, text, finish
+            if finish:
+                return
+            table = table[-1:]
+            position += 1
+            if position % BLOCK_ROWS == 0:
+                self._take(blocks, 1)
+            entry["previous"] = slot
+            entry["slot"] = slot = blocks[-1] * BLOCK_ROWS + position % BLOCK_ROWS
+            entry["position"] = position
+            entry["token"] = token
+
+    def _run(self, table: Table) -> list[Token]:
+        with self._lock:
+            return self._slice.run([(table, self._rows[: len(table)])], 1.0)[0]
+
+    def _take(self, blocks: list[int], count: int) -> None:
+        with self._lock:
+            if count > len(self._free) + self._blocks - self._used:
+                raise PromptError(f"the reference holds {self._blocks * BLOCK_ROWS} rows at most")
+            for _ in range(count):
+                if not self._free:
+                    self._free.append(self._used)
+                    self._used += 1
+                blocks.append(self._free.pop())
+
+
+def _blocks_for(rows: int) -> int:
+    return -(-rows // BLOCK_ROWS)
+
+
+def _prompt_table(ids: Sequence[int] | TokenIds, options: Options, blocks: list[int]) -> Table:
+    table = np.zeros(len(ids), ENTRY)
+    positions = np.arange(len(ids))
+    table["session"] = 1
+    table["seed"] = options.seed
+    table["temperature"] = options.temperature
+    table["top_p"] = options.top_p
+    table["position"] = positions
+    table["token"] = ids
+    table["slot"] = np.array(blocks)[positions // BLOCK_ROWS] * BLOCK_ROWS + positions % BLOCK_ROWS
+    table["previous"][1:] = table["slot"][:-1]
+    return table

@@ -1,0 +1,52 @@
+"""Finds the back end that serves a model. Each is imported only when it is asked for."""
+
+import functools
+import importlib
+from pathlib import Path
+
+from ringserve.backends.folder import CONFIG, read_config
+from ringserve.backends.interface import Backend, ModelError
+
+ENTRY_POINTS = "ringserve.backends"
+"""Other packages register a `Backend` class here, under each `model_type` that it serves."""
+
+_BUILT_IN = {"stand-in": "ringserve.backends.stand_in.backend:StandIn"}
+
+
+def preload() -> None:
+    """Import the back ends that start no thread, so that forked stages share their code."""
+    backend_named("stand-in")
+
+
+@functools.cache
+def backend_named(name: str) -> Backend:
+    """Return the back end for a `model_type`, which is also what `Pin.backend` holds."""
+    module, _, attribute = (_BUILT_IN.get(name) or _plugged_in(name)).partition(":")
+    try:
+        backend: Backend = getattr(importlib.import_module(module), attribute)()
+    except ImportError as error:
+        raise ModelError(f"the back end for {name!r} cannot be imported: {error}") from error
+    return backend
+
+
+def backend_for(folder: Path) -> Backend:
+    name = read_config(folder).get("model_type")
+    if not isinstance(name, str):
+        raise ModelError(f"{folder / CONFIG} has no model_type")
+    return backend_named(name)
+
+
+def resolve_model(text: str, base: Path) -> Path:
+    """Return the absolute folder that a plan's `model` value means. It need not exist here."""
+    return (base / Path(text).expanduser()).resolve()
+
+
+def _plugged_in(name: str) -> str:
+    # Scanning the installed packages is too slow to do for the built-in back ends.
+    from importlib.metadata import entry_points
+
+    found = entry_points(group=ENTRY_POINTS)
+    if name not in found.names:
+        known = ", ".join(sorted({*_BUILT_IN, *found.names}))
+        raise ModelError(f"no back end serves the model_type {name!r}; installed: {known}")
+    return found[name].value

@@ -1,0 +1,119 @@
+"""The stand-in behind the back-end interface, with its compute delay."""
+
+import time
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Annotated, Any
+
+import numpy as np
+from msgspec import Meta, Struct
+
+from ringserve.backends import folder as files
+from ringserve.backends.interface import Pin, Token
+from ringserve.backends.stand_in.layers import run_layers
+from ringserve.backends.stand_in.tokens import StandInTokenizer, next_tokens
+from ringserve.backends.stand_in.weights import (
+    MAX_LAYERS,
+    MODEL_TYPE,
+    ROW_BYTES,
+    Lanes,
+    read_tensors,
+    tensor_names,
+)
+from ringserve.rows import Rows, Table
+
+ARITHMETIC = "stand-in 1"
+
+
+class Config(Struct, frozen=True):
+    num_hidden_layers: Annotated[int, Meta(ge=1, le=MAX_LAYERS)]
+
+
+class Delay(Struct, frozen=True, forbid_unknown_fields=True):
+    batch_ms: Annotated[float, Meta(ge=0, le=60_000)] = 0
+    row_us: Annotated[float, Meta(ge=0, le=60_000_000)] = 0
+    load_s: Annotated[float, Meta(ge=0, le=3600)] = 0
+
+
+class StandInSlice:
+    def __init__(
+        self, tensors: Lanes, layers: range, last: bool, blocks: int, delay: Delay
+    ) -> None:
+        count = len(layers)
+        self._embed = tensors[0] if layers.start == 0 else None
+        self._weights = tensors[-count:]
+        cache = files.untouched_memory(4 * blocks * count)
+        self._memory = np.frombuffer(cache, np.uint32).reshape(blocks, count)
+        self._last = last
+        self._batch_s = count * delay.batch_ms / 1e3
+        self._row_s = count * delay.row_us / 1e6
+
+    def run(self, batches: Sequence[tuple[Table, Rows]], slowdown: float) -> list[list[Token]]:
+        started = time.monotonic()
+        tokens = []
+        count = 0
+        for table, rows in batches:
+            run_layers(table, rows, self._embed, self._weights, self._memory)
+            tokens.append(next_tokens(table, rows) if self._last else [])
+            count += len(table)
+        _sleep_until(started + (self._batch_s + count * self._row_s) * slowdown)
+        return tokens
+
+
+class StandIn:
+    settings_table = "stand_in"
+
+    def pin(self, folder: Path, settings: Mapping[str, Any]) -> Pin:
+        delay = self._delay(settings)
+        config = files.convert(files.read_config(folder), Config, str(folder / files.CONFIG))
+        names = tensor_names(range(config.num_hidden_layers))
+        tensors = read_tensors(folder, names)
+        return Pin(
+            backend=MODEL_TYPE,
+            arithmetic=ARITHMETIC,
+            layers=config.num_hidden_layers,
+            row_bytes=ROW_BYTES,
+            digests={n: files.digest(row.data) for n, row in zip(names, tensors, strict=True)},
+            load_s=delay.load_s,
+            can_slow=True,
+        )
+
+    def verify(self, folder: Path, pin: Pin, layers: range) -> None:
+        _read_pinned(folder, pin, layers)
+
+    def load(
+        self,
+        folder: Path,
+        pin: Pin,
+        layers: range,
+        *,
+        blocks: int,
+        device: str,
+        settings: Mapping[str, Any],
+    ) -> StandInSlice:
+        started = time.monotonic()
+        delay = self._delay(settings)
+        tensors = _read_pinned(folder, pin, layers)
+        loaded = StandInSlice(tensors, layers, layers.stop == pin.layers, blocks, delay)
+        _sleep_until(started + delay.load_s)
+        return loaded
+
+    def tokenizer(self, folder: Path, pin: Pin) -> StandInTokenizer:
+        return StandInTokenizer()
+
+    def _delay(self, settings: Mapping[str, Any]) -> Delay:
+        return files.convert(settings, Delay, f"the plan's [{self.settings_table}]")
+
+
+def _read_pinned(folder: Path, pin: Pin, layers: range) -> Lanes:
+    files.check_arithmetic(pin, ARITHMETIC)
+    names = tensor_names(layers)
+    tensors = read_tensors(folder, names)
+    for name, row in zip(names, tensors, strict=True):
+        files.check_digest(pin, folder / files.WEIGHTS, name, files.digest(row.data))
+    return tensors
+
+
+def _sleep_until(deadline: float) -> None:
+    if (left := deadline - time.monotonic()) > 0:
+        time.sleep(left)

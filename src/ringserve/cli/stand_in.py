@@ -1,0 +1,19 @@
+"""`ringserve stand-in`: write a stand-in model folder."""
+
+import argparse
+from pathlib import Path
+
+from ringserve.backends.stand_in import write_model
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("folder", metavar="DIR", type=Path, help="where to write the model")
+    parser.add_argument("--layers", type=int, default=96, help="default: %(default)s")
+    parser.add_argument(
+        "--seed", type=int, default=1, help="decides the weights (default: %(default)s)"
+    )
+
+
+def run(args: argparse.Namespace) -> None:
+    write_model(args.folder, args.layers, args.seed)
+    print(f"Wrote {args.layers} layers from seed {args.seed} to {args.folder}")
