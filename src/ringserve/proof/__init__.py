@@ -1,0 +1,1 @@
+"""Judging a cluster from outside: throw-away clusters, recorded histories and their checker."""

@@ -1,0 +1,277 @@
+"""A throw-away cluster of real processes, driven only through the public interface."""
+
+import json
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from itertools import count
+from pathlib import Path
+from typing import IO, Any, Literal, TypeVar
+
+import psutil
+
+from ringserve.errors import RingserveError
+from ringserve.plan.schema import Ring
+from ringserve.proof.history import (
+    Event,
+    Fault,
+    LoadCommand,
+    StageProcess,
+    UnloadCommand,
+    now,
+)
+from ringserve.proof.plans import PlanFile, write_plan
+from ringserve.proof.processes import Family, alive, send_signal, title
+
+HANG_S = 120.0
+"""How long anything may take before it counts as hung. It is no aim for speed."""
+RINGSERVE = (sys.executable, "-m", "ringserve")
+T = TypeVar("T")
+
+
+def wait_for(condition: Callable[[], T | None], what: str, within_s: float = HANG_S) -> T:
+    """Poll until `condition` gives something true, and return that."""
+    started = now()
+    while not (result := condition()):
+        if now() - started > within_s:
+            raise RingserveError(f"waited {within_s:g} s in vain for {what}")
+        time.sleep(min(0.01 + (now() - started) / 20, 0.5))
+    return result
+
+
+@dataclass(eq=False)
+class Node:
+    role: Literal["loader", "agent", "gateway"]
+    name: str
+    state_dir: Path
+    argv: list[str]
+    process: psutil.Process
+    faults: dict[str, float] = field(default_factory=dict)
+    """The kinds of fault that are not yet healed, and when each began."""
+
+    def family(self) -> list[psutil.Process]:
+        """The node's process and its descendants: for an agent, the whole host."""
+        with suppress(psutil.NoSuchProcess):
+            return [self.process, *self.process.children(recursive=True)]
+        return []
+
+
+class LocalCluster:
+    """Commands and faults are noted in `history`. A node is given as a `Node` or by name."""
+
+    def __init__(self, root: Path) -> None:
+        self.root = root.resolve()
+        self.folder = self.root / "cluster"
+        self.history: list[Event] = []
+        self.nodes: list[Node] = []
+        self.gateways: list[str] = []
+        """Their URLs, in the order of `role("gateway")`."""
+        self.family = Family(self.root / ".home")
+        self.launcher: subprocess.Popen[str] | None = None
+        self._started: list[subprocess.Popen[str]] = []
+        self._numbers = count(1)
+
+    def model(self, seed: int = 1, layers: int = 12) -> Path:
+        """A stand-in model folder."""
+        folder = self.root / "models" / f"seed-{seed}-layers-{layers}"
+        if not folder.exists():
+            folder.parent.mkdir(exist_ok=True)
+            self.run("stand-in", folder, "--layers", layers, "--seed", seed)
+        return folder
+
+    def plan(
+        self, *rings: Ring, model: Path | None = None, name: str = "m", **tables: Mapping[str, Any]
+    ) -> PlanFile:
+        """Write a plan. `tables` are its TOML tables, such as `reload={"drain_s": 5}`."""
+        model = model or self.model(layers=rings[0].stages[-1].last_layer + 1)
+        path = self.root / f"plan-{next(self._numbers)}.toml"
+        return write_plan(path, name, model, rings, tables)
+
+    def spawn(self, argv: Sequence[object], log: IO[bytes] | None = None) -> subprocess.Popen[str]:
+        """Start any program as a member of this cluster."""
+        process = subprocess.Popen(
+            [str(word) for word in argv],
+            cwd=self.family.home,
+            stdin=subprocess.DEVNULL,
+            stdout=log or subprocess.PIPE,
+            stderr=log or subprocess.PIPE,
+            text=True,
+            start_new_session=True,
+        )
+        self._started = [*(old for old in self._started if old.poll() is None), process]
+        return process
+
+    def argv(self, *words: object) -> list[object]:
+        return ["env", f"RINGSERVE_CLUSTER={self.folder}", *RINGSERVE, *words]
+
+    def run(
+        self, *words: object, check: bool = True, within_s: float = HANG_S
+    ) -> subprocess.CompletedProcess[str]:
+        """Run a `ringserve` command against this cluster."""
+        process = self.spawn(self.argv(*words))
+        try:
+            out, errors = process.communicate(timeout=within_s)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            out, errors = process.communicate()
+            errors += f"\nhung for {within_s:g} s"
+        if check and process.returncode:
+            raise RingserveError(f"`{' '.join(map(str, words))}` failed: {errors}")
+        return subprocess.CompletedProcess(process.args, process.returncode, out, errors)
+
+    def json(self, *words: object) -> Any:
+        return json.loads(self.run(*words, "--json").stdout)
+
+    def up(self, plan: PlanFile, *options: object, within_s: float = HANG_S) -> None:
+        """Run `ringserve up` with these further options, until the plan serves."""
+        at, listing = now(), self.folder / "nodes.json"
+        listing.unlink(missing_ok=True)
+        with (self.root / "up.log").open("ab") as log:
+            launcher = self.launcher = self.spawn(self.argv("up", plan, "--port", 0, *options), log)
+        wait_for(lambda: listing.exists() or launcher.poll() is not None, "`up`", within_s)
+        if not listing.exists():
+            raise RingserveError(f"`up` failed: {(self.root / 'up.log').read_text()}")
+        described = json.loads(listing.read_bytes())
+        self.gateways = described["gateways"]
+        self.nodes = [
+            Node(n["role"], n["name"], Path(n["state_dir"]), n["argv"], psutil.Process(n["pid"]))
+            for n in described["nodes"]
+        ]
+        generation = self.json("status")["loads"][-1]["generation"]
+        self.history.append(LoadCommand(at, now(), str(plan.model), plan.rings, generation, True))
+
+    def load(
+        self, plan: PlanFile, *options: object, check: bool = True, within_s: float = HANG_S
+    ) -> LoadCommand:
+        at = now()
+        done = self.run("load", plan, *options, "--json", check=False, within_s=within_s)
+        said = json.loads(done.stdout or "{}")
+        error = (done.stderr or "failed") if done.returncode else ""
+        complete = not error and not {"--no-wait", "--canary"} & set(options)
+        command = LoadCommand(
+            at, now(), str(plan.model), plan.rings, said.get("generation"), complete, error
+        )
+        self.history.append(command)
+        if check and error:
+            raise RingserveError(f"`load` failed: {error}")
+        return command
+
+    def unload(self, generation: int) -> UnloadCommand:
+        at = now()
+        done = self.run("unload", generation, "--json", check=False)
+        error = (done.stderr or "failed") if done.returncode else ""
+        hosts = () if error else tuple(json.loads(done.stdout)["unconfirmed_hosts"])
+        command = UnloadCommand(at, now(), generation, error, hosts)
+        self.history.append(command)
+        return command
+
+    def role(self, role: str) -> list[Node]:
+        return [node for node in self.nodes if node.role == role]
+
+    def node(self, which: Node | str) -> Node:
+        return which if isinstance(which, Node) else {n.name: n for n in self.nodes}[which]
+
+    def stages(self) -> list[StageProcess]:
+        """This cluster's stages as the operating system shows them, orphans included."""
+        return self.family.stages({node.process.pid: node.name for node in self.role("agent")})
+
+    def signal_stage(self, stage: StageProcess, number: int = signal.SIGKILL) -> None:
+        at = now()
+        send_signal([each for each in self.family.members() if each.pid == stage.pid], number)
+        kind = "kill" if number == signal.SIGKILL else "pause"
+        self.history.append(Fault(at, now(), kind, "stage", stage.host))
+
+    def kill(self, which: Node | str, *, whole_host: bool = False) -> None:
+        """SIGKILL a node, and with `whole_host` its stages at the same moment."""
+        node = self.node(which)
+        node.faults.setdefault("kill", now())
+        send_signal(node.family() if whole_host else [node.process], signal.SIGKILL)
+        wait_for(lambda: not alive(node.process), f"{node.name} to die")
+
+    def pause(self, which: Node | str) -> None:
+        """SIGSTOP a node and all its descendants."""
+        node = self.node(which)
+        node.faults.setdefault("pause", now())
+        for _ in range(2):  # Twice, for a stage that was being forked.
+            send_signal(node.family(), signal.SIGSTOP)
+
+    def resume(self, which: Node | str) -> None:
+        """SIGCONT, stages first: they must hold back with no help from their agent."""
+        node = self.node(which)
+        send_signal(node.family()[::-1], signal.SIGCONT)
+        self._healed(node)
+
+    def restart(self, which: Node | str) -> None:
+        """Run a node's `argv` again, after killing it if it lives. This does not wait for it."""
+        node = self.node(which)
+        self.kill(node)
+        with (self.root / f"{node.role}-{node.name}.restarted.log").open("ab") as log:
+            node.process = psutil.Process(self.spawn(node.argv, log).pid)
+        self._healed(node)
+
+    def copy_disk(self, which: Node | str) -> Path:
+        """Copy a node's state folder as a crash would have left it."""
+        node, copy = self.node(which), self.root / f"disk-{next(self._numbers)}"
+        with self.paused(node):
+            shutil.copytree(node.state_dir, copy, ignore=_no_state, ignore_dangling_symlinks=True)
+        return copy
+
+    def wipe(self, which: Node | str, old_disk: Path | None = None) -> None:
+        """Kill a whole host and empty its state folder, or put a `copy_disk` in its place."""
+        node = self.node(which)
+        doomed = node.family()
+        self.kill(node, whole_host=True)
+        wait_for(lambda: not any(map(alive, doomed)), f"the processes of {node.name} to die")
+        node.faults.setdefault("old-disk" if old_disk else "wipe", now())
+        node.state_dir.rename(self.root / f"lost-{node.name}-{next(self._numbers)}")
+        node.state_dir.mkdir(mode=0o700)
+        if old_disk:
+            shutil.copytree(old_disk, node.state_dir, dirs_exist_ok=True)
+
+    @contextmanager
+    def paused(self, which: Node | str) -> Iterator[None]:
+        self.pause(which)
+        try:
+            yield
+        finally:
+            self.resume(which)
+
+    def _healed(self, node: Node) -> None:
+        faults, node.faults = node.faults, {}
+        self.history += [
+            Fault(at, now(), kind, node.role, node.name) for kind, at in faults.items()
+        ]
+
+    def logs(self, lines: int = 40) -> str:
+        """The end of every log."""
+        return "\n".join(
+            f"--- {path.relative_to(self.root)}\n"
+            + "\n".join(path.read_text(errors="replace").splitlines()[-lines:])
+            for path in sorted(self.root.rglob("*.log"))
+        )
+
+    def down(self) -> list[str]:
+        """Interrupt all that was started. Kill, and return, whatever is left after that."""
+        send_signal(self.family.members(thorough=True), signal.SIGCONT)
+        for node in self.nodes:
+            self._healed(node)
+        for process in self._started:
+            process.send_signal(signal.SIGINT)
+        with suppress(RingserveError):
+            wait_for(lambda: not self.family.members(thorough=True), "the cluster to stop", 60)
+        left = self.family.members(thorough=True)
+        leaked = [f"{process.pid} {title(process)}" for process in left]
+        send_signal(left, signal.SIGKILL)
+        for process in self._started:
+            process.wait()
+        return leaked
+
+
+def _no_state(folder: str, names: list[str]) -> list[str]:
+    """Sockets and logs, which are no part of a disk's state."""
+    return [name for name in names if name.endswith(".log") or Path(folder, name).is_socket()]

@@ -1,0 +1,59 @@
+"""Plan files for throw-away clusters."""
+
+import json
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+from ringserve.plan.schema import Ring, Stage
+
+
+@dataclass(frozen=True)
+class PlanFile:
+    path: Path
+    name: str
+    model: Path
+    rings: tuple[Ring, ...]
+
+    def __str__(self) -> str:
+        return str(self.path)
+
+
+def ring(name: str, hosts: str, layers: int | Sequence[int]) -> Ring:
+    """A ring with a stage for each word of `hosts`. `layers` is a total, or each stage's count."""
+    places = hosts.split()
+    if isinstance(layers, int):
+        edges = [layers * index // len(places) for index in range(len(places) + 1)]
+    else:
+        edges = [sum(layers[:index]) for index in range(len(layers) + 1)]
+    spans = zip(places, pairwise(edges), strict=True)
+    return Ring(name, tuple(Stage(host, first, end - 1) for host, (first, end) in spans))
+
+
+def write_plan(
+    path: Path,
+    name: str,
+    model: Path,
+    rings: Sequence[Ring],
+    tables: Mapping[str, Mapping[str, Any]],
+) -> PlanFile:
+    lines = [f"name = {_value(name)}", f"model = {_value(str(model))}"]
+    for table, settings in tables.items():
+        lines += [f"[{table}]", *(f"{key} = {_value(value)}" for key, value in settings.items())]
+    for each in rings:
+        lines += ["[[rings]]", f"name = {_value(each.name)}", "stages = ["]
+        for stage in each.stages:
+            device = f", device = {_value(stage.device)}" if stage.device else ""
+            lines.append(
+                f'  {{ host = {_value(stage.host)}, layers = "{stage.layers_text}"{device} }},'
+            )
+        lines.append("]")
+    path.write_text("\n".join(lines) + "\n", encoding="utf-8")
+    return PlanFile(path, name, model, tuple(rings))
+
+
+def _value(value: object) -> str:
+    """JSON's scalars are TOML's too."""
+    return json.dumps(value, ensure_ascii=False)

@@ -1,0 +1,90 @@
+"""The processes of one throw-away cluster, among any number on the machine.
+
+Everything that the cluster starts runs in a working directory that nothing else uses. Children
+inherit it, and unlike ancestry it survives the death of a parent, so orphans are still found.
+"""
+
+import os
+import threading
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+
+from ringserve.proof.history import StageProcess
+
+
+class Family:
+    def __init__(self, home: Path) -> None:
+        home.mkdir(parents=True, exist_ok=True)
+        self.home = home.resolve()
+        self._lock = threading.Lock()
+        self._members: dict[int, psutil.Process] = {}
+        self._hosts: dict[psutil.Process, str] = {}
+        self._looks: dict[int, int] = {}
+
+    def _lives_here(self, pid: int) -> bool:
+        try:
+            return os.readlink(f"/proc/{pid}/cwd") == str(self.home)
+        except OSError:
+            return False
+
+    def members(self, *, thorough: bool = False) -> list[psutil.Process]:
+        """The living processes. Strangers are looked at only at first, unless `thorough`."""
+        with self._lock:
+            # A process that was just forked has yet to change directory, so one look is too few.
+            self._looks = {pid: self._looks.get(pid, 0) + 1 for pid in psutil.pids()}
+            known, self._members = self._members, {}
+            for pid, looks in self._looks.items():
+                if (thorough or looks <= 5 or pid in known) and self._lives_here(pid):
+                    with suppress(psutil.Error):
+                        self._members[pid] = known.get(pid) or psutil.Process(pid)
+            return list(self._members.values())
+
+    def stages(self, agents: Mapping[int, str]) -> list[StageProcess]:
+        """The stages, each with the host that `agents` gives for an ancestor's pid.
+
+        All of them were alive at one instant, so a stage and its successor never look like twins.
+        """
+        found = []
+        for process in self.members():
+            words = title(process).split()
+            if words[:2] == ["ringserve", "stage"] and len(words) == 5:
+                host = self._host(process, agents)
+                found.append(
+                    StageProcess(int(words[2]), words[3], int(words[4]), host, process.pid)
+                )
+        return sorted(stage for stage in found if self._lives_here(stage.pid))
+
+    def _host(self, process: psutil.Process, agents: Mapping[int, str]) -> str:
+        if process not in self._hosts:
+            with suppress(psutil.Error):
+                for parent in process.parents():
+                    if parent.pid in agents:
+                        self._hosts[process] = agents[parent.pid]
+        return self._hosts.get(process, "")
+
+
+def title(process: psutil.Process) -> str:
+    """The command line as `ps` shows it, or nothing if the process has gone."""
+    try:
+        return " ".join(process.cmdline()).strip()
+    except psutil.Error:
+        return ""
+
+
+def alive(process: psutil.Process) -> bool:
+    """Whether the process still holds anything. A zombie's other threads may keep its sockets."""
+    try:
+        return process.is_running() and (
+            process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+        )
+    except psutil.Error:
+        return False
+
+
+def send_signal(processes: list[psutil.Process], number: int) -> None:
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(number)

@@ -1,0 +1,36 @@
+"""Fixtures for every test that runs real processes."""
+
+import pytest
+
+from ringserve.proof.local import LocalCluster
+
+_running = []
+
+
+def _throw_away_cluster(tmp_path_factory):
+    cluster = LocalCluster(tmp_path_factory.mktemp("c"))
+    _running.append(cluster)
+    yield cluster
+    _running.remove(cluster)
+    leaked = cluster.down()
+    assert not leaked, f"processes outlived their cluster: {leaked}\n{cluster.logs()}"
+
+
+@pytest.fixture
+def cluster(tmp_path_factory):
+    """A cluster that is not yet up."""
+    yield from _throw_away_cluster(tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def module_cluster(tmp_path_factory):
+    """The same, for a module's own fixture to bring up once for all its tests."""
+    yield from _throw_away_cluster(tmp_path_factory)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    report = yield
+    if report.failed:
+        report.sections += [(f"logs in {each.root}", each.logs()) for each in _running]
+    return report
