@@ -1,0 +1,137 @@
+"""Messages to and from the ledger, on links of their own so that they never delay the journal.
+
+Usage travels as ranges of positions. A range only ever grows and states a fact, so reports may be
+late, repeated or out of order. An agent has one `Report` unconfirmed at a time, and keeps every
+range until a `Confirmed` says that the ledger holds it durably.
+
+The ledger must also learn what it will never be told. So a report names the disk that it comes
+from and counts the reports before it, which shows when either end has forgotten something.
+"""
+
+from typing import Literal
+
+import numpy as np
+from msgspec import Struct
+
+from ringserve.protocol.fence import RingId
+
+RANGE = np.dtype(
+    [
+        ("request", "V16"),
+        ("session", "<u8"),
+        ("tenant", "<u8"),
+        ("began", "<f8"),  # Unix time of the first row.
+        ("start", "<u4"),
+        ("end", "<u4"),  # One past the last position.
+    ]
+)
+MAX_REPORT_RANGES = 4096
+MAX_OUTCOMES = 1024
+"""In one message."""
+HEARTBEAT_S = 4.0
+CONFIRM_S = 10.0
+"""A node that waits this long for the ledger dials again, in case another loader leads now."""
+
+
+class Part(Struct, frozen=True):
+    """What one stage has run."""
+
+    ring: RingId
+    layer: int
+    """The stage's last layer. The head reports rows that came back as the last stage's."""
+    ranges: bytes
+    dropped: bool = False
+    """The record had no room for some session."""
+
+
+class Report(Struct, frozen=True, tag=True):
+    disk: int
+    """Random, and changed whenever the host may have lost records: by a power loss, for one."""
+    number: int
+    """Counts the host's reports."""
+    confirmed: int
+    """The newest number that a ledger has confirmed."""
+    clock: float
+    """The host's Unix time, by which the ledger corrects a clock that is far off."""
+    held: tuple[RingId, ...]
+    """Rings that the host may report more of."""
+    parts: tuple[Part, ...] = ()
+    collected: int = 0
+    """The newest `Collect` whose every range is in this report or an earlier one."""
+
+
+class Heartbeat(Struct, frozen=True, tag=True):
+    """There is nothing to report. Answered with `Confirmed`."""
+
+
+class Collect(Struct, frozen=True, tag=True):
+    """Report everything now, running sessions too."""
+
+    question: int
+
+
+class Confirmed(Struct, frozen=True, tag=True):
+    refused: tuple[RingId, ...] = ()
+    """No load has these rings on this host. The loader may be behind, so the agent keeps them."""
+
+
+Result = Literal["refused", "failed", "cancelled", "completed"]
+
+
+class Outcome(Struct, frozen=True, array_like=True):
+    """How a request ended, as its gateway saw it."""
+
+    request: bytes
+    generation: int
+    tenant: str
+    began: float
+    """Unix time of its arrival."""
+    result: Result
+    prompt_tokens: int = 0
+    cached_tokens: int = 0
+    completion_tokens: int = 0
+
+
+class Outcomes(Struct, frozen=True, tag=True):
+    clock: float
+    outcomes: tuple[Outcome, ...]
+    collected: int = 0
+
+
+Grouping = Literal["stage", "generation", "tenant", "request"]
+Line = dict[str, int | str]
+Cursor = tuple[float, bytes, int]
+
+
+class Query(Struct, frozen=True, tag=True):
+    by: Grouping = "stage"
+    generation: int | None = None
+    tenant: str | None = None
+    request: bytes | None = None
+    since: float | None = None
+    until: float | None = None
+    """Unix times. A request counts whole at the time when it began."""
+    after: Cursor | None = None
+    """`Answer.more` of the page before."""
+
+
+class Lines(Struct, frozen=True, tag=True):
+    """Any number of these come before the `Answer`. One with no lines says that work goes on."""
+
+    lines: list[Line]
+
+
+class Answer(Struct, frozen=True, tag=True):
+    gaps: list[str]
+    """Every reason why the lines may lack rows."""
+    more: Cursor | None = None
+
+
+class Unanswerable(Struct, frozen=True, tag=True):
+    reason: str
+
+
+AgentToLedger = Report | Heartbeat
+GatewayToLedger = Outcomes | Heartbeat
+LedgerToNode = Confirmed | Collect
+LedgerToOperator = Lines | Answer | Unanswerable

@@ -1,0 +1,46 @@
+"""Tells the ledger how a gateway's requests ended.
+
+Stages know a tenant only by a hash, and know nothing of tokens or results. This adds those, as
+best it can: outcomes wait in memory alone, and no count of rows depends on them.
+"""
+
+import time
+from collections import deque
+from itertools import islice
+
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.usage import MAX_OUTCOMES, Outcome, Outcomes
+from ringserve.usage.line import LedgerLine, stay_with_ledger
+
+MAX_WAITING = 65_536
+SEND_S = 1.0
+
+
+class OutcomeReporter:
+    def __init__(self, identity: Identity) -> None:
+        self._identity = identity
+        self._waiting: deque[Outcome] = deque()
+        self.dropped = 0
+        """Outcomes that found no room while the ledger was away."""
+
+    def add(self, outcome: Outcome) -> None:
+        if len(self._waiting) < MAX_WAITING:
+            self._waiting.append(outcome)
+        else:
+            self.dropped += 1
+
+    async def run(self) -> None:
+        await stay_with_ledger(self._identity, self._talk)
+
+    async def _talk(self, line: LedgerLine) -> None:
+        collected = 0
+        while True:
+            question, left = line.question, len(self._waiting)
+            while left or question != collected:
+                outcomes = tuple(islice(self._waiting, min(left, MAX_OUTCOMES)))
+                left -= len(outcomes)
+                collected = collected if left else question
+                await line.exchange(Outcomes(time.time(), outcomes, collected))
+                for _ in outcomes:
+                    self._waiting.popleft()
+            await line.rest(SEND_S)

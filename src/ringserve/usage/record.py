@@ -1,0 +1,178 @@
+"""The file in which a stage records the rows that it has run.
+
+A record is a header and an array of entries, one for each session, mapped by the stage and by its
+agent. It outlives both, and it is also the agent's only queue: an entry stays until the ledger has
+confirmed it. There is no lock, since either process may be stopped or killed at any instruction.
+
+- An entry has two words. The stage alone writes `mark`, which holds the end of the range, and the
+  agent alone writes `confirmed`, which is a copy of some earlier mark.
+- While they differ, the entry is *owed*, and nothing in it but the mark changes.
+- While they are equal, the agent reads nothing else, so the stage may fill the entry for another
+  session. It writes the mark last. Each session's marks have their own high half, so that no new
+  mark equals an old one.
+
+Disk space is reserved before it is mapped, because a write to a hole on a full disk is a SIGBUS.
+With no room for a session, the stage serves on and counts it in `dropped`. The ledger then has its
+rows only from later stages, and says that reports may lack rows.
+"""
+
+import fcntl
+import mmap
+import os
+import time
+from pathlib import Path
+
+import numpy as np
+import numpy.typing as npt
+
+from ringserve.rows import MAX_SESSIONS, PROBE, Table
+
+ENTRY = np.dtype(
+    [
+        ("mark", "<u8"),
+        ("confirmed", "<u8"),
+        ("request", "<u8", (2,)),
+        ("session", "<u8"),
+        ("tenant", "<u8"),
+        ("began", "<f8"),
+        ("start", "<u8"),
+    ]
+)
+"""64 bytes, so that no entry spans two sectors, and a power loss leaves each one whole."""
+HEADER_BYTES = 1024
+FIRST_BYTES = 8192
+MAX_ENTRIES = 4 << 20
+"""Sessions that may be owed at once: 256 MiB."""
+MIN_SPARE = 64
+RETRY_FULL_S = 1.0
+
+USED, DROPPED, DROPPED_CONFIRMED, LABEL_SIZE = range(4)
+"""The header's words. No entry from `USED` on is owed."""
+LABEL_AT = 64
+NOWHERE = 0
+"""The entry that takes the marks of dropped sessions. It is never read."""
+
+Marks = npt.NDArray[np.uint64]
+
+
+class Mapping:
+    """One process's view of a record."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = open(path, "r+b", buffering=0)  # noqa: SIM115 - open as long as the mapping
+        self.remap()
+
+    def remap(self) -> None:
+        self.memory = mmap.mmap(self._file.fileno(), 0)
+        self.header = memoryview(self.memory)[:LABEL_AT].cast("Q")
+        count = (len(self.memory) - HEADER_BYTES) // ENTRY.itemsize
+        self.entries = np.frombuffer(self.memory, ENTRY, count, HEADER_BYTES)
+        self.marks: Marks = self.entries["mark"]
+        self.confirmed: Marks = self.entries["confirmed"]
+
+    def grow(self, entries: int) -> None:
+        os.posix_fallocate(self._file.fileno(), 0, HEADER_BYTES + entries * ENTRY.itemsize)
+        self.remap()
+
+    def lock(self) -> None:
+        """Raise `BlockingIOError` if another process, such as a dying stage, may still write."""
+        fcntl.flock(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+    def sync(self) -> None:
+        os.fsync(self._file.fileno())
+
+    def close(self) -> None:
+        self._file.close()
+
+    @property
+    def label(self) -> bytes:
+        return self.memory[LABEL_AT : LABEL_AT + self.header[LABEL_SIZE]]
+
+
+def create(path: Path, label: bytes) -> None:
+    """Write an empty record. `label` tells a later agent whose it is."""
+    if len(label) > HEADER_BYTES - LABEL_AT:
+        raise OSError("the ring's name is too long for a usage record")
+    words = np.zeros(LABEL_AT // 8, "<u8")
+    words[LABEL_SIZE] = len(label)
+    draft = path.with_suffix(".draft")
+    try:
+        draft.write_bytes((words.tobytes() + label).ljust(FIRST_BYTES, b"\0"))
+        draft.rename(path)
+    finally:
+        draft.unlink(missing_ok=True)
+
+
+class Record:
+    """The writing end. Opening it raises `OSError` if it cannot be used."""
+
+    def __init__(self, path: Path) -> None:
+        self._map = Mapping(path)
+        self._map.lock()
+        # For each seat: its session, that session's entry, and the mark less the last position.
+        self._sessions = np.zeros(MAX_SESSIONS, np.uint64)
+        self._slots = np.zeros(MAX_SESSIONS, np.intp)
+        self._bases = np.zeros(MAX_SESSIONS, np.uint64)
+        self._seats_seen = 0
+        self._serial = 0
+        self._spare: list[int] = []
+        self._full_until = 0.0
+
+    def __del__(self) -> None:
+        if hasattr(self, "_map"):
+            self._map.close()
+
+    def add(self, table: Table) -> None:
+        """Record a batch that has been computed, before its output can leave."""
+        if table["flags"][0] & PROBE:
+            return
+        seats = table["seat"].astype(np.intp)
+        strangers = self._sessions[seats] != table["session"]
+        if np.count_nonzero(strangers):
+            self._seat(table, seats, strangers)
+        # A session's rows ascend and the last assignment wins, so each mark ends at its highest.
+        self._map.marks[self._slots[seats]] = self._bases[seats] + table["position"]
+
+    def _seat(
+        self, table: Table, seats: npt.NDArray[np.intp], strangers: npt.NDArray[np.bool_]
+    ) -> None:
+        strangers[1:] &= seats[1:] != seats[:-1]
+        firsts, seats = table[strangers], seats[strangers]
+        count, now = len(firsts), time.time()
+        if len(self._spare) < count and time.monotonic() >= self._full_until:
+            self._find_spare(count)
+        if len(self._spare) < count:
+            self._map.header[DROPPED] += count
+            slots = np.full(count, NOWHERE)
+        else:
+            slots = np.array(self._spare[:count])
+            del self._spare[:count]
+        entries = self._map.entries
+        for field in ("request", "session", "tenant"):
+            entries[field][slots] = firsts[field]
+        entries["start"][slots] = firsts["position"]
+        entries["began"][slots] = now
+        self._serial = self._serial % 0xFFFF_FFFF + 1
+        self._sessions[seats] = firsts["session"]
+        self._slots[seats] = slots
+        self._bases[seats] = self._serial << 32 | 1
+        self._seats_seen = max(self._seats_seen, max(seats.tolist()) + 1)
+
+    def _find_spare(self, needed: int) -> None:
+        """Take the lowest free entries: more when more are busy, so that searches stay rare."""
+        mapping = self._map
+        used = max(mapping.header[USED], 1)
+        busy = mapping.marks[:used] != mapping.confirmed[:used]
+        busy[self._slots[: self._seats_seen]] = busy[NOWHERE] = True
+        wanted = max(needed, MIN_SPARE, int(np.count_nonzero(busy)) // 16)
+        free = np.flatnonzero(~busy)[:wanted]
+        end = min(used + wanted - len(free), MAX_ENTRIES)
+        if end > len(mapping.entries):
+            try:
+                mapping.grow(min(end + end // 4, MAX_ENTRIES))
+            except OSError:
+                end = len(mapping.entries)
+        self._spare = [*free.tolist(), *range(used, end)]
+        if len(self._spare) < needed:
+            self._full_until = time.monotonic() + RETRY_FULL_S
+        mapping.header[USED] = max([int(np.flatnonzero(busy)[-1]), *self._spare[-1:]]) + 1

@@ -1,0 +1,168 @@
+"""Carries the ranges in a host's records to the ledger.
+
+The records are the queue, so a dead agent or a long outage of the loader needs no other code: what
+is owed is still there when a link next comes up. Ended sessions are reported within two harvests,
+and running ones every `RUNNING_S` and when the ledger collects.
+"""
+
+import asyncio
+import logging
+import secrets
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from ringserve import clock
+from ringserve.files import sync_folder
+from ringserve.plan.schema import Ring
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.usage import MAX_REPORT_RANGES, Report
+from ringserve.usage import record
+from ringserve.usage.disk import Disk
+from ringserve.usage.harvest import WINDOW, Harvest, Label, Sheaf
+from ringserve.usage.line import LedgerLine, stay_with_ledger
+
+HARVEST_S = 2.0
+RUNNING_S = 60.0
+
+log = logging.getLogger(__name__)
+
+
+class Reporter:
+    def __init__(self, identity: Identity, state_dir: Path) -> None:
+        self._identity = identity
+        self._folder = state_dir / "usage"
+        self._records: dict[Path, Harvest] = {}
+        self._open: set[Path] = set()
+        self._inherited: set[Path] = set()
+        """An earlier agent's records, whose stages may not have died yet."""
+        self._refused: set[RingId] = set()
+        self._told: tuple[RingId, ...] | None = None
+        """`Report.held`, as the ledger last confirmed it on this link."""
+        self._disk: Disk | None = None
+        with suppress(OSError):  # The agent must come up on a full disk, to say so.
+            self._mount()
+
+    def open(self, ring_id: RingId, ring: Ring, index: int) -> Path:
+        """Make a record for one process of a stage, or raise `OSError`.
+
+        The head also keeps one under the last stage's index, of the batches that come back.
+        """
+        self._mount()
+        path = self._folder / f"{ring_id.generation}-{index}-{secrets.token_hex(8)}.record"
+        record.create(path, msgspec.msgpack.encode(Label(ring_id, ring.stages[index].last_layer)))
+        self._records[path] = Harvest(path)
+        self._open.add(path)
+        return path
+
+    def close(self, path: Path) -> None:
+        """Nothing will write to the record again."""
+        self._open.discard(path)
+
+    async def run(self) -> None:
+        while self._disk is None:
+            await asyncio.sleep(HARVEST_S)
+            with suppress(OSError):
+                self._mount()
+        await stay_with_ledger(self._identity, self._talk)
+
+    def finish(self) -> None:
+        """Sync, once every stage has exited, so that a reboot does not look like a power loss."""
+        if self._disk:
+            with suppress(OSError):
+                for harvest in self._records.values():
+                    harvest.mapping.sync()
+                sync_folder(self._folder)
+                self._disk.save(sync=True, all_synced=True)
+
+    def _mount(self) -> Disk:
+        if self._disk is None:
+            disk = Disk(self._folder)
+            for path in sorted(self._folder.glob("*.record")):
+                try:
+                    self._records[path] = Harvest(path)
+                    self._inherited.add(path)
+                except (ValueError, TypeError, msgspec.DecodeError) as error:
+                    log.warning("the usage record %s is damaged: %s", path, error)
+                    disk.id = secrets.randbits(63)
+                    disk.save(sync=True)
+                    path.unlink()
+            self._disk = disk
+        return self._disk
+
+    async def _talk(self, line: LedgerLine) -> None:
+        self._told = None
+        collected, running_at = 0, clock.now()
+        while True:
+            question = line.question
+            asked = question != collected
+            if everything := asked or clock.now() >= running_at:
+                running_at = clock.now() + RUNNING_S
+                self._refused.clear()
+            await self._harvest(line, everything, question if asked else 0)
+            collected = question
+            await line.rest(HARVEST_S)
+
+    async def _harvest(self, line: LedgerLine, everything: bool, question: int) -> None:
+        sheaves: list[Sheaf] = []
+        ended = [harvest for harvest in self._records.values() if self._has_ended(harvest)]
+        for harvest in list(self._records.values()):
+            if harvest.label.ring in self._refused:
+                continue
+            for window in harvest.windows():
+                if sheaf := harvest.take(window, running_too=everything or harvest in ended):
+                    sheaves.append(sheaf)
+                if sum(len(sheaf.slots) for sheaf in sheaves) > MAX_REPORT_RANGES - WINDOW:
+                    await self._report(line, sheaves, 0)
+                    sheaves = []
+                await asyncio.sleep(0)
+        if sheaves or question or self._told != self._held():
+            await self._report(line, sheaves, question)
+        for harvest in ended:
+            if harvest.label.ring not in self._refused:
+                del self._records[harvest.path]
+                await asyncio.to_thread(_remove, harvest)
+        if self._told != self._held():
+            await self._report(line, [], 0)
+
+    def _has_ended(self, harvest: Harvest) -> bool:
+        if harvest.path in self._inherited:
+            with suppress(BlockingIOError):
+                harvest.mapping.lock()
+                self._inherited.remove(harvest.path)
+        return harvest.path not in self._open and harvest.path not in self._inherited
+
+    def _held(self) -> tuple[RingId, ...]:
+        return tuple(sorted({harvest.label.ring for harvest in self._records.values()}))
+
+    async def _report(self, line: LedgerLine, sheaves: list[Sheaf], question: int) -> None:
+        disk, held = self._mount(), self._held()
+        parts = tuple(sheaf.part for sheaf in sheaves)
+        disk.number += 1
+        await asyncio.to_thread(_save, disk)
+        reply = await line.exchange(
+            Report(disk.id, disk.number, disk.confirmed, time.time(), held, parts, question)
+        )
+        self._told = held
+        self._refused.update(reply.refused)
+        # Before any entry is given up, or a ledger that forgets this report would go unnoticed.
+        disk.confirmed = disk.number
+        await asyncio.to_thread(_save, disk)
+        for sheaf in sheaves:
+            if sheaf.part.ring not in reply.refused:
+                sheaf.harvest.confirm(sheaf)
+
+
+def _save(disk: Disk) -> None:
+    # If this fails, the next agent's numbers are behind the ledger's, which reads as a lost disk.
+    with suppress(OSError):
+        disk.save()
+
+
+def _remove(harvest: Harvest) -> None:
+    harvest.mapping.close()
+    with suppress(OSError):
+        harvest.path.unlink()
