@@ -1,0 +1,53 @@
+"""What names a request and its completion.
+
+A completion's id holds its generation, a nonce and its input's hash, so any gateway can run it
+again with no store. The nonce is random, or derived from the tenant and an idempotency key.
+
+The request id that rows carry is derived from both the nonce and the hash. Otherwise a client could
+send new prompts under an old nonce, and have their rows counted as repeats.
+"""
+
+import re
+from hashlib import blake2b
+
+from msgspec import Struct
+
+ID_BYTES = 16
+_ID = re.compile(r"(chat)?cmpl-([0-9]{1,18})-([0-9a-f]{32})([0-9a-f]{32})")
+
+
+class CompletionId(Struct, frozen=True):
+    chat: bool
+    generation: int
+    nonce: bytes
+    input_hash: bytes
+
+    @property
+    def request(self) -> bytes:
+        return request_id(self.nonce, self.input_hash)
+
+    def __str__(self) -> str:
+        kind = "chatcmpl" if self.chat else "cmpl"
+        return f"{kind}-{self.generation}-{self.nonce.hex()}{self.input_hash.hex()}"
+
+
+def parse_completion_id(text: str) -> CompletionId | None:
+    """Return the id's parts, or None if the text is no completion's id."""
+    if match := _ID.fullmatch(text):
+        chat, generation, nonce, input_hash = match.groups()
+        return CompletionId(
+            bool(chat), int(generation), bytes.fromhex(nonce), bytes.fromhex(input_hash)
+        )
+    return None
+
+
+def digest(data: bytes) -> bytes:
+    return blake2b(data, digest_size=ID_BYTES).digest()
+
+
+def key_nonce(tenant: str, key: str) -> bytes:
+    return digest(digest(tenant.encode()) + key.encode())
+
+
+def request_id(nonce: bytes, input_hash: bytes) -> bytes:
+    return digest(nonce + input_hash)
