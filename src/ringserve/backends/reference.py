@@ -24,7 +24,7 @@ class Reference:
         backend = backend_for(folder)
         self.pin = pin = backend.pin(folder, {})
         self.tokenizer = backend.tokenizer(folder, pin)
-        self._blocks = _blocks_for(2 * pin.context_tokens if pin.context_tokens else CACHE_ROWS)
+        self._blocks = blocks_for(2 * pin.context_tokens if pin.context_tokens else CACHE_ROWS)
         self._slice = backend.load(
             folder, pin, range(pin.layers), blocks=self._blocks, device="", settings={}
         )
@@ -42,8 +42,8 @@ class Reference:
             raise PromptError("the prompt is empty")
         blocks: list[int] = []
         try:
-            self._take(blocks, _blocks_for(len(prompt_ids)))
-            table = _prompt_table(prompt_ids, options, blocks)
+            self._take(blocks, blocks_for(len(prompt_ids)))
+            table = sequence_table(prompt_ids, options, blocks)
             while len(table) > len(self._rows):
                 self._run(table[: len(self._rows)])
                 table = table[len(self._rows) :]
@@ -88,11 +88,12 @@ class Reference:
                 blocks.append(self._free.pop())
 
 
-def _blocks_for(rows: int) -> int:
+def blocks_for(rows: int) -> int:
     return -(-rows // BLOCK_ROWS)
 
 
-def _prompt_table(ids: Sequence[int] | TokenIds, options: Options, blocks: list[int]) -> Table:
+def sequence_table(ids: Sequence[int] | TokenIds, options: Options, blocks: list[int]) -> Table:
+    """Describe one sequence from position 0, held in these blocks, with no flag set."""
     table = np.zeros(len(ids), ENTRY)
     positions = np.arange(len(ids))
     table["session"] = 1

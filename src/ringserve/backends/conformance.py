@@ -1,0 +1,198 @@
+"""The test that every back end must pass: `python -m ringserve.backends.conformance MODEL_DIR`.
+
+A trial splits the model at random, and runs sessions through it in random batches, on scattered
+blocks that earlier sessions have dirtied, some of them sharing a prefix. Every row must leave the
+last slice with the bits that it has when it runs alone, and every token must be the reference's.
+Tokens alone would be a weak test: most wrong bits change none.
+"""
+
+import argparse
+import itertools
+import sys
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from random import Random
+
+import numpy as np
+from msgspec.structs import replace
+
+from ringserve.answer import Options
+from ringserve.backends.interface import ModelError, Pin, PromptError, Slice, Token
+from ringserve.backends.reference import Reference, blocks_for, sequence_table
+from ringserve.backends.registry import backend_named
+from ringserve.errors import RingserveError
+from ringserve.rows import BLOCK_ROWS, MAX_BATCH_ROWS, MAY_END, SAMPLE, Rows, Table
+
+_TEXT = "A ring of hosts passes 16 rows along, and back. Grüße aus 東京 🙂\n"
+
+
+class ConformanceError(RingserveError):
+    """The back end breaks its interface."""
+
+
+@dataclass
+class _Session:
+    table: Table
+    blocks: list[int]
+    expected_rows: Rows
+    expected_tokens: list[Token]
+    done: int
+    parent: "_Session | None"
+    shared_rows: int
+    tokens: list[Token] = field(default_factory=list)
+
+    @property
+    def has_prefix(self) -> bool:
+        parent = self.parent
+        return parent is None or (parent.has_prefix and parent.done >= self.shared_rows)
+
+
+class Conformance:
+    def __init__(self, folder: Path, sessions: int = 6, prompt_rows: int = 100) -> None:
+        self._folder = folder
+        self._reference = Reference(folder)
+        self._pin = self._reference.pin
+        self._backend = backend_named(self._pin.backend)
+        self._sessions = sessions
+        self._prompt_rows = prompt_rows
+        self._blocks = sessions * blocks_for(2 * prompt_rows + 2 * BLOCK_ROWS)
+        self._whole = self._load(self._pin, range(self._pin.layers))
+        self._vocabulary = self._reference.tokenizer.chat([("user", _TEXT)]).tolist()
+
+    def refusals(self) -> None:
+        """Check that a pin is repeatable, and that wrong bytes and prompts are refused."""
+        pin, backend, folder = self._pin, self._backend, self._folder
+        layers = range(pin.layers)
+        _require(backend.pin(folder, {}) == pin, "pinning a folder twice gives two pins")
+        backend.verify(folder, pin, layers)
+        for what, wrong in {
+            "other bytes": replace(pin, digests=dict.fromkeys(pin.digests, "0")),
+            "other arithmetic": replace(pin, arithmetic="another"),
+        }.items():
+            _refuses(ModelError, f"verify accepts {what}", backend.verify, folder, wrong, layers)
+            _refuses(ModelError, f"load accepts {what}", self._load, wrong, layers)
+        _refuses(ModelError, "pin accepts an unknown setting", backend.pin, folder, {"?": 1})
+        tokenizer = self._reference.tokenizer
+        _refuses(PromptError, "a lone surrogate is accepted", tokenizer.text, "\ud800")
+        for token in (-1, 1 << 32):
+            _refuses(PromptError, f"token {token} is accepted", tokenizer.ids, [token])
+
+    def trial(self, random: Random) -> None:
+        layers = self._pin.layers
+        cuts = random.sample(range(1, layers), random.randint(0, min(4, layers - 1)))
+        edges = itertools.pairwise([0, *sorted(cuts), layers])
+        slices = [self._load(self._pin, range(*edge)) for edge in edges]
+        for _ in range(2):
+            free = random.sample(range(self._blocks), self._blocks)
+            sessions: list[_Session] = []
+            for _ in range(random.randint(1, self._sessions)):
+                sessions.append(self._session(random, free, sessions))
+            while ready := [s for s in sessions if s.has_prefix and s.done < len(s.table)]:
+                self._step(random, slices, random.sample(ready, random.randint(1, len(ready))))
+            for session in sessions:
+                _require(session.tokens == session.expected_tokens, "tokens differ from reference")
+
+    def _session(self, random: Random, free: list[int], earlier: list[_Session]) -> _Session:
+        parent = random.choice([None, *earlier])
+        shared = 0
+        prompt, blocks = [], []
+        if parent:
+            shared = random.randint(0, min(len(parent.table), self._prompt_rows) // BLOCK_ROWS)
+            prompt = parent.table["token"][: shared * BLOCK_ROWS].tolist()
+            blocks = parent.blocks[:shared]
+        prompt += Random(random.getrandbits(32)).choices(
+            self._vocabulary, k=random.randint(1, self._prompt_rows)
+        )
+        options = Options(
+            max_tokens=random.randint(1, BLOCK_ROWS + 2),
+            ignore_eos=random.choice([False, True]),
+            seed=random.getrandbits(64),
+            temperature=random.choice([0, 0.7, 1.5]),
+            top_p=random.choice([0.5, 1]),
+        )
+        answer = list(self._reference.generate(prompt, options))
+        ids = prompt + [token for token, _, _ in answer[:-1]]
+        blocks += [free.pop() for _ in range(blocks_for(len(ids)) - shared)]
+        table = sequence_table(ids, options, blocks)
+        table["session"] = table["seat"] = len(earlier) + 1
+        table["flags"][len(prompt) - 1 :] = SAMPLE if options.ignore_eos else SAMPLE | MAY_END
+        rows = np.zeros((len(table), self._pin.row_bytes), np.uint8)
+        tokens = []
+        for at in range(len(table)):
+            tokens += self._whole.run([(table[at : at + 1], rows[at : at + 1])], 1)[0]
+        _require(
+            [token[:2] for token in tokens] == [token[:2] for token in answer],
+            "a prompt gives other tokens when it runs a row at a time",
+        )
+        return _Session(
+            table, blocks, rows, tokens, shared * BLOCK_ROWS, parent, shared * BLOCK_ROWS
+        )
+
+    def _step(self, random: Random, slices: list[Slice], sessions: list[_Session]) -> None:
+        """Run some rows of each session, grouped into batches."""
+        groups: list[list[tuple[_Session, slice]]] = [[]]
+        room = MAX_BATCH_ROWS
+        for session in sessions:
+            count = min(random.choice([1, 1, 3, 17, 64]), len(session.table) - session.done)
+            if count > room or (groups[-1] and random.random() < 0.3):
+                groups.append([])
+                room = MAX_BATCH_ROWS
+            groups[-1].append((session, slice(session.done, session.done + count)))
+            room -= count
+            session.done += count
+        tables = [np.concatenate([s.table[part] for s, part in group]) for group in groups]
+        batches = [(t, np.full((len(t), self._pin.row_bytes), 255, np.uint8)) for t in tables]
+        for table in tables:
+            table.flags.writeable = False
+        for model_slice in slices[:-1]:
+            _require(model_slice.run(batches, 1) == [[]] * len(groups), "an early slice samples")
+        results = slices[-1].run(batches, 1)
+        for group, (table, rows), tokens in zip(groups, batches, results, strict=True):
+            expected = np.concatenate([session.expected_rows[part] for session, part in group])
+            _require(np.array_equal(rows, expected), "a row's bits depend on its batch or split")
+            owners = table["session"][table["flags"] & SAMPLE > 0].tolist()
+            _require(len(tokens) == len(owners), "there is not one token for each SAMPLE row")
+            for session, _ in group:
+                own = session.table["session"][0]
+                session.tokens += itertools.compress(tokens, (owner == own for owner in owners))
+
+    def _load(self, pin: Pin, layers: range) -> Slice:
+        return self._backend.load(
+            self._folder, pin, layers, blocks=self._blocks, device="", settings={}
+        )
+
+
+def _require(holds: bool, fault: str) -> None:
+    if not holds:
+        raise ConformanceError(fault)
+
+
+def _refuses(
+    error: type[Exception], fault: str, call: Callable[..., object], *arguments: object
+) -> None:
+    try:
+        call(*arguments)
+    except error:
+        return
+    raise ConformanceError(fault)
+
+
+def main(arguments: Sequence[str] | None = None) -> None:
+    parser = argparse.ArgumentParser(description="Test the back end that serves a model folder.")
+    parser.add_argument("folder", metavar="MODEL_DIR", type=Path)
+    parser.add_argument("--trials", type=int, default=10, help="default: %(default)s")
+    args = parser.parse_args(arguments)
+    try:
+        conformance = Conformance(args.folder)
+        conformance.refusals()
+        for seed in range(args.trials):
+            print(f"trial {seed + 1} of {args.trials}", flush=True)
+            conformance.trial(Random(seed))
+    except RingserveError as error:
+        sys.exit(f"failed: {error}")
+    print("passed")
+
+
+if __name__ == "__main__":
+    main()
