@@ -15,7 +15,9 @@ from typing import Literal
 import msgspec
 
 from ringserve.errors import RingserveError
+from ringserve.files import write_durably
 
+SETTINGS_FILE = "cluster.json"
 Role = Literal["loader", "agent", "gateway", "operator"]
 
 
@@ -23,6 +25,9 @@ class Settings(msgspec.Struct, frozen=True):
     cluster_id: str
     loaders: tuple[str, ...]
     version: int = 1
+
+    def write(self, folder: Path) -> None:
+        write_durably(folder / SETTINGS_FILE, msgspec.json.format(msgspec.json.encode(self)))
 
 
 class Cluster:
@@ -34,7 +39,7 @@ class Cluster:
     @property
     def settings(self) -> Settings:
         """The settings on disk, or the last good ones while the file is unreadable."""
-        path = self.folder / "cluster.json"
+        path = self.folder / SETTINGS_FILE
         try:
             self._settings = msgspec.json.decode(path.read_bytes(), type=Settings)
         except (OSError, msgspec.DecodeError) as error:

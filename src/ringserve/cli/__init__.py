@@ -10,18 +10,27 @@ import os
 import sys
 
 from ringserve import __version__
+from ringserve.cli.terminal import plain
 from ringserve.errors import RingserveError
 
 COMMANDS = {
     "up": "run a whole cluster on this machine",
     "init": "create a cluster's journal and credentials",
     "recover": "rebuild a lost journal from the agents",
+    "credentials": "export or rotate the cluster's credentials",
     "loader": "run a loader",
     "agent": "run a host's agent",
     "gateway": "run an HTTP gateway",
+    "plan": "write a plan from a table of hosts",
     "check": "validate a plan and compare it with the running one",
     "load": "journal a plan and place it",
     "unload": "retire one generation",
+    "promote": "let a canary replace the older generations, or change its share",
+    "abort": "end a canary",
+    "rollback": "load an earlier plan and its weights again",
+    "drain": "take hosts or rings out for maintenance",
+    "undrain": "put hosts or rings back into service",
+    "forget": "stop waiting for a node that is gone for good",
     "status": "show loads, stages and what is wrong",
     "history": "list every load",
     "usage": "report the rows that stages have run",
@@ -30,6 +39,7 @@ COMMANDS = {
     "reference": "answer requests in one process, with no ring",
     "chat": "talk to the model in a terminal",
     "bench": "run a benchmark workload",
+    "drill": "inject faults under load, and check every promise",
 }
 
 
@@ -45,10 +55,14 @@ def main() -> None:
             module = importlib.import_module(f"{__name__}.{name.replace('-', '_')}")
             module.add_arguments(command)
             command.set_defaults(run=module.run)
-    args = parser.parse_args()
     try:
+        args = parser.parse_args()
         args.run(args)
-    except RingserveError as error:
-        sys.exit(f"ringserve: {error}")
+    except BrokenPipeError:
+        # The reader, such as `head`, has had enough. Python would flush again at exit.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        sys.exit(141)
+    except (RingserveError, OSError) as error:
+        sys.exit("\n".join(map(plain, f"ringserve: {error}".split("\n"))))
     except KeyboardInterrupt:
         sys.exit(130)

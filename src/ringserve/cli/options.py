@@ -2,7 +2,39 @@
 
 import argparse
 import os
+import socket
+from collections.abc import Callable
 from pathlib import Path
+
+from ringserve.errors import RingserveError
+from ringserve.plan.values import read_name
+from ringserve.protocol.handshake import split_address
+
+
+def whole_number(low: int, high: int) -> Callable[[str], int]:
+    def number(text: str) -> int:
+        if not text.strip().isdecimal() or not low <= int(text) <= high:
+            raise argparse.ArgumentTypeError(f"expected {low} to {high}, not {text!r}")
+        return int(text)
+
+    return number
+
+
+def name(text: str) -> str:
+    return read_name(text, "command line")
+
+
+def names(text: str) -> list[str]:
+    return [name(part) for part in text.split(",") if part.strip()]
+
+
+def addresses(text: str) -> list[str]:
+    parts = [part.strip() for part in text.split(",")]
+    for part in parts:
+        host, port = split_address(part)
+        if not port or host in ("0.0.0.0", "::"):
+            raise RingserveError(f"{part!r} is not an address that others can dial")
+    return parts
 
 
 def add_cluster(parser: argparse.ArgumentParser) -> None:
@@ -19,10 +51,15 @@ def add_json(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--json", action="store_true", help="print one JSON object")
 
 
-def add_node(parser: argparse.ArgumentParser, *, listen: str) -> None:
+def add_node(parser: argparse.ArgumentParser, *, listen: str, default_name: str = "") -> None:
     """Add the options of every long-running node."""
     add_cluster(parser)
-    parser.add_argument("--name", required=True, help="this node's name, unique in its role")
+    parser.add_argument(
+        "--name",
+        type=name,
+        default=default_name or socket.gethostname(),
+        help="this node's name, unique in its role (default: %(default)s)",
+    )
     parser.add_argument(
         "--listen", metavar="HOST:PORT", default=listen, help="default: %(default)s"
     )

@@ -1,0 +1,133 @@
+"""What the commands that change a cluster have in common."""
+
+import argparse
+import secrets
+from typing import TypedDict
+
+from ringserve.backends.interface import Pin
+from ringserve.cli import options
+from ringserve.cli.client import Client, whoami
+from ringserve.cli.terminal import listed, say, show_result
+from ringserve.errors import RingserveError
+from ringserve.plan.schema import Plan
+from ringserve.protocol.operator import Fetched, GetLoad, Save, Saved, Settled, Unloaded, Wait
+
+MAX_REASON_CHARACTERS = 500
+
+
+class Signature(TypedDict, total=False):
+    by: str
+    reason: str
+    if_generation: int | None
+
+
+def add_change(parser: argparse.ArgumentParser) -> None:
+    options.add_cluster(parser)
+    options.add_json(parser)
+    parser.add_argument("--reason", type=_reason, default="", help="why, for the history")
+    parser.add_argument(
+        "--if-generation",
+        type=generation,
+        metavar="N",
+        help="refuse unless N is the newest live generation (0: none is live)",
+    )
+
+
+def add_no_wait(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--no-wait", action="store_true", help="return once the change is saved")
+
+
+def add_held(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "generation", type=generation, nargs="?", help="default: the load that is held"
+    )
+
+
+def generation(text: str) -> int:
+    return options.whole_number(0, 2**63 - 1)(text)
+
+
+def percent(text: str) -> float:
+    """Read "5%" as 0.05. A bare number could mean either, so only 0 may go without the sign."""
+    number, sign, rest = text.strip().partition("%")
+    try:
+        share = float(number) / 100
+    except ValueError:
+        share = -1
+    if not 0 <= share <= 1 or rest or (share and not sign):
+        raise argparse.ArgumentTypeError(f"expected a share from 0% to 100%, such as 5%: {text!r}")
+    return share
+
+
+def _reason(text: str) -> str:
+    if len(text) > MAX_REASON_CHARACTERS:
+        raise argparse.ArgumentTypeError(f"at most {MAX_REASON_CHARACTERS} characters")
+    return text.encode(errors="replace").decode()
+
+
+def signature(args: argparse.Namespace) -> Signature:
+    return {"by": whoami(), "reason": args.reason, "if_generation": args.if_generation}
+
+
+def new_save(
+    client: Client,
+    plan: Plan,
+    pin: Pin,
+    signed: Signature,
+    *,
+    force: bool = False,
+    share: float | None = None,
+) -> Save:
+    load_id = 1 + secrets.randbelow(2**63 - 1)
+    return Save(load_id, plan, pin, force, share, client.highest_generation + 1, **signed)
+
+
+def held_generation(client: Client, args: argparse.Namespace) -> int:
+    if args.generation is not None:
+        return int(args.generation)
+    load = client.call(GetLoad("newest"), Fetched).load
+    if load is None or load.share is None:
+        raise RingserveError("no load is held; `ringserve load PLAN --hold 5%` starts a canary")
+    return load.generation
+
+
+def see_through(client: Client, args: argparse.Namespace, saved: Saved, done: str) -> None:
+    """Report a change that is saved, and unless told not to, wait until it has taken effect."""
+    result: dict[str, object] = {"generation": saved.generation}
+    name = f"generation {saved.generation}"
+    news = f"{name} already has this plan and these weights" if saved.joined else f"{name} {done}"
+    if args.no_wait:
+        show_result(args.json, result, news)
+        return
+    say(news)
+    try:
+        settled = client.call(Wait(saved.generation), Settled)
+    except KeyboardInterrupt:
+        say(f"stopped waiting, but {name} goes on: `ringserve status` follows it")
+        raise
+    lines = [f"{name} is serving"]
+    if settled.held:
+        result["held"] = True
+        lines = [f"{name} is held as a canary; `ringserve promote` or `ringserve abort` ends that"]
+    if settled.missing_rings:
+        result["missing_rings"] = settled.missing_rings
+        lines.append(f"placed once their hosts return: {listed(settled.missing_rings)}")
+    if settled.unconfirmed_hosts:
+        result["unconfirmed_hosts"] = settled.unconfirmed_hosts
+    show_result(args.json, result, *lines, *_unconfirmed(settled.unconfirmed_hosts))
+
+
+def show_unloaded(args: argparse.Namespace, unloaded: Unloaded) -> None:
+    hosts = unloaded.unconfirmed_hosts
+    show_result(
+        args.json,
+        {"generation": unloaded.generation, "unconfirmed_hosts": hosts},
+        f"generation {unloaded.generation} is retired",
+        *_unconfirmed(hosts),
+    )
+
+
+def _unconfirmed(hosts: tuple[str, ...]) -> list[str]:
+    if not hosts:
+        return []
+    return [f"not yet confirmed by {listed(hosts)}: the retired stages there stop at next contact"]

@@ -1,0 +1,129 @@
+"""The operator's link to the loader.
+
+Every request is safe to repeat, so a lost link is dialled again and the request resent. A change
+that may have reached a loader is always seen through, since its outcome would be unknown otherwise.
+"""
+
+import asyncio
+import getpass
+import os
+import socket
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from ringserve.cli.terminal import say
+from ringserve.cluster import Cluster
+from ringserve.errors import RingserveError
+from ringserve.files import write_durably
+from ringserve.protocol.control import SILENT_S
+from ringserve.protocol.handshake import Identity, LinkError
+from ringserve.protocol.link import REDIAL_S, Link, dial_loader
+from ringserve.protocol.operator import (
+    Change,
+    Failure,
+    LoaderToOperator,
+    OperatorToLoader,
+    Progress,
+    Saved,
+    Status,
+)
+
+PATIENCE_S = 6.0
+"""How long a command that does not wait gives the loader: enough for a standby to take over."""
+QUIET_S = 1.0
+"""A shorter wait for the loader is not worth a mention."""
+INCURABLE = ("wire version", "another cluster", "credential", "certificate")
+"""Words of the handshake's refusals that no amount of waiting will change."""
+
+T = TypeVar("T")
+_DECODER = msgspec.msgpack.Decoder(LoaderToOperator)
+
+
+class NoLoaderError(RingserveError):
+    """No loader answered in time."""
+
+
+def whoami() -> str:
+    try:
+        user = os.environ.get("SUDO_USER") or getpass.getuser()
+    except (KeyError, OSError):
+        user = f"uid {os.getuid()}"
+    return f"{user}@{socket.gethostname()}"
+
+
+class Client:
+    def __init__(
+        self, folder: Path, *, patient: bool = False, tell: Callable[[str], None] = say
+    ) -> None:
+        """A patient client waits for a loader for as long as it takes, and says so."""
+        self.cluster = Cluster(folder)
+        self.cluster.tls("operator", server=False)
+        self._identity = Identity(self.cluster, "operator", whoami())
+        self._patient, self._tell, self._told = patient, tell, ""
+        self._highest = self.cluster.folder / "highest-generation"
+
+    @property
+    def highest_generation(self) -> int:
+        """The highest that this folder has seen. It outlives a journal that is lost or restored."""
+        try:
+            return int(self._highest.read_text())
+        except (OSError, ValueError):
+            return 0
+
+    def call(self, request: OperatorToLoader, answer: type[T]) -> T:
+        return asyncio.run(self.ask(request, answer))
+
+    async def ask(self, request: OperatorToLoader, answer: type[T]) -> T:
+        give_up_at = asyncio.get_running_loop().time() + PATIENCE_S
+        while True:
+            link = await self._connect(give_up_at)
+            self._patient |= isinstance(request, Change)
+            try:
+                link.send(request)
+                while isinstance(reply := await link.receive(_DECODER, SILENT_S), Progress):
+                    self._report(reply.text)
+                break
+            except LinkError as error:
+                self._report(f"waiting for a loader: {error}")
+            finally:
+                link.abort()
+            await asyncio.sleep(REDIAL_S)
+            if self._patient:
+                give_up_at = asyncio.get_running_loop().time() + PATIENCE_S
+        if isinstance(reply, Failure):
+            raise RingserveError(reply.message)
+        if isinstance(reply, Saved | Status):
+            self._note(reply.generation if isinstance(reply, Saved) else reply.highest_generation)
+        if not isinstance(reply, answer):
+            raise RingserveError(f"the loader gave an unexpected answer: {type(reply).__name__}")
+        return reply
+
+    async def _connect(self, give_up_at: float) -> Link:
+        causes: dict[str, None] = {}
+        dialling = asyncio.create_task(dial_loader(self._identity, "operator", causes.setdefault))
+        try:
+            while not (await asyncio.wait([dialling], timeout=QUIET_S))[0]:
+                addresses = ", ".join(self.cluster.settings.loaders)
+                why = "; ".join(sorted(causes)) or f"no answer from {addresses}"
+                waits = self._patient and not any(word in why.lower() for word in INCURABLE)
+                if waits:
+                    self._report(f"waiting for a loader: {why}")
+                elif asyncio.get_running_loop().time() >= give_up_at:
+                    raise NoLoaderError(f"no loader answers: {why}")
+            return dialling.result()
+        finally:
+            dialling.cancel()
+
+    def _report(self, text: str) -> None:
+        if text and text != self._told:
+            self._told = text
+            self._tell(text)
+
+    def _note(self, generation: int) -> None:
+        if generation > self.highest_generation:
+            with suppress(OSError):
+                write_durably(self._highest, b"%d\n" % generation)

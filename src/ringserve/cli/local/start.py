@@ -1,0 +1,110 @@
+"""Brings a local cluster's folder, and then its load, to the point where it serves."""
+
+import asyncio
+import fcntl
+import hashlib
+import http.client
+import os
+from pathlib import Path
+
+import msgspec
+
+from ringserve.backends.interface import Pin
+from ringserve.cli.changes import new_save
+from ringserve.cli.client import Client, whoami
+from ringserve.cli.init import create_cluster
+from ringserve.cli.local.layout import Memory
+from ringserve.cli.local.ports import HOST
+from ringserve.cli.local.processes import Node
+from ringserve.cli.terminal import say
+from ringserve.cluster import SETTINGS_FILE, Cluster, Settings
+from ringserve.errors import RingserveError
+from ringserve.plan.schema import Plan
+from ringserve.protocol.operator import Fetched, GetLoad, GetStatus, Saved, Settled, Status, Wait
+
+POLL_S = 0.1
+EXPLAIN_S = 15.0
+"""How often a start that drags on says what it is waiting for."""
+STRAGGLER_S = 30.0
+"""Once some ring serves, how long a resumed cluster's other rings are waited for."""
+
+
+def lock_folder(folder: Path) -> None:
+    """Hold the folder until this process ends."""
+    try:
+        fcntl.flock(os.open(folder, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise RingserveError(
+            f"another `ringserve up` is running on {folder}; stop it, or pass another --cluster"
+        ) from None
+
+
+def refuse_foreign(folder: Path) -> None:
+    if (folder / SETTINGS_FILE).exists():
+        for address in Cluster(folder).settings.loaders:
+            if not address.startswith(f"{HOST}:"):
+                raise RingserveError(
+                    f"{folder} belongs to a cluster whose loader is at {address}; "
+                    "give `up` a folder of its own with --cluster"
+                )
+
+
+def settle_folder(folder: Path, nodes: list[Node], store: str | None) -> None:
+    """Create the cluster, or point the one that is there at these loaders."""
+    loaders = [node for node in nodes if node.role == "loader"]
+    addresses = tuple(node.address for node in loaders)
+    if (folder / SETTINGS_FILE).exists():
+        Settings(Cluster(folder).id, addresses).write(folder)
+    else:
+        state_dir = Path(loaders[0].state_dir)
+        state_dir.mkdir(mode=0o700, exist_ok=True)
+        create_cluster(folder, store or state_dir, addresses)
+
+
+async def load_or_resume(client: Client, memory: Memory, given: tuple[Plan, Pin] | None) -> None:
+    """The journal wins over the plan that `up` loaded last time, since later loads replaced it."""
+    live = (await client.ask(GetLoad("newest"), Fetched)).load
+    digest = hashlib.sha256(msgspec.msgpack.encode(given, order="sorted")).hexdigest()
+    if given is None or (live and digest == memory.plan):
+        if live:
+            say(f"resuming generation {live.generation} from the journal")
+        return
+    save = new_save(client, *given, {"by": whoami(), "reason": "ringserve up"})
+    generation = (await client.ask(save, Saved)).generation
+    say(f"generation {generation} is saved")
+    await client.ask(Wait(generation), Settled)
+    memory.plan = digest
+    memory.write(client.cluster.folder)
+
+
+async def wait_until_serving(client: Client, nodes: list[Node]) -> Status:
+    """Wait for every node to join, and then for the rings and gateways, unless none is loaded."""
+    clock = asyncio.get_running_loop().time
+    expected = {(node.role, node.name) for node in nodes if node.role != "loader"}
+    gateways = [node.address for node in nodes if node.role == "gateway"]
+    explain_at, enough_at = clock() + EXPLAIN_S, None
+    while True:
+        status = await client.ask(GetStatus(), Status)
+        if expected <= {(row.role, row.name) for row in status.nodes if row.connected}:
+            if not status.rings:
+                return status
+            if await asyncio.to_thread(all, map(_healthy, gateways)):
+                enough_at = enough_at or clock() + STRAGGLER_S
+                serving = (row.healthy for row in status.rings if row.state == "serving")
+                if all(serving) or clock() > enough_at:
+                    return status
+        if clock() > explain_at:
+            explain_at = clock() + EXPLAIN_S
+            say(f"waiting: {status.problems[0].text if status.problems else 'nodes are starting'}")
+        await asyncio.sleep(POLL_S)
+
+
+def _healthy(address: str) -> bool:
+    connection = http.client.HTTPConnection(address, timeout=1)
+    try:
+        connection.request("GET", "/health")
+        return connection.getresponse().status == 200
+    except (OSError, http.client.HTTPException):
+        return False
+    finally:
+        connection.close()

@@ -1,0 +1,34 @@
+"""`ringserve slow`: set the stand-in's slowdown at one place."""
+
+import argparse
+
+from ringserve.cli import options
+from ringserve.cli.client import Client
+from ringserve.cli.terminal import show_result
+from ringserve.errors import RingserveError
+from ringserve.protocol.operator import Done, Slow
+
+MAX_FACTOR = 1_000_000
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--ring", type=options.name, required=True)
+    parser.add_argument(
+        "--stage", type=options.whole_number(0, 2**31), required=True, help="its index, from 0"
+    )
+    parser.add_argument("--factor", type=float, required=True, help="1 undoes a slowdown")
+    options.add_cluster(parser)
+    options.add_json(parser)
+
+
+def run(args: argparse.Namespace) -> None:
+    if not 0 < args.factor <= MAX_FACTOR:
+        raise RingserveError(f"--factor must be above 0 and at most {MAX_FACTOR:,}")
+    note = Client(args.cluster).call(Slow(args.ring, args.stage, args.factor), Done).note
+    speed = "at its own speed" if args.factor == 1 else f"{args.factor:g} times slower"
+    show_result(
+        args.json,
+        {"ring": args.ring, "stage": args.stage, "factor": args.factor},
+        f"ring {args.ring} stage {args.stage} runs {speed}",
+        *note.splitlines(),
+    )

@@ -1,0 +1,176 @@
+"""`ringserve status`: what is wrong first, and then loads, rings, stages and nodes."""
+
+import argparse
+import shutil
+import sys
+import time
+from collections import Counter, defaultdict
+
+from msgspec.structs import asdict
+
+from ringserve.cli import options
+from ringserve.cli.client import Client, NoLoaderError
+from ringserve.cli.terminal import count, listed, show, show_result, table, when
+from ringserve.errors import RingserveError
+from ringserve.protocol.operator import GetStatus, LoadRow, NodeRow, RingRow, StageRow, Status
+
+MAX_ROWS = 24
+"""A longer table shows only the rows that need attention."""
+MAX_PROBLEMS = 12
+WATCH_S = 1.0
+CLEAR_SCREEN = "\x1b[H\x1b[2J"
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--watch", action="store_true", help="refresh every second, until Ctrl-C")
+    parser.add_argument("--all", action="store_true", help="list every ring, stage and node")
+    parser.add_argument("--ring", type=options.name, help="list this ring's stages alone")
+    options.add_cluster(parser)
+    options.add_json(parser)
+
+
+def run(args: argparse.Namespace) -> None:
+    if args.watch and args.json:
+        raise RingserveError("--json prints one object, so it cannot go with --watch")
+    client = Client(args.cluster)
+    if not args.watch:
+        status = client.call(GetStatus(), Status)
+        show_result(args.json, asdict(status), *render(status, args.all, args.ring))
+        return
+    while True:
+        try:
+            lines = render(client.call(GetStatus(), Status), args.all, args.ring)
+        except NoLoaderError as error:
+            lines = [str(error), "Rings and gateways go on serving without one."]
+        lines = [when(time.time()), *lines, ""]
+        if sys.stdout.isatty():
+            width, height = shutil.get_terminal_size()
+            lines = [line[:width] for line in lines[: height - 1]]
+            print(CLEAR_SCREEN, end="")
+        show(*lines)
+        time.sleep(WATCH_S)
+
+
+def render(status: Status, everything: bool, ring: str | None) -> list[str]:
+    rings = [row for row in status.rings if ring in (None, row.ring)]
+    stages = [row for row in status.stages if ring in (None, row.ring)]
+    if ring and not rings:
+        known = listed(sorted({row.ring for row in status.rings})) or "none"
+        raise RingserveError(f"no ring is named {ring}; the rings are: {known}")
+    sections = [
+        _problems(status, everything),
+        _loads(status, everything),
+        _rings(rings, stages, everything),
+        _stages(stages, everything or ring is not None),
+        _nodes(status, everything),
+    ]
+    return [line for section in sections if section for line in ("", *section)][1:]
+
+
+def _problems(status: Status, everything: bool) -> list[str]:
+    texts = [problem.text for problem in status.problems]
+    lines = [f"{count(len(texts), 'problem')}:" if texts else "No problems."]
+    lines += [f"  - {text}" for text in (texts if everything else texts[:MAX_PROBLEMS])]
+    if len(lines) <= len(texts):
+        lines.append(f"  and {len(texts) - MAX_PROBLEMS:,} more (--all lists them)")
+    if status.progress:
+        lines.append(f"Under way: {status.progress}")
+    return lines
+
+
+def _loads(status: Status, everything: bool) -> list[str]:
+    def state(row: LoadRow) -> str:
+        held = row.share is not None and row.state in ("placing", "serving")
+        return f"{row.state}, held at {(row.share or 0) * 100:g}%" if held else row.state
+
+    return table(
+        ("GENERATION", "STATE", "NAME", "MODEL", "OUTCOME"),
+        (
+            (row.generation, state(row), row.name, row.model, row.outcome)
+            for row in status.loads
+            if everything or row.state not in ("retired", "failed") or row is status.loads[-1]
+        ),
+    ) or ["Nothing is loaded: `ringserve load PLAN` starts a model."]
+
+
+def _rings(rings: list[RingRow], stages: list[StageRow], everything: bool) -> list[str]:
+    ready: dict[tuple[int, str], list[bool]] = defaultdict(list)
+    for stage in stages:
+        ready[stage.generation, stage.ring].append(stage.state == "ready")
+
+    def state(row: RingRow) -> str:
+        down = row.state in ("serving", "draining") and not row.healthy
+        return row.state + (", DOWN" if down else "") + (", drained" if row.drained else "")
+
+    def cells(row: RingRow) -> tuple[object, ...]:
+        own = ready[row.generation, row.ring]
+        return (
+            *(row.ring, row.generation, state(row), f"{sum(own)}/{len(own)}" if own else ""),
+            *(row.running, row.waiting, f"{row.lap_s * 1000:.0f} ms", f"{row.cache_used:.0%}"),
+        )
+
+    summary = []
+    if not everything and len(rings) > MAX_ROWS:
+        running, waiting = sum(row.running for row in rings), sum(row.waiting for row in rings)
+        summary = [
+            f"{_tally('ring', [state(row) for row in rings])}; "
+            f"{count(running, 'session')} running, {waiting:,} waiting"
+        ]
+        odd = [row for row in rings if state(row) not in ("serving", "waiting")]
+        rings = sorted(odd, key=lambda row: "DOWN" not in state(row))[:MAX_ROWS]
+    header = ("RING", "GENERATION", "STATE", "READY", "RUNNING", "WAITING", "TOKEN GAP", "CACHE")
+    return summary + table(header, map(cells, rings))
+
+
+def _stages(stages: list[StageRow], everything: bool) -> list[str]:
+    def state(row: StageRow) -> str:
+        return f"{row.state}, SLOW" if row.slow else row.state
+
+    def cells(row: StageRow) -> tuple[object, ...]:
+        return (
+            *(row.ring, row.generation, row.index, row.host, row.layers, state(row)),
+            *(row.pid or "", f"{row.busy:.0%}", row.queued_rows, row.error),
+        )
+
+    summary = []
+    if not everything and len(stages) > MAX_ROWS:
+        tally = _tally("stage", [state(row) for row in stages])
+        summary = [f"{tally} (--ring NAME or --all lists them)"]
+        odd = [row for row in stages if state(row) not in ("ready", "starting") or row.error]
+        # A suspended stage is only waiting for the one that is at fault.
+        stages = sorted(odd, key=lambda row: row.state == "suspended")[: MAX_ROWS // 2]
+    header = ("RING", "GENERATION", "STAGE", "HOST", "LAYERS", "STATE", "PID", "BUSY", "QUEUED")
+    return summary + table((*header, "ERROR"), map(cells, stages))
+
+
+def _nodes(status: Status, everything: bool) -> list[str]:
+    def state(row: NodeRow) -> str:
+        return ("up" if row.connected else "SILENT") + (", drained" if row.drained else "")
+
+    def summary(role: str) -> str:
+        return _tally(role, [state(row) for row in status.nodes if row.role == role])
+
+    odd = [
+        row
+        for row in status.nodes
+        if everything or state(row) != "up" or row.version != status.version
+    ]
+    return [
+        f"{summary('agent')}. {summary('gateway')}. "
+        f"Loader {status.loader!r} leads in term {status.term}, on ringserve {status.version}.",
+        *table(
+            ("ROLE", "NAME", "ADDRESS", "STATE", "VERSION"),
+            (
+                (row.role, row.name, row.address, state(row), row.version)
+                for row in (odd if everything else odd[:MAX_ROWS])
+            ),
+        ),
+    ]
+
+
+def _tally(noun: str, states: list[str]) -> str:
+    parts = [
+        f"{number:,} {state.replace(', ', ' and ')}"
+        for state, number in Counter(states).most_common()
+    ]
+    return count(len(states), noun) + (f": {', '.join(parts)}" if parts else "")

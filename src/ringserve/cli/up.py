@@ -1,0 +1,167 @@
+"""`ringserve up`: run a whole cluster on this machine, each node a process of its own."""
+
+import argparse
+import asyncio
+import json
+import shlex
+import signal
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from ringserve.backends.interface import Pin
+from ringserve.cli import options
+from ringserve.cli.client import Client
+from ringserve.cli.local import start
+from ringserve.cli.local.example import write_example
+from ringserve.cli.local.layout import Memory, lay_out
+from ringserve.cli.local.processes import Node, Processes
+from ringserve.cli.terminal import count, say, show_result
+from ringserve.errors import RingserveError
+from ringserve.files import write_durably
+from ringserve.node import raise_file_limit
+from ringserve.plan.file import read_plan
+from ringserve.plan.schema import Plan
+from ringserve.protocol.operator import Status
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "plan", type=Path, nargs="?", metavar="PLAN", help="default: the Tessaly example"
+    )
+    parser.add_argument(
+        "--port",
+        type=options.whole_number(0, 65535),
+        default=8000,
+        metavar="P",
+        help="the first gateway's port; 0 picks free ones (default: %(default)s)",
+    )
+    parser.add_argument(
+        "--gateways", type=options.whole_number(1, 256), metavar="N", help="default: 1"
+    )
+    parser.add_argument(
+        "--spare-hosts",
+        type=options.names,
+        default=[],
+        metavar="A,B",
+        help="also start agents for these hosts, for later plans",
+    )
+    parser.add_argument(
+        "--api-keys", type=Path, metavar="FILE", help='TOML, with one `tenant = "key"` a line'
+    )
+    parser.add_argument("--store", metavar="URL", help="keep the journal in this PostgreSQL")
+    parser.add_argument(
+        "--loaders",
+        type=options.whole_number(1, 16),
+        metavar="N",
+        help="with --store: one leads and the others stand by (default: 1)",
+    )
+    options.add_cluster(parser)
+    options.add_json(parser)
+
+
+def run(args: argparse.Namespace) -> None:
+    given = read_plan(args.plan) if args.plan else None
+    folder = args.cluster.resolve()
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    start.lock_folder(folder)
+    start.refuse_foreign(folder)
+    (folder / "nodes.json").unlink(missing_ok=True)
+    memory = Memory.read(folder)
+    memory.store = args.store or memory.store
+    memory.api_keys = str(args.api_keys.absolute()) if args.api_keys else memory.api_keys
+    memory.example &= given is None
+    if memory.example:
+        given = read_plan(write_example(folder))
+    raise_file_limit()
+    hosts = [host for ring in given[0].rings for host in ring.hosts] if given else []
+    nodes, reservations = lay_out(args, folder, memory, hosts)
+    start.settle_folder(folder, nodes, memory.store)
+    memory.write(folder)
+    try:
+        asyncio.run(_supervise(args, folder, memory, nodes, given))
+    finally:
+        (folder / "nodes.json").unlink(missing_ok=True)
+        for reservation in reservations:
+            reservation.close()
+
+
+async def _supervise(
+    args: argparse.Namespace,
+    folder: Path,
+    memory: Memory,
+    nodes: list[Node],
+    given: tuple[Plan, Pin] | None,
+) -> None:
+    loop = asyncio.get_running_loop()
+    stop, hurry = asyncio.Event(), asyncio.Event()
+    early_deaths: list[str] = []
+
+    async def come_up() -> None:
+        try:
+            client = Client(folder, patient=True)
+            await start.load_or_resume(client, memory, given)
+            _announce(args, folder, memory, nodes, await start.wait_until_serving(client, nodes))
+        except Exception:
+            stop.set()
+            raise
+
+    def ended(node: Node, code: int) -> None:
+        if code < 0:
+            news = f"{node} was ended by signal {-code} ({signal.strsignal(-code)})"
+        else:
+            news = f"{node} exited with status {code}" + (f": {node.last_words()}" if code else "")
+        if coming_up.done():
+            with suppress(OSError):
+                say(f"{news}; its argv in nodes.json restarts it")
+        else:
+            early_deaths.append(f"{news} (its log is {node.log})")
+            stop.set()
+
+    for number in (signal.SIGINT, signal.SIGTERM):
+        loop.add_signal_handler(number, lambda: (hurry if stop.is_set() else stop).set())
+    processes = Processes(ended)
+    coming_up = asyncio.create_task(come_up())
+    try:
+        roles = [node.role for node in nodes]
+        counts = ", ".join(count(roles.count(role), role) for role in dict.fromkeys(roles))
+        say(f"starting {counts}; their logs are under {folder}")
+        for node in nodes:
+            processes.start(node)
+        await stop.wait()
+    finally:
+        coming_up.cancel()
+        await processes.stop(hurry)
+    if early_deaths:
+        raise RingserveError(early_deaths[0])
+    with suppress(asyncio.CancelledError):
+        await coming_up
+
+
+def _announce(
+    args: argparse.Namespace, folder: Path, memory: Memory, nodes: list[Node], status: Status
+) -> None:
+    urls = [f"http://{node.address}" for node in nodes if node.role == "gateway"]
+    listing = {"gateways": urls, "nodes": nodes}
+    write_durably(folder / "nodes.json", msgspec.json.format(msgspec.json.encode(listing)))
+    serving = [row for row in status.loads if row.state in ("serving", "draining")]
+    if not serving:
+        show_result(args.json, listing, "Nothing is loaded: `ringserve load PLAN` starts a model.")
+        return
+    body = {
+        "model": serving[-1].name,
+        "messages": [{"role": "user", "content": "Hello"}],
+        "max_tokens": 16,
+    }
+    key = ' -H "Authorization: Bearer $KEY"' if memory.api_keys else ""
+    show_result(
+        args.json,
+        listing,
+        f"Generation {serving[-1].generation} of {serving[-1].name} is serving at "
+        f"{', '.join(urls)}. Ctrl-C stops everything.",
+        f"Try it, with a KEY from {memory.api_keys}:" if key else "Try it:",
+        "",
+        f"curl {urls[0]}/v1/chat/completions{key} -H 'Content-Type: application/json' "
+        f"-d {shlex.quote(json.dumps(body))}",
+    )

@@ -1,0 +1,50 @@
+"""Reads a plan file, and pins the model that it names."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from ringserve.backends.interface import Pin
+from ringserve.backends.registry import backend_for, resolve_model
+from ringserve.errors import RingserveError
+from ringserve.plan.parse import check_depth, own_settings, parse_plan, parse_toml
+from ringserve.plan.schema import Plan
+from ringserve.plan.values import PlanError
+
+MAX_FILE_BYTES = 4 << 20
+
+
+@contextmanager
+def naming(path: Path) -> Iterator[None]:
+    """Put the file's name before any refusal."""
+    try:
+        yield
+    except RingserveError as error:
+        raise PlanError(f"{path}: {error}") from error
+
+
+def read_file(path: Path) -> str:
+    try:
+        with path.open("rb") as file:
+            data = file.read(MAX_FILE_BYTES + 1)
+        if len(data) > MAX_FILE_BYTES:
+            raise PlanError(f"the file is over the limit of {MAX_FILE_BYTES >> 20} MiB")
+        return data.decode("utf-8-sig")
+    except OSError as error:
+        raise PlanError(f"cannot read the file: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise PlanError(f"byte {error.start} is not UTF-8; save the file as UTF-8") from error
+
+
+def read_plan(path: Path) -> tuple[Plan, Pin]:
+    with naming(path):
+        written = parse_plan(parse_toml(read_file(path)))
+        folder = resolve_model(written.model, path.absolute().parent)
+        backend = backend_for(folder)
+        settings = own_settings(written.settings, backend.settings_table)
+        plan = replace(written, model=str(folder), settings=settings)
+        pin = backend.pin(folder, settings)
+        check_depth(plan, pin.layers)
+    return plan, pin
