@@ -138,7 +138,7 @@ class Fault(Struct, frozen=True, tag=True):
     """Such as kill, pause, cut, wipe, old-disk, power-loss or slow."""
     role: Literal["loader", "agent", "gateway", "stage", "store"]
     name: str
-    """The node's name. For a stage, its host's."""
+    """The node's name. For a stage, its host's; for a gateway, its URL."""
 
 
 class Settled(Struct, frozen=True, tag=True):

@@ -242,10 +242,18 @@ class LocalCluster:
             self.resume(which)
 
     def _healed(self, node: Node) -> None:
-        faults, node.faults = node.faults, {}
-        self.history += [
-            Fault(at, now(), kind, node.role, node.name) for kind, at in faults.items()
-        ]
+        self.history += self._faults(node)
+        node.faults.clear()
+
+    def _faults(self, node: Node) -> list[Fault]:
+        name = node.name
+        if node.role == "gateway":
+            name = self.gateways[self.role("gateway").index(node)]
+        return [Fault(at, now(), kind, node.role, name) for kind, at in node.faults.items()]
+
+    def events(self) -> list[Event]:
+        """The history so far, with the faults that are still in force."""
+        return [*self.history, *(fault for node in self.nodes for fault in self._faults(node))]
 
     def logs(self, lines: int = 40) -> str:
         """The end of every log."""

@@ -1,0 +1,102 @@
+"""What follows from a history, worked out once for all the promises."""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import TypeVar
+
+from ringserve.proof.history import (
+    Event,
+    Exchange,
+    Fault,
+    LoadCommand,
+    Processes,
+    UnloadCommand,
+)
+from ringserve.proof.oracle import Oracle
+
+E = TypeVar("E", bound=Event)
+
+
+@dataclass(frozen=True)
+class Slack:
+    """Times that only a hang should exceed. They are no aims for speed."""
+
+    stop_s: float = 15
+    """For a host that is in touch with a loader to stop a retired stage."""
+    restart_s: float = 30
+    """For a restarted node to be back at work."""
+    skew_s: float = 0
+    """How far the clocks of merged histories may differ."""
+
+
+class Facts:
+    def __init__(self, events: Iterable[Event], oracle: Oracle, slack: Slack) -> None:
+        self.events = sorted(events, key=lambda event: event.at)
+        self.oracle, self.slack = oracle, slack
+        self.began_at = self.events[0].at if self.events else 0.0
+        self.exchanges = self.all(Exchange)
+        self.loads = self.all(LoadCommand)
+        self.unloads = self.all(UnloadCommand)
+        self.faults = self.all(Fault)
+        self.lists = self.all(Processes)
+        self.first_load: dict[int, LoadCommand] = {}
+        for load in self.loads:
+            if load.generation is not None:
+                self.first_load.setdefault(load.generation, load)
+        self.models = {generation: load.model for generation, load in self.first_load.items()}
+        """The weights of each generation. Promise 1 adds those whose `load` never told."""
+        self.requests = _requests(self.exchanges)
+        """Each request's exchanges: its first, and then its resends."""
+        self._retirements: dict[int, LoadCommand | UnloadCommand | None] = {}
+
+    def all(self, kind: type[E]) -> list[E]:
+        return [event for event in self.events if isinstance(event, kind)]
+
+    def retirement(self, generation: int) -> LoadCommand | UnloadCommand | None:
+        """The command that first reported the generation's end."""
+        if generation not in self._retirements:
+            commands: list[LoadCommand | UnloadCommand] = [
+                *(each for each in self.loads if each.complete and each.generation),
+                *(each for each in self.unloads if not each.error),
+            ]
+            self._retirements[generation] = min(
+                (each for each in commands if _retires(each, generation)),
+                key=lambda command: command.ended_at,
+                default=None,
+            )
+        return self._retirements[generation]
+
+    def retired_at(self, generation: int) -> float:
+        command = self.retirement(generation)
+        return command.ended_at + self.slack.skew_s if command else math.inf
+
+    def faults_during(self, start: float, end: float) -> list[Fault]:
+        """The faults that were in force at some time in the span, or had only just been healed."""
+        slack = self.slack
+        return [
+            fault
+            for fault in self.faults
+            if fault.at - slack.skew_s <= end
+            and start <= fault.ended_at + slack.skew_s + slack.restart_s * (fault.kind != "pause")
+        ]
+
+
+def _retires(command: LoadCommand | UnloadCommand, generation: int) -> bool:
+    if isinstance(command, UnloadCommand):
+        return command.generation == generation
+    return generation < (command.generation or 0)
+
+
+def _requests(exchanges: list[Exchange]) -> list[list[Exchange]]:
+    requests: list[list[Exchange]] = []
+    by_key: dict[tuple[str, str], list[Exchange]] = {}
+    for exchange in exchanges:
+        key = exchange.key
+        request = by_key.get((exchange.tenant, key)) if key else None
+        if request is None:
+            requests.append(request := [])
+        request.append(exchange)
+        if name := key or exchange.completion:
+            by_key[exchange.tenant, name] = request
+    return requests

@@ -1,0 +1,53 @@
+"""Promise 2, as far as the process list shows it: retired stages go, and current ones stay."""
+
+from ringserve.proof.check.facts import Facts
+from ringserve.proof.check.verdict import Verdict
+from ringserve.proof.history import Processes, StageProcess
+
+
+def check(facts: Facts, verdict: Verdict) -> None:
+    _retired_stages_stop(facts, verdict)
+    _current_stages_stay(facts, verdict)
+
+
+def _retired_stages_stop(facts: Facts, verdict: Verdict) -> None:
+    seen: set[StageProcess] = set()
+    convicted: set[StageProcess] = set()
+    for listing in facts.lists:
+        seen.update(listing.stages)
+        since = listing.at - facts.slack.stop_s
+        for stage in listing.stages:
+            if since <= facts.retired_at(stage.generation) or stage in convicted:
+                continue
+            command = facts.retirement(stage.generation)
+            out_of_touch = any(
+                fault.role in ("loader", "store") or fault.name == stage.host
+                for fault in facts.faults_during(since, listing.at)
+            )
+            if command and not out_of_touch:
+                convicted.add(stage)
+                why = f"{stage} still ran {listing.at - command.ended_at:.1f} s after it retired"
+                verdict.convict(2, "retired stage alive", why, command, listing)
+    if retired := sum(facts.retirement(stage.generation) is not None for stage in seen):
+        verdict.evidence[2]["retired stages"] = retired
+
+
+def _current_stages_stay(facts: Facts, verdict: Verdict) -> None:
+    """Once a load is complete, only a fault on its own host may cost a stage its process."""
+    complete_at = {load.generation: load.ended_at for load in facts.loads[::-1] if load.complete}
+    last: dict[tuple[int, str, int], tuple[StageProcess, Processes]] = {}
+    for listing in facts.lists:
+        for stage in listing.stages:
+            if listing.at < complete_at.get(stage.generation, listing.at + 1):
+                continue
+            place = stage.generation, stage.ring, stage.index
+            earlier, then = last.get(place, (stage, listing))
+            if earlier.pid != stage.pid and not any(
+                fault.name == stage.host and fault.kind != "slow"
+                for fault in facts.faults_during(then.at - facts.slack.stop_s, listing.at)
+            ):
+                why = f"{earlier} was replaced by pid {stage.pid}, with no fault on its host"
+                verdict.convict(2, "healthy stage disturbed", why, then, listing)
+            last[place] = stage, listing
+    if last:
+        verdict.evidence[2]["current stages"] = len(last)

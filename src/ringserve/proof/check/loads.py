@@ -1,0 +1,127 @@
+"""Promise 3: numbers are never reused, processes follow the plan, and unload is final."""
+
+from collections import Counter
+from itertools import combinations
+
+from ringserve.proof.check.facts import Facts
+from ringserve.proof.check.verdict import Verdict
+from ringserve.proof.history import LoadCommand, Processes, Settled, StageProcess
+
+Place = tuple[str, int, str]
+"""Ring, index and host."""
+
+
+def check(facts: Facts, verdict: Verdict) -> None:
+    _numbers(facts, verdict)
+    _unloads(facts, verdict)
+    _placement(facts, verdict)
+    for settled in facts.all(Settled):
+        _converged(facts, verdict, settled)
+
+
+def _places(load: LoadCommand) -> set[Place]:
+    return {
+        (ring.name, index, stage.host)
+        for ring in load.rings
+        for index, stage in enumerate(ring.stages)
+    }
+
+
+def _numbers(facts: Facts, verdict: Verdict) -> None:
+    told = [(load.generation, load) for load in facts.loads if load.generation is not None]
+    for (number, earlier), (later_number, later) in combinations(told, 2):
+        if number == later_number and (earlier.model, earlier.rings) != (later.model, later.rings):
+            why = f"generation {number} names two different loads"
+            verdict.convict(3, "generation reused", why, earlier, later)
+        elif later_number < number and earlier.ended_at + facts.slack.skew_s < later.at:
+            why = f"generation {later_number} was given out after {number}"
+            verdict.convict(3, "generation reused", why, earlier, later)
+    for number, load in told:
+        if (command := facts.retirement(number)) and load.at > facts.retired_at(number):
+            why = f"generation {number} was given out after it retired"
+            verdict.convict(3, "generation reused", why, command, load)
+        verdict.evidence[3]["loads"] += 1
+
+
+def _unloads(facts: Facts, verdict: Verdict) -> None:
+    for unload in facts.unloads:
+        verdict.evidence[3]["unloads"] += 1
+        if unload.error:
+            verdict.convict(3, "unload failed", repr(unload.error[-300:]), unload)
+            continue
+        after = unload.ended_at + facts.slack.skew_s
+        listing = next((each for each in facts.lists if each.at > after), None)
+        for stage in listing.stages if listing else ():
+            confirmed = stage.host not in unload.unconfirmed_hosts
+            if listing and stage.generation == unload.generation and confirmed:
+                why = f"{stage} is left on a host that was not named as unconfirmed"
+                verdict.convict(3, "stage left by unload", why, unload, listing)
+        for first, *_ in facts.requests if not unload.unconfirmed_hosts else ():
+            if first.generation == unload.generation and first.at > after and first.chunks:
+                why = f"generation {unload.generation} answered a request sent after its unload"
+                verdict.convict(3, "generation revived", why, unload, first)
+
+
+def _placement(facts: Facts, verdict: Verdict) -> None:
+    planned = {number: _places(load) for number, load in facts.first_load.items() if load.rings}
+    seen: set[StageProcess] = set()
+    doubled: set[tuple[int, str, int]] = set()
+    for listing in facts.lists:
+        verdict.evidence[3]["process lists"] += 1
+        counts = Counter((stage.generation, stage.ring, stage.index) for stage in listing.stages)
+        for place, count in counts.items():
+            if count > 1 and place not in doubled:
+                doubled.add(place)
+                why = f"{count} processes for generation, ring and index {place}"
+                verdict.convict(3, "duplicate stage", why, listing)
+        for stage in listing.stages:
+            # A stage whose agent has just died may have no host.
+            if stage not in seen and stage.host and stage.generation in planned:
+                seen.add(stage)
+                if (stage.ring, stage.index, stage.host) not in planned[stage.generation]:
+                    load = facts.first_load[stage.generation]
+                    verdict.convict(3, "misplaced stage", f"{stage} is not planned", load, listing)
+
+
+def _converged(facts: Facts, verdict: Verdict, settled: Settled) -> None:
+    verdict.evidence[3]["convergences"] += 1
+    for number in settled.serving:
+        if (command := facts.retirement(number)) and settled.at > facts.retired_at(number):
+            why = f"generation {number} is live after it retired"
+            verdict.convict(3, "generation revived", why, command, settled)
+    whole = _must_be_whole(facts, settled)
+    if whole and whole.generation not in settled.serving:
+        why = f"generation {whole.generation} was complete, and nothing replaced it"
+        verdict.convict(3, "load lost", why, whole, settled)
+    latest = {each.hosts: each for each in facts.lists if each.at <= settled.at}
+    if not latest:
+        return
+    stages = tuple(stage for listing in latest.values() for stage in listing.stages)
+    listing = Processes(settled.at, stages)
+    for stage in stages:
+        if stage.generation not in settled.serving:
+            verdict.convict(3, "stranded stage", f"{stage} is of no live load", listing, settled)
+    for number in settled.serving:
+        if load := facts.first_load.get(number):
+            found = {(s.ring, s.index, s.host) for s in stages if s.generation == number}
+            # A rollout that stopped part of the way leaves some rings, but no part of a ring.
+            rings = {ring for ring, _, _ in found}
+            wanted = {p for p in _places(load) if load is whole or p[0] in rings or not rings}
+            if missing := sorted(wanted - found):
+                why = f"generation {number} lacks {missing}"
+                verdict.convict(3, "missing stage", why, load, listing, settled)
+
+
+def _must_be_whole(facts: Facts, settled: Settled) -> LoadCommand | None:
+    """The newest complete load, unless another command may have taken some of it away."""
+    loads = [load for load in facts.loads if load.at < settled.at]
+    number = max((load.generation or 0 for load in loads if load.complete), default=0)
+    if not number:
+        return None
+    whole = facts.first_load[number]
+    unloaded = any(each.generation == number and each.at < settled.at for each in facts.unloads)
+    rivals = any(
+        load.ended_at > whole.at if load.generation is None else load.generation > number
+        for load in loads
+    )
+    return None if unloaded or rivals else whole

@@ -1,0 +1,112 @@
+"""Promise 5: each layer's rows, counted again from what the clients sent and got.
+
+A request that was answered ran at least the rows that its answer needs, less the cached ones. No
+request ran more than its whole prompt and answer, in any generation that it could have reached.
+The two bounds meet for a request with nothing cached, and for one that had a single attempt.
+"""
+
+from dataclasses import dataclass
+from itertools import pairwise
+
+from ringserve.proof.check.facts import Facts
+from ringserve.proof.check.verdict import Verdict
+from ringserve.proof.history import Exchange, UsageReport
+from ringserve.proof.oracle import max_tokens
+
+
+@dataclass(frozen=True)
+class _Share:
+    """What one request may have added to one generation."""
+
+    request: list[Exchange]
+    least: int
+    most: int
+    most_in_one_attempt: int
+
+
+def check(facts: Facts, verdict: Verdict) -> None:
+    for exchange in facts.exchanges:
+        counts = [chunk.tokens for chunk in exchange.chunks if chunk.tokens]
+        if any(a[0] != b[0] or a[2] > b[2] for a, b in pairwise(counts)):
+            why = "the prompt count changed, or the completion count fell"
+            verdict.convict(5, "running count falls", why, exchange)
+    reports = facts.all(UsageReport)
+    shares = {number: _shares(facts, number) for number in facts.models} if reports else {}
+    for report in reports:
+        for generation, among in shares.items():
+            _check_report(facts, verdict, report, generation, among)
+    totals = [report for report in reports if report.completion is None and report.complete]
+    for earlier, later in pairwise(totals):
+        for generation in shares if earlier.ended_at < later.at else ():
+            before, after = rows_by_layer(earlier, generation), rows_by_layer(later, generation)
+            if fallen := [layer for layer, rows in before.items() if after.get(layer, 0) < rows]:
+                why = f"generation {generation} lost rows of layer {fallen[0]}"
+                verdict.convict(5, "count falls", why, earlier, later)
+
+
+def rows_by_layer(report: UsageReport, generation: int) -> dict[int, int]:
+    rows: dict[int, int] = {}
+    for stage in report.stages:
+        if stage.generation == generation:
+            first, _, last = stage.layers.partition("-")
+            for layer in range(int(first), int(last or first) + 1):
+                rows[layer] = rows.get(layer, 0) + stage.rows
+    return rows
+
+
+def _check_report(
+    facts: Facts, verdict: Verdict, report: UsageReport, generation: int, shares: list[_Share]
+) -> None:
+    skew_s = facts.slack.skew_s
+    if report.completion:
+        shares = [s for s in shares if any(e.completion == report.completion for e in s.request)]
+    shares = [share for share in shares if share.request[0].at < report.ended_at + skew_s]
+    ended = [s for s in shares if max(e.ended_at for e in s.request) + skew_s < report.at]
+    least = sum(share.least for share in ended) if report.complete else 0
+    repeats = any(each.repeated_rows for each in report.stages if each.generation == generation)
+    most = sum(share.most if repeats else share.most_in_one_attempt for share in shares)
+    rows = rows_by_layer(report, generation)
+    load = facts.first_load.get(generation)
+    layers = load.rings[0].stages[-1].last_layer + 1 if load and load.rings else 1
+    if shares:
+        verdict.evidence[5]["exact counts" if least == most else "bounded counts"] += 1
+    for layer in sorted({*range(layers), *rows}):
+        if not least <= (counted := rows.get(layer, 0)) <= most:
+            why = (
+                f"generation {generation} shows {counted} rows for layer {layer}, "
+                f"but the clients' records give {least} to {most}"
+            )
+            requests = shares[0].request if report.completion and shares else []
+            rule = "rows missing" if counted < least else "rows counted twice"
+            verdict.convict(5, rule, why, *requests, report)
+            return
+
+
+def _shares(facts: Facts, generation: int) -> list[_Share]:
+    load = facts.first_load.get(generation)
+    born_at = load.at - facts.slack.skew_s if load else 0
+    shares = []
+    for request in facts.requests:
+        own = [each for each in request if each.generation == generation and each.chunks]
+        start, end = request[0].at, max(each.ended_at for each in request)
+        # A paused gateway may pass a request on long after its client has left.
+        if not own and (start > facts.retired_at(generation) or end + 60 < born_at):
+            continue
+        if not own and end < born_at and request[-1].outcome in ("complete", "refused", "error"):
+            continue
+        body = (own or request)[0].body
+        prompt = len(facts.oracle.prompt(facts.models[generation], body))
+        whole = next((e.tokens for e in own if e.outcome == "complete" and e.tokens), None)
+        most = prompt + (whole[2] if whole else max_tokens(body)) - 1
+        least = max((_rows_shown(exchange) for exchange in own), default=0)
+        calm = whole and len(request) == 1 and not facts.faults_during(start, end)
+        shares.append(_Share(request, least, most, least if calm else most))
+    return shares
+
+
+def _rows_shown(exchange: Exchange) -> int:
+    """The rows that must have run for the client to get what it got."""
+    if exchange.tokens:
+        prompt, cached, completion = exchange.tokens
+        return prompt - cached + completion - 1 if completion else 0
+    return sum(1 for chunk in exchange.chunks if chunk.text)

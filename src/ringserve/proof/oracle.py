@@ -1,0 +1,83 @@
+"""The right answer to a request, from the single-process reference.
+
+Requests are read here and not by the gateway's parser, so that a fault in that parser shows.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from ringserve.answer import Finish, Options
+from ringserve.backends.reference import Reference
+from ringserve.rows import TokenIds
+
+Body = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Expected:
+    text: str
+    tokens: int
+    finish_reason: str | None
+    """None if the answer goes on beyond `text`."""
+
+
+def max_tokens(body: Body) -> int:
+    """Recorded requests always state their length."""
+    return int(body.get("max_completion_tokens") or body["max_tokens"])
+
+
+class Oracle:
+    def __init__(self, open_model: Callable[[str], Reference] | None = None) -> None:
+        """`open_model` turns a history's name for some weights into them. By default, a folder."""
+        self._open = open_model or (lambda folder: Reference(Path(folder)))
+        self._references: dict[str, Reference] = {}
+
+    def _reference(self, model: str) -> Reference:
+        if model not in self._references:
+            self._references[model] = self._open(model)
+        return self._references[model]
+
+    def prompt(self, model: str, body: Body) -> TokenIds:
+        tokenizer = self._reference(model).tokenizer
+        if "messages" in body:
+            return tokenizer.chat([(m["role"], _joined(m["content"])) for m in body["messages"]])
+        prompt = body["prompt"]
+        return tokenizer.text(prompt) if isinstance(prompt, str) else tokenizer.ids(prompt)
+
+    def answer(self, model: str, body: Body, characters: int) -> Expected:
+        """The answer, or at least enough of it to judge a reply of that many characters."""
+        options = _options(body)
+        enough = characters + sum(map(len, options.stop))
+        text, count = bytearray(), 0
+        for _, piece, finish in self._reference(model).generate(self.prompt(model, body), options):
+            known = len(text)
+            text += piece
+            count += 1
+            if finish is Finish.STOP_STRING:
+                starts = (text.find(stop, max(0, known - len(stop) + 1)) for stop in options.stop)
+                del text[min(start for start in starts if start >= 0) :]
+            if finish:
+                reason = "length" if finish is Finish.LENGTH else "stop"
+                return Expected(text.decode(errors="replace"), count, reason)
+            if len(text) > enough and len(text.decode(errors="ignore")) > enough:
+                break
+        return Expected(text.decode(errors="ignore"), count, None)
+
+
+def _joined(content: str | list[dict[str, str]]) -> str:
+    return content if isinstance(content, str) else "".join(part["text"] for part in content)
+
+
+def _options(body: Body) -> Options:
+    stop = body.get("stop") or []
+    return Options(
+        max_tokens=max_tokens(body),
+        min_tokens=body.get("min_tokens") or 0,
+        ignore_eos=bool(body.get("ignore_eos")),
+        stop=tuple(each.encode() for each in ([stop] if isinstance(stop, str) else stop)),
+        seed=(body.get("seed") or 0) % 2**64,
+        temperature=1.0 if body.get("temperature") is None else body["temperature"],
+        top_p=1.0 if body.get("top_p") is None else body["top_p"],
+    )
