@@ -1,0 +1,44 @@
+"""`ringserve plan expand`: write an explicit plan from a table of hosts."""
+
+import argparse
+from pathlib import Path
+
+from ringserve.plan.expand import expand, read_hosts, read_split, ring_toml
+from ringserve.plan.file import naming, read_file
+from ringserve.plan.parse import parse_plan, parse_toml
+from ringserve.plan.values import PlanError
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    actions = parser.add_subparsers(metavar="ACTION", required=True)
+    summary = "print BASE, followed by a ring for each that HOSTS names"
+    action = actions.add_parser("expand", help=summary, description=summary)
+    action.add_argument("base", type=Path, metavar="BASE", help="a plan with no rings")
+    action.add_argument(
+        "hosts",
+        type=Path,
+        metavar="HOSTS",
+        help="CSV with the columns ring and host, and perhaps stages and device, in ring order",
+    )
+    action.add_argument(
+        "--split",
+        action="append",
+        required=True,
+        help="each stage's number of layers: 7,8,9 or, for 12 stages of 8, 12x8. "
+        "Give one for each number of stages that a ring has",
+    )
+
+
+def run(args: argparse.Namespace) -> None:
+    splits = [read_split(text) for text in args.split]
+    if len(depths := sorted({sum(split) for split in splits})) > 1:
+        raise PlanError(f"--split: one has {depths[0]} layers in all, and another {depths[-1]}")
+    with naming(args.hosts):
+        rings = list(expand(read_hosts(read_file(args.hosts)), splits))
+    with naming(args.base):
+        base = read_file(args.base).replace("\r\n", "\n")
+        if "rings" in parse_toml(base):
+            raise PlanError("it has rings already; give a plan that has everything else")
+        text = "\n\n".join([base.rstrip(), *map(ring_toml, rings)])
+        parse_plan(parse_toml(text))
+    print(text)
