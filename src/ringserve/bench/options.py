@@ -1,0 +1,195 @@
+"""The options of `ringserve bench`, and the settings that they stand for."""
+
+import argparse
+import math
+import os
+import secrets
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+from urllib.parse import urlsplit
+
+from ringserve.bench import workloads
+from ringserve.bench.record import Traffic
+from ringserve.bench.run import Settings
+from ringserve.bench.shape import Shape, even_split, fleet_rings
+from ringserve.bench.traffic import MIXES
+from ringserve.errors import RingserveError
+
+TOKENS_PER_PROCESS = 5000
+"""Tokens a second. One process can take several times as many, so this leaves it mostly idle."""
+SESSIONS_PER_PROCESS = 200
+
+_Number = TypeVar("_Number", int, float)
+
+
+def _at_least(least: float, kind: Callable[[str], _Number]) -> Callable[[str], _Number]:
+    def number(text: str) -> _Number:
+        if not least <= (value := kind(text)) < math.inf:
+            raise argparse.ArgumentTypeError(f"{text} is not a number of at least {least}")
+        return value
+
+    return number
+
+
+_count, _amount, _positive = _at_least(1, int), _at_least(0, float), _at_least(0.1, float)
+
+
+def split(text: str) -> tuple[int, ...]:
+    return tuple(map(_count, text.split(",")))
+
+
+def shard(text: str) -> tuple[int, int]:
+    index, count = map(int, text.split("/"))
+    if not 0 <= index < count:
+        raise argparse.ArgumentTypeError("shards are numbered from 0/N to N-1/N")
+    return index, count
+
+
+def url(text: str) -> str:
+    parts = urlsplit(text)
+    if parts.scheme not in ("http", "https") or not parts.hostname or parts.port == 0:
+        raise argparse.ArgumentTypeError(f"{text} is not like http://HOST:PORT")
+    return text.rstrip("/").removesuffix("/v1")
+
+
+def weights(text: str) -> tuple[int | None, Path]:
+    number, _, folder = text.partition("=")
+    return (int(number), Path(folder)) if folder and number.isdecimal() else (None, Path(text))
+
+
+def add_traffic(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("traffic (each workload has its own defaults)").add_argument
+    add("--rate", type=_positive, help="output tokens a second, offered by all shards together")
+    add("--mix", choices=MIXES, default="chat", help="the lengths and arrivals of conversations")
+    add("--sessions", type=_count, help="how many closed loops")
+    add("--prompt-tokens", type=_count, help="a closed loop's mean prompt")
+    add("--answer-tokens", type=_count, help="a closed loop's mean answer")
+    add("--warm", type=_amount, help="seconds before the window")
+    add("--window", type=_positive, help="seconds whose requests are scored")
+    add("--tail", type=_amount, help="seconds after the window for its requests to end")
+    add("--seed", type=_at_least(0, int), help="default: a fresh one")
+    add("--reload", action="store_true", help="load other weights during the window")
+    add("--event-at", type=_amount, help="seconds into the window of the reload or kill")
+    add("--processes", type=_count, help="client processes (default: by the load)")
+
+
+def add_own_cluster(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("a cluster started for the run (the default)").add_argument
+    add("--command", metavar="PATH", help="another installation's ringserve executable")
+    add("--rings", type=_count)
+    add("--stages", type=_count, help="in each ring")
+    add("--layers", type=_count)
+    add("--split", type=split, metavar="N,N,...", help="each stage's layers, for uneven stages")
+    add("--stages-per-host", type=_count)
+    add("--total-stages", type=_count, default=1000, help="fleet: stages in all its rings")
+    add("--deep", action="store_true", help="fleet: make them one ring")
+    add("--idle", type=_positive, default=10, help="fleet: seconds to measure its idle CPU for")
+    add("--batch-ms", type=_amount)
+    add("--row-us", type=_amount)
+    add("--load-s", type=_amount)
+    add("--slow", type=_at_least(1, float), default=1, help="slow one stage down by this factor")
+    add("--gateways", type=_count)
+    add("--tenants", type=_count, default=1, help="API keys, with uneven shares of the traffic")
+    add("--set", action="append", default=[], metavar="LINE", help="such as limits.queue_s=5")
+    add("--keep", type=Path, metavar="DIR", help="a new folder to keep plans, logs and answers in")
+
+
+def add_running_cluster(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("a running cluster").add_argument
+    add("--url", type=url, nargs="+", action="extend", help="its gateways")
+    add(
+        "--weights",
+        type=weights,
+        action="append",
+        metavar="[GENERATION=]DIR",
+        help="a generation's model folder; with no number, that of every other generation",
+    )
+    add("--api-key", action="append", default=[], help="repeat it for uneven tenants")
+    add("--reload-plan", type=Path, metavar="PLAN", help="reload to this plan, through --cluster")
+    add("--shard", type=shard, default=(0, 1), metavar="I/N", help="this machine's share")
+    add("--start-at", type=_amount, metavar="UNIX_TIME", help="when all shards start")
+
+
+def settings_from(args: argparse.Namespace) -> Settings:
+    """Fill in the workload's defaults, in `args` too, and refuse options that conflict."""
+    _check(args)
+    defaults = dict(workloads.WORKLOADS[args.workload][1])
+    if args.workload == "fleet" and not args.rate:
+        defaults |= workloads.FLEET_PROBE
+    if args.workload == "overload":
+        defaults["rate"] = workloads.OVERLOAD_RATE * (args.rings or 1) / args.slow
+    if args.deep:
+        defaults |= {"stages": args.total_stages, "stages_per_host": workloads.DEEP_STAGES_PER_HOST}
+    defaults["layers"] = max(defaults["layers"], args.stages or defaults["stages"])
+    if args.sessions:
+        defaults["rate"] = 0
+    for name, value in defaults.items():
+        if getattr(args, name) is None:
+            setattr(args, name, value)
+    if not (args.rate or (args.prompt_tokens and args.answer_tokens)):
+        raise RingserveError("--sessions needs --prompt-tokens and --answer-tokens here")
+    traffic = Traffic(
+        seed=secrets.randbelow(10**9) if args.seed is None else args.seed,
+        warm_s=args.warm,
+        window_s=args.window,
+        tail_s=args.tail,
+        rate=args.rate,
+        mix=args.mix,
+        sessions=0 if args.rate else args.sessions,
+        prompt_tokens=args.prompt_tokens,
+        answer_tokens=args.answer_tokens,
+        running_usage=args.workload == "overload",
+    )
+    wanted = traffic.rate / TOKENS_PER_PROCESS + traffic.sessions / SESSIONS_PER_PROCESS
+    return Settings(
+        workload=args.workload,
+        traffic=traffic,
+        shape=None if args.url else _shape(args),
+        processes=args.processes
+        or min(math.ceil(wanted / args.shard[1]), len(os.sched_getaffinity(0))),
+        shard=args.shard[0],
+        shard_count=args.shard[1],
+        start_at=args.start_at,
+        reload=args.reload or bool(args.reload_plan),
+        event_s=min(20, args.window / 3) if args.event_at is None else args.event_at,
+        slowdown=args.slow,
+        idle_s=args.idle,
+    )
+
+
+def _check(args: argparse.Namespace) -> None:
+    sharded = args.shard[1] > 1
+    shaping = ("rings", "stages", "layers", "split", "batch_ms", "row_us", "load_s", "gateways")
+    shaped = args.set or args.tenants > 1 or any(vars(args)[n] is not None for n in shaping)
+    for wrong, message in (
+        (args.rate and args.sessions, "give --rate or --sessions, not both"),
+        (args.deep and args.workload != "fleet", "--deep belongs to the fleet workload"),
+        (args.url and not args.weights, "--url needs --weights, to check the answers"),
+        (args.url and shaped, "the cluster at --url has its own plan and keys; drop those options"),
+        (
+            args.url and (args.workload in ("failover", "fleet") or args.slow != 1),
+            "only a cluster started for the run is killed, slowed or unloaded; drop --url",
+        ),
+        (args.url and args.reload and not args.reload_plan, "--url reloads with --reload-plan"),
+        (
+            not args.url and (sharded or args.weights or args.reload_plan or args.api_key),
+            "--shard, --weights, --reload-plan and --api-key need --url",
+        ),
+        (
+            sharded and (args.seed is None or not args.start_at),
+            "shards need the same --seed and --start-at",
+        ),
+        (args.start_at and args.start_at < time.time(), "--start-at has passed"),
+    ):
+        if wrong:
+            raise RingserveError(message)
+
+
+def _shape(args: argparse.Namespace) -> Shape:
+    if args.workload == "fleet":
+        rings = fleet_rings(args.total_stages, args.stages, args.layers)
+    else:
+        rings = (args.split or even_split(args.layers, args.stages),) * args.rings
+    return Shape(rings, args.stages_per_host, args.batch_ms, args.row_us, args.load_s, args.set)

@@ -1,0 +1,60 @@
+"""The workloads. Each is a set of defaults for the command's options."""
+
+from typing import Any
+
+OVERLOAD_RATE = 3 * 4500
+"""Three times what one Tessaly ring is meant to carry."""
+
+_TESSALY: dict[str, Any] = {
+    "rings": 1,
+    "stages": 12,
+    "stages_per_host": 2,
+    "layers": 96,
+    "batch_ms": 1,
+    "row_us": 5,
+    "load_s": 10,
+    "gateways": 1,
+    "tail": 240,
+    "rate": 0,
+    "sessions": 0,
+    "prompt_tokens": 0,
+    "answer_tokens": 0,
+}
+_CHAT = _TESSALY | {"rate": 4000, "warm": 90, "window": 120}
+_CLOSED = _TESSALY | {"sessions": 800, "prompt_tokens": 512, "answer_tokens": 128}
+
+WORKLOADS: dict[str, tuple[str, dict[str, Any]]] = {
+    "chat": ("conversations that arrive at random, on the Tessaly profile", _CHAT),
+    "saturate": (
+        "800 closed loops with no compute delay: the runtime's own cost",
+        _CLOSED
+        | {"layers": 12, "batch_ms": 0, "row_us": 0, "load_s": 0, "gateways": 2}
+        | {"prompt_tokens": 256, "answer_tokens": 64, "warm": 5, "window": 10},
+    ),
+    "streams": (
+        "800 closed loops on the Tessaly profile, with nothing to reuse",
+        _CLOSED | {"warm": 20, "window": 20},
+    ),
+    "single": (
+        "one stream on an idle ring",
+        _CLOSED
+        | {"sessions": 1, "prompt_tokens": 16, "answer_tokens": 32, "warm": 2, "window": 15},
+    ),
+    "failover": (
+        "chat on 4 rings, with one host killed at the peak",
+        _CHAT | {"rings": 4, "rate": 10_000, "gateways": 2, "window": 60},
+    ),
+    "overload": (
+        "chat at three times the capacity, also with --slow 5",
+        _CHAT | {"rate": None, "warm": 45, "window": 60, "tail": 15},
+    ),
+    "fleet": (
+        "1,000 stages: start, memory, idle CPU, status and unload, and chat with --rate",
+        _CHAT
+        | {"rate": 0, "stages_per_host": 4, "gateways": 4}
+        | {"sessions": 12, "prompt_tokens": 16, "answer_tokens": 4},
+    ),
+}
+FLEET_PROBE = {"warm": 0, "window": 5}
+"""A fleet with no chat load still has to answer a few requests."""
+DEEP_STAGES_PER_HOST = 10

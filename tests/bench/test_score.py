@@ -1,0 +1,74 @@
+"""Which requests count as good, and how records add up."""
+
+import msgspec
+import pytest
+
+from ringserve.bench.record import UNFINISHED, Load, Record, Request, Traffic, merge
+from ringserve.bench.report import summary
+from ringserve.bench.score import miss, score
+from ringserve.errors import RingserveError
+
+
+def request(due=100, wait=1, gap=0.1, prompt_tokens=400, **changes):
+    first, last = due + wait, due + wait + 10 * gap
+    answered = Request(due, last, 0, 0, prompt_tokens, 11, 200, None, 1, 100, 11, first, last, gap)
+    return msgspec.structs.replace(answered, **changes)
+
+
+def record(requests, shard=0, shard_count=1, seed=1, workload="chat", **cluster):
+    traffic = Traffic(seed, warm_s=90, window_s=120, tail_s=240, rate=100)
+    return Record(workload, traffic, 0, [shard], shard_count, [Load(requests)], 1, [], cluster)
+
+
+@pytest.mark.parametrize(
+    ("changes", "cause"),
+    [
+        ({}, None),
+        ({"wait": 2.099}, None),
+        ({"wait": 2.101}, "first token"),
+        ({"wait": 9.99, "prompt_tokens": 32_000}, None),
+        ({"gap": 0.199}, None),
+        ({"gap": 0.201}, "mean gap"),
+        ({"longest_gap_s": 1.99}, None),
+        ({"longest_gap_s": 2.01}, "longest gap"),
+        ({"status": 429, "error": "overloaded", "tokens": 0}, "refused"),
+        ({"error": "cut"}, "error"),
+        ({"error": UNFINISHED}, UNFINISHED),
+    ],
+)
+def test_each_limit_makes_a_miss(changes, cause):
+    assert miss(request(**changes)) == cause
+
+
+def test_only_the_window_is_scored_but_a_failure_counts_whenever_it_came():
+    outside = [request(89.9, error="broken"), request(210, wait=50)]
+    figures = score(record([request(90), request(209.9, wait=5), *outside]))
+    assert (figures["requests"], figures["good_share"], figures["failed"]) == (2, 0.5, 1)
+    assert figures["offered_tokens_per_s"] == pytest.approx(22 / 120)
+    assert figures["cached_share"] == 0.25
+
+
+def test_a_bad_spell_and_starved_long_prompts_show():
+    requests = [request(due, wait=9 if 150 <= due < 155 else 1) for due in range(90, 210)]
+    figures = score(record([*requests, request(100, wait=20, prompt_tokens=5000)]))
+    assert figures["good_share"] > 0.95
+    assert figures["worst_10_s"] == {"good_share": 0.5, "from_s": 145}
+    assert figures["by_prompt_tokens"][4096]["misses"] == {"first token": 1}
+
+
+def test_a_kill_is_judged_by_the_streams_that_it_interrupted():
+    stalled = request(108.5, longest_gap_from=110.1, longest_gap_s=7, end=130)
+    requests = [stalled, request(108.5), request(108.5, error="broken"), request(150)]
+    figures = score(record(requests, workload="failover", kill={"at_s": 110, "host": "h"}))
+    kill = figures["kill"]
+    assert (kill["streaming"], kill["interrupted"], kill["lost"]) == (3, 1, 1)
+    assert kill["first_resumed_after_s"] == pytest.approx(7.1)
+    assert "kill.longest_gap_ms.p99=7000" in summary(figures).splitlines()[-1]
+
+
+def test_shards_add_up_only_if_they_are_all_of_one_run():
+    good, late = record([request()], 0, 2), record([request(wait=5)], 1, 2)
+    assert score(merge([late, good]))["good_share"] == 0.5
+    for records in ([good], [good, good], [good, record([], 1, 2, seed=2)]):
+        with pytest.raises(RingserveError):
+            merge(records)
