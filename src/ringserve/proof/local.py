@@ -152,7 +152,7 @@ class LocalCluster:
         done = self.run("load", plan, *options, "--json", check=False, within_s=within_s)
         said = json.loads(done.stdout or "{}")
         error = (done.stderr or "failed") if done.returncode else ""
-        complete = not error and not {"--no-wait", "--canary"} & set(options)
+        complete = not error and not {"--no-wait", "--hold"} & set(options)
         command = LoadCommand(
             at, now(), str(plan.model), plan.rings, said.get("generation"), complete, error
         )

@@ -1,7 +1,5 @@
 """Promise 1: whatever is delivered is the reference's, for the one generation that it names."""
 
-from os.path import commonprefix
-
 from ringserve.proof.check.facts import Facts
 from ringserve.proof.check.verdict import Verdict
 from ringserve.proof.history import Exchange, LoadCommand
@@ -56,7 +54,7 @@ def _difference(facts: Facts, model: str, exchange: Exchange) -> str:
     expected = facts.oracle.answer(model, exchange.body, len(text))
     whole = exchange.outcome == "complete" or exchange.finish_reason
     if not expected.text.startswith(text) or (whole and text != expected.text):
-        same = len(commonprefix([text, expected.text]))
+        same = next(i for i, c in enumerate(text + "\0") if c != expected.text[i : i + 1])
         return (
             f"after {same} right characters came {text[same : same + 30]!r}, "
             f"where the reference has {expected.text[same : same + 30]!r}"

@@ -1,0 +1,217 @@
+"""The checker passes an honest history, and convicts each kind of dishonest one."""
+
+import sys
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.backends.stand_in.weights import write_model
+from ringserve.errors import RingserveError
+from ringserve.proof import history
+from ringserve.proof.check import check
+from ringserve.proof.history import (
+    Chunk,
+    Exchange,
+    Fault,
+    LoadCommand,
+    Processes,
+    Settled,
+    StageProcess,
+    StageUsage,
+    UnloadCommand,
+    UsageReport,
+)
+from ringserve.proof.oracle import Oracle
+from ringserve.proof.plans import ring
+
+BODY = {"prompt": "a b c d", "max_tokens": 5, "ignore_eos": True}
+RINGS = (ring("east", "h1 h2", 4),)
+OLD = (StageProcess(1, "east", 0, "h1", 10), StageProcess(1, "east", 1, "h2", 11))
+NEW = (StageProcess(2, "east", 0, "h1", 20), StageProcess(2, "east", 1, "h2", 21))
+
+
+@pytest.fixture(scope="module")
+def models(tmp_path_factory):
+    folders = {seed: tmp_path_factory.mktemp("model") for seed in (1, 2)}
+    for seed, folder in folders.items():
+        write_model(folder, 4, seed)
+    return {seed: str(folder) for seed, folder in folders.items()}
+
+
+def answer(models, at, generation, completion, key=None, weights=None):
+    text = Oracle().answer(models[weights or generation], BODY, 100).text
+    chunks = [Chunk(at, text[i : i + 7], generation, completion) for i in range(0, 35, 7)]
+    chunks.append(Chunk(at, "", generation, completion, "length", (4, 0, 5)))
+    return Exchange(at, at + 1, "g", BODY, "complete", tuple(chunks), 200, generation, key=key)
+
+
+def report(at, old=(8, 8), new=(8, 8), complete=True, completion=None):
+    stages = [
+        StageUsage(generation, "east", index, ("0-1", "2-3")[index], rows, 0)
+        for generation, counts in ((1, old), (2, new))
+        for index, rows in enumerate(counts)
+    ]
+    return UsageReport(at, at + 1, complete, tuple(stages), completion)
+
+
+@pytest.fixture
+def honest(models):
+    return {
+        "load 1": LoadCommand(0, 1, models[1], RINGS, 1, True),
+        "old list": Processes(2, OLD),
+        "old": answer(models, 3, 1, "c1", key="k"),
+        "load 2": LoadCommand(10, 12, models[2], RINGS, 2, True),
+        "both": Processes(11, OLD + NEW),
+        "new list": Processes(13, NEW),
+        "new": answer(models, 14, 2, "c2"),
+        "resend": answer(models, 16, 1, "c1", key="k"),
+        "late list": Processes(50, NEW),
+        "settled": Settled(51, (2,)),
+        "usage": report(52),
+        "one usage": report(54, old=(), completion="c2"),
+        "unload": UnloadCommand(60, 61, 2),
+        "empty": Processes(62, ()),
+    }
+
+
+def rules(events):
+    return {(each.promise, each.rule) for each in check(events.values()).violations}
+
+
+def test_an_honest_history_holds_every_promise(honest):
+    verdict = check(honest.values())
+    assert [verdict.word(promise) for promise in range(1, 6)] == ["held"] * 5
+
+
+def test_an_empty_history_proves_nothing():
+    assert {check([]).word(promise) for promise in range(1, 6)} == {"untested"}
+
+
+def edit(name, **fields):
+    return lambda h, models: {name: replace(h[name], **fields)}
+
+
+def chunks(name, change, **fields):
+    return lambda h, models: {
+        name: replace(h[name], chunks=tuple(change(h[name].chunks)), **fields)
+    }
+
+
+def last_chunk(name, **fields):
+    return chunks(name, lambda c: [*c[:-1], replace(c[-1], **fields)])
+
+
+def add(event):
+    return lambda h, models: {"added": event(models) if callable(event) else event}
+
+
+def refusal(status, error, retry_after):
+    return Exchange(70, 71, "g", BODY, "refused", (), status, error=error, retry_after=retry_after)
+
+
+LIES = [
+    (1, "wrong answer", chunks("new", lambda c: c[:1] + c)),
+    (1, "wrong answer", chunks("new", lambda c: c[1:])),
+    (1, "wrong answer", chunks("new", lambda c: c[:4] + c[5:])),
+    (1, "wrong answer", chunks("new", lambda c: c[1:3], outcome="error", error="stalled")),
+    (1, "wrong answer", lambda h, m: {"new": answer(m, 14, 2, "c2", weights=1)}),
+    (1, "wrong answer", last_chunk("new", finish_reason="stop")),
+    (1, "wrong answer", last_chunk("new", tokens=(4, 0, 6))),
+    (1, "mixed generations", last_chunk("new", generation=1)),
+    (1, "mixed generations", edit("new", generation=None)),
+    (1, "unknown generation", add(lambda m: answer(m, 14, 7, "c7", weights=2))),
+    (1, "stale answer", add(lambda m: answer(m, 13, 1, "c3"))),
+    (2, "retired stage alive", add(Processes(40, OLD[:1] + NEW))),
+    (2, "healthy stage disturbed", edit("late list", stages=(NEW[0], replace(NEW[1], pid=9)))),
+    (3, "generation reused", edit("load 2", generation=1)),
+    (3, "generation reused", add(lambda m: LoadCommand(70, 71, m[2], RINGS, 2, False))),
+    (3, "generation revived", edit("settled", serving=(1, 2))),
+    (3, "generation revived", add(lambda m: answer(m, 63, 2, "c4"))),
+    (3, "unload failed", edit("unload", error="no")),
+    (3, "stage left by unload", edit("empty", stages=NEW[:1])),
+    (3, "duplicate stage", edit("both", stages=(*OLD, *NEW, replace(NEW[0], pid=9)))),
+    (3, "misplaced stage", edit("both", stages=(*OLD, replace(NEW[0], host="h2")))),
+    (3, "missing stage", edit("late list", stages=NEW[:1])),
+    (3, "stranded stage", edit("late list", stages=OLD + NEW)),
+    (3, "load lost", edit("settled", serving=())),
+    (4, "cut stream looks whole", chunks("new", lambda c: c[:2], outcome="cut")),
+    (4, "cut stream looks whole", last_chunk("new", finish_reason=None)),
+    (4, "cut stream looks whole", edit("new", outcome="error", error="stalled")),
+    (4, "unclear refusal", add(refusal(503, "no_ring", False))),
+    (4, "unclear refusal", add(refusal(429, "", True))),
+    (4, "unclear refusal", add(refusal(500, "internal_error", False))),
+    (4, "no ending", chunks("new", lambda c: c[:2], outcome="hung")),
+    (4, "no ending", chunks("new", lambda c: c[:2], outcome="broken")),
+    (4, "two answers", lambda h, m: {"resend": answer(m, 16, 2, "c1", key="k")}),
+    (4, "two answers", lambda h, m: {"resend": answer(m, 16, 1, "c9", key="k")}),
+    (4, "two answers", add(lambda m: answer(m, 16, 2, "c9", key="c2"))),
+    (4, "two answers", edit("resend", body={**BODY, "top_p": 0.5})),
+    (4, "two answers", chunks("new", lambda c: [*c, c[-1]])),
+    (4, "shared id", add(lambda m: answer(m, 16, 2, "c2"))),
+    (5, "rows missing", lambda h, m: {"usage": report(52, new=(8, 7))}),
+    (5, "rows missing", lambda h, m: {"usage": report(52, new=(8,))}),
+    (5, "rows counted twice", lambda h, m: {"usage": report(52, old=(9, 8))}),
+    (5, "rows counted twice", add(report(56, old=(9, 9), complete=False))),
+    (5, "rows counted twice", add(report(56, completion="c2"))),
+    (5, "count falls", add(report(56, old=(7, 7)))),
+    (
+        5,
+        "running count falls",
+        chunks("new", lambda c: [replace(c[0], tokens=(4, 0, 6)), *c[1:]]),
+    ),
+]
+
+
+@pytest.mark.parametrize(("promise", "rule", "lie"), LIES, ids=[rule for _, rule, _ in LIES])
+def test_each_lie_is_caught_and_explained(honest, models, promise, rule, lie):
+    verdict = check((honest | lie(honest, models)).values())
+    violation = next(each for each in verdict.violations if each.rule == rule)
+    assert violation.promise == promise
+    assert 1 <= len(violation.events) <= 3
+    assert verdict.word(promise) == "BROKEN"
+    assert violation.explanation in str(verdict)
+
+
+def test_a_fault_excuses_only_its_own_victim(honest):
+    honest["slow to stop"] = Processes(40, OLD[:1] + NEW)
+    honest["broken"] = Exchange(70, 71, "g", BODY, "broken")
+    others = {"a": Fault(9, 39, "pause", "agent", "h2"), "b": Fault(69, 72, "kill", "gateway", "f")}
+    own = {"a": Fault(9, 39, "pause", "agent", "h1"), "b": Fault(69, 72, "kill", "gateway", "g")}
+    assert rules(honest | others) == {(2, "retired stage alive"), (4, "no ending")}
+    assert rules(honest | own) == set()
+
+
+def test_a_report_that_says_it_may_lack_rows_may_lack_them(honest):
+    assert rules(honest | {"usage": report(52, new=(8, 0), complete=False)}) == set()
+
+
+def test_a_load_that_never_told_its_number_explains_only_one_set_of_weights(models):
+    events = {seed: LoadCommand(0, 1, models[seed], RINGS, None, False) for seed in models}
+    events["first"] = answer(models, 2, 5, "c1", weights=2)
+    assert rules(events) == set()
+    events["second"] = answer(models, 3, 5, "c2", weights=1)
+    assert rules(events) == {(1, "wrong answer")}
+
+
+def test_histories_saved_apart_merge_to_the_same_verdict(honest, tmp_path):
+    events = list(honest.values())
+    history.save(events[::2], tmp_path / "a")
+    history.save(events[1::2], tmp_path / "b")
+    assert history.read([tmp_path / "a", tmp_path / "b"]) == sorted(events, key=lambda e: e.at)
+    (tmp_path / "b").write_text('{"type": "Header", "version": 2}\n')
+    with pytest.raises(RingserveError, match="newer ringserve"):
+        history.read([tmp_path / "b"])
+
+
+def test_a_cluster_finds_its_own_orphans_and_no_stranger(cluster, module_cluster):
+    program = (
+        "import os, setproctitle, time\n"
+        "setproctitle.setproctitle('ringserve stage 3 east 1')\n"
+        "if os.fork() == 0: print(flush=True); time.sleep(600)"
+    )
+    parent = cluster.spawn([sys.executable, "-c", program])
+    parent.stdout.readline()
+    parent.wait()
+    assert [(s.generation, s.ring, s.index) for s in cluster.stages()] == [(3, "east", 1)]
+    assert module_cluster.stages() == []
+    cluster.signal_stage(cluster.stages()[0])
