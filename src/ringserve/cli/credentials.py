@@ -45,7 +45,7 @@ def run(args: argparse.Namespace) -> None:
         show_result(
             args.json,
             {"folder": str(args.target.resolve()), "roles": args.role},
-            f"Wrote {args.target}, for {' and '.join(args.role)}. It holds a secret: copy it safely.",
+            f"Wrote {args.target}, for {' and '.join(args.role)}. It holds a secret key.",
         )
         return
     step = credentials.rotate(cluster)

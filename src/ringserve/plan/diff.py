@@ -10,13 +10,11 @@ from ringserve.plan.schema import Plan, Ring, Stage
 
 
 def differences(old: Plan, old_pin: Pin, new: Plan, new_pin: Pin) -> Iterator[str]:
-    yield from _changed("", {"name": old.name, "model": old.model}, asdict(new), only_old=True)
+    yield from _changed("", _model(old, old_pin), _model(new, new_pin))
     changed = old_pin.digests.items() ^ new_pin.digests.items()
     if changed:
         every = old_pin.digests.keys() | new_pin.digests.keys()
         yield f"weights: {len(dict(changed))} of {len(every)} tensors and files differ"
-    kinds = ("backend", "arithmetic", "layers")
-    yield from _changed("model ", {k: getattr(old_pin, k) for k in kinds}, asdict(new_pin), True)
     yield from _changed("", old.settings, new.settings)
     yield from _changed("reload.", asdict(old.reload), asdict(new.reload))
     yield from _changed("limits.", asdict(old.limits), asdict(new.limits))
@@ -32,10 +30,27 @@ def differences(old: Plan, old_pin: Pin, new: Plan, new_pin: Pin) -> Iterator[st
         yield "the rings are in another order"
 
 
-def _changed(
-    prefix: str, old: Mapping[str, Any], new: Mapping[str, Any], only_old: bool = False
-) -> Iterator[str]:
-    for key in old if only_old else {**old, **new}:
+def outage(old: Plan, new: Plan) -> str:
+    """Why clients would be refused if `new` were loaded over `old`, or empty text."""
+    if new.name != old.name:
+        return f"clients that ask for {old.name!r} are refused once it is retired"
+    if new.reload.strategy == "swap" and len(old.rings) <= (new.reload.rings_at_a_time or 1):
+        return "swap retires every running ring before a new one serves"
+    return ""
+
+
+def _model(plan: Plan, pin: Pin) -> dict[str, object]:
+    return {
+        "name": plan.name,
+        "model": plan.model,
+        "back end": pin.backend,
+        "arithmetic": pin.arithmetic,
+        "layers": pin.layers,
+    }
+
+
+def _changed(prefix: str, old: Mapping[str, Any], new: Mapping[str, Any]) -> Iterator[str]:
+    for key in {**old, **new}:
         if old.get(key) != new.get(key):
             yield f"{prefix}{key}: {old.get(key, 'not set')} -> {new.get(key, 'not set')}"
 

@@ -22,7 +22,9 @@ def read_split(text: str) -> list[int]:
     """Return each stage's number of layers: "7,2x8" is one stage of 7, and then two of 8."""
     sizes: list[int] = []
     for part in text.split(","):
-        match = re.fullmatch(r"\s*(?:([1-9][0-9]{0,4})\s*[xX*\u00d7]\s*)?([1-9][0-9]{0,4})\s*", part)
+        match = re.fullmatch(
+            r"\s*(?:([1-9][0-9]{0,4})\s*[xX*\u00d7]\s*)?([1-9][0-9]{0,4})\s*", part
+        )
         if not match:
             raise PlanError(
                 f"--split: cannot read {shown(part)}; write each stage's number of layers, such as "
@@ -81,7 +83,9 @@ def ring_toml(ring: Ring) -> str:
 def _rows(text: str) -> Iterator[tuple[str, dict[str, str]]]:
     """Yield the rows below the header, which is the first row that names a ring and a host."""
     for delimiter in DELIMITERS:
-        reader = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, skipinitialspace=True)
+        reader = csv.reader(
+            io.StringIO(text, newline=""), delimiter=delimiter, skipinitialspace=True
+        )
         header: list[str] = []
         try:
             for row in reader:
