@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from ringserve.backends.stand_in import write_model
 from ringserve.plan.expand import ring_toml
-from ringserve.plan.file import MAX_FILE_BYTES, read_plan
+from ringserve.plan.file import MAX_FILE_CHARACTERS, read_plan
 from ringserve.plan.parse import check_depth, parse_plan, parse_toml
 from ringserve.plan.schema import Limits, Plan, Reload, Ring, Stage
 from ringserve.plan.values import NAME, PlanError
@@ -148,7 +148,7 @@ def test_a_wrong_plan_is_refused_by_name(folder, old, new, words):
         ("", "'name' is missing"),
         ("a = " + "[" * 100_000, "not valid TOML"),
         ("a = " + "9" * 100_000, "not valid TOML"),
-        ("#" * (MAX_FILE_BYTES + 1), "over the limit"),
+        ("#" * (MAX_FILE_CHARACTERS + 1), "over the limit"),
     ],
     ids=range(8),
 )

@@ -6,6 +6,7 @@ Each command is the module of its name in this package, with `add_arguments(pars
 
 import argparse
 import importlib
+import io
 import os
 import sys
 
@@ -46,6 +47,8 @@ COMMANDS = {
 def main() -> None:
     # BLAS threads would cost every node memory, and make forking stages unsafe.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")
     parser = argparse.ArgumentParser(prog="ringserve")
     parser.add_argument("--version", action="version", version=__version__)
     commands = parser.add_subparsers(metavar="COMMAND", required=True)

@@ -36,7 +36,7 @@ def run(args: argparse.Namespace) -> None:
     with naming(args.hosts):
         rings = list(expand(read_hosts(read_file(args.hosts)), splits))
     with naming(args.base):
-        base = read_file(args.base).replace("\r\n", "\n")
+        base = read_file(args.base)
         if "rings" in parse_toml(base):
             raise PlanError("it has rings already; give a plan that has everything else")
         text = "\n\n".join([base.rstrip(), *map(ring_toml, rings)])

@@ -1,5 +1,6 @@
 """Output. Results go to standard output, and news of progress to standard error."""
 
+import json
 import sys
 from collections.abc import Iterable, Sequence
 from datetime import datetime
@@ -26,7 +27,7 @@ def say(line: str) -> None:
 
 def show_result(as_json: bool, result: object, *lines: str) -> None:
     if as_json:
-        print(msgspec.json.encode(result).decode(), flush=True)
+        print(json.dumps(msgspec.to_builtins(result)), flush=True)
     else:
         show(*lines)
 

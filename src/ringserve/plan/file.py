@@ -13,7 +13,7 @@ from ringserve.plan.parse import check_depth, own_settings, parse_plan, parse_to
 from ringserve.plan.schema import Plan
 from ringserve.plan.values import PlanError
 
-MAX_FILE_BYTES = 4 << 20
+MAX_FILE_CHARACTERS = 4_000_000
 
 
 @contextmanager
@@ -27,15 +27,15 @@ def naming(path: Path) -> Iterator[None]:
 
 def read_file(path: Path) -> str:
     try:
-        with path.open("rb") as file:
-            data = file.read(MAX_FILE_BYTES + 1)
-        if len(data) > MAX_FILE_BYTES:
-            raise PlanError(f"the file is over the limit of {MAX_FILE_BYTES >> 20} MiB")
-        return data.decode("utf-8-sig")
+        with path.open(encoding="utf-8-sig") as file:
+            text = file.read(MAX_FILE_CHARACTERS + 1)
     except OSError as error:
         raise PlanError(f"cannot read the file: {error.strerror}") from error
     except UnicodeDecodeError as error:
-        raise PlanError(f"byte {error.start} is not UTF-8; save the file as UTF-8") from error
+        raise PlanError(f"not UTF-8 ({error.reason}); save the file as UTF-8") from error
+    if len(text) > MAX_FILE_CHARACTERS:
+        raise PlanError(f"the file is over the limit of {MAX_FILE_CHARACTERS:,} characters")
+    return text
 
 
 def read_plan(path: Path) -> tuple[Plan, Pin]:
