@@ -8,10 +8,10 @@ The ledger must also learn what it will never be told. So a report names the dis
 from and counts the reports before it, which shows when either end has forgotten something.
 """
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from ringserve.protocol.fence import RingId
 
@@ -32,6 +32,11 @@ HEARTBEAT_S = 4.0
 CONFIRM_S = 10.0
 """A node that waits this long for the ledger dials again, in case another loader leads now."""
 
+Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+Count = Annotated[int, Meta(ge=0, lt=2**32)]
+Time = Annotated[float, Meta(ge=-1e12, le=1e12)]
+RequestId = Annotated[bytes, Meta(min_length=16, max_length=16)]
+
 
 class Part(Struct, frozen=True):
     """What one stage has run."""
@@ -45,19 +50,21 @@ class Part(Struct, frozen=True):
 
 
 class Report(Struct, frozen=True, tag=True):
-    disk: int
+    disk: Number
     """Random, and changed whenever the host may have lost records: by a power loss, for one."""
-    number: int
+    number: Number
     """Counts the host's reports."""
-    confirmed: int
+    confirmed: Number
     """The newest number that a ledger has confirmed."""
-    clock: float
+    clock: Time
     """The host's Unix time, by which the ledger corrects a clock that is far off."""
     held: tuple[RingId, ...]
     """Rings that the host may report more of."""
     parts: tuple[Part, ...] = ()
     collected: int = 0
     """The newest `Collect` whose every range is in this report or an earlier one."""
+    more: bool = False
+    """The host has a backlog, and the next report follows at once."""
 
 
 class Heartbeat(Struct, frozen=True, tag=True):
@@ -81,35 +88,36 @@ Result = Literal["refused", "failed", "cancelled", "completed"]
 class Outcome(Struct, frozen=True, array_like=True):
     """How a request ended, as its gateway saw it."""
 
-    request: bytes
-    generation: int
+    request: RequestId
+    generation: Number
     tenant: str
-    began: float
+    began: Time
     """Unix time of its arrival."""
     result: Result
-    prompt_tokens: int = 0
-    cached_tokens: int = 0
-    completion_tokens: int = 0
+    prompt_tokens: Count = 0
+    cached_tokens: Count = 0
+    completion_tokens: Count = 0
+    completion_id: str = ""
 
 
 class Outcomes(Struct, frozen=True, tag=True):
-    clock: float
+    clock: Time
     outcomes: tuple[Outcome, ...]
     collected: int = 0
 
 
 Grouping = Literal["stage", "generation", "tenant", "request"]
 Line = dict[str, int | str]
-Cursor = tuple[float, bytes, int]
+Cursor = tuple[Time, bytes, Number]
 
 
 class Query(Struct, frozen=True, tag=True):
     by: Grouping = "stage"
-    generation: int | None = None
+    generation: Number | None = None
     tenant: str | None = None
-    request: bytes | None = None
-    since: float | None = None
-    until: float | None = None
+    request: RequestId | None = None
+    since: Time | None = None
+    until: Time | None = None
     """Unix times. A request counts whole at the time when it began."""
     after: Cursor | None = None
     """`Answer.more` of the page before."""
@@ -124,6 +132,9 @@ class Lines(Struct, frozen=True, tag=True):
 class Answer(Struct, frozen=True, tag=True):
     gaps: list[str]
     """Every reason why the lines may lack rows."""
+    since: float | None = None
+    until: float | None = None
+    """The range that was counted. It is widened to whole hours where details have expired."""
     more: Cursor | None = None
 
 

@@ -108,6 +108,7 @@ class Reporter:
 
     async def _harvest(self, line: LedgerLine, everything: bool, question: int) -> None:
         sheaves: list[Sheaf] = []
+        due = bool(question)
         ended = [harvest for harvest in self._records.values() if self._has_ended(harvest)]
         for harvest in list(self._records.values()):
             if harvest.label.ring in self._refused:
@@ -116,17 +117,18 @@ class Reporter:
                 if sheaf := harvest.take(window, running_too=everything or harvest in ended):
                     sheaves.append(sheaf)
                 if sum(len(sheaf.slots) for sheaf in sheaves) > MAX_REPORT_RANGES - WINDOW:
-                    await self._report(line, sheaves, 0)
+                    await self._report(line, sheaves, more=True)
+                    due = True
                     sheaves = []
                 await asyncio.sleep(0)
-        if sheaves or question or self._told != self._held():
+        if sheaves or due or self._told != self._held():
             await self._report(line, sheaves, question)
         for harvest in ended:
             if harvest.label.ring not in self._refused:
                 del self._records[harvest.path]
                 await asyncio.to_thread(_remove, harvest)
         if self._told != self._held():
-            await self._report(line, [], 0)
+            await self._report(line, [])
 
     def _has_ended(self, harvest: Harvest) -> bool:
         if harvest.path in self._inherited:
@@ -138,13 +140,13 @@ class Reporter:
     def _held(self) -> tuple[RingId, ...]:
         return tuple(sorted({harvest.label.ring for harvest in self._records.values()}))
 
-    async def _report(self, line: LedgerLine, sheaves: list[Sheaf], question: int) -> None:
+    async def _report(self, line: LedgerLine, sheaves: list[Sheaf], question: int = 0, more: bool = False) -> None:
         disk, held = self._mount(), self._held()
         parts = tuple(sheaf.part for sheaf in sheaves)
         disk.number += 1
         await asyncio.to_thread(_save, disk)
         reply = await line.exchange(
-            Report(disk.id, disk.number, disk.confirmed, time.time(), held, parts, question)
+            Report(disk.id, disk.number, disk.confirmed, time.time(), held, parts, question, more)
         )
         self._told = held
         self._refused.update(reply.refused)

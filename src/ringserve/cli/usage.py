@@ -1,0 +1,161 @@
+"""`ringserve usage`: collect from the hosts, and report the rows that stages have run."""
+
+import argparse
+import asyncio
+import csv
+import re
+import sys
+import time
+from datetime import datetime
+from typing import get_args
+
+import msgspec
+
+from ringserve.api.ids import parse_completion_id
+from ringserve.cli import options
+from ringserve.cli.client import PATIENCE_S, Client
+from ringserve.cli.terminal import listed, plain, say, show, show_result, table, when
+from ringserve.errors import RingserveError
+from ringserve.protocol.handshake import LinkError
+from ringserve.protocol.link import REDIAL_S
+from ringserve.protocol.usage import (
+    Answer,
+    Grouping,
+    LedgerToOperator,
+    Line,
+    Lines,
+    Query,
+    Unanswerable,
+)
+
+UNITS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
+LATEST_TIME = 1e11
+MAX_TRIES = 3
+SUMS = ("rows", "repeated_rows", "prompt_tokens", "cached_tokens", "completion_tokens")
+RESULTS = ("completed", "cancelled", "failed", "refused")
+COLUMNS = {
+    "stage": ("generation", "ring", "index", "host", "layers", "rows", "repeated_rows"),
+    "generation": ("generation", *SUMS, *RESULTS),
+    "tenant": ("tenant", *SUMS, *RESULTS),
+    "request": ("id", "generation", "tenant", "began", "result", *SUMS),
+}
+DECODER = msgspec.msgpack.Decoder(LedgerToOperator)
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_cluster(parser)
+    parser.add_argument("--by", choices=get_args(Grouping), default="stage", help="default: stage")
+    parser.add_argument("--request", metavar="ID", help="only this completion")
+    parser.add_argument("--generation", type=int, metavar="N", help="only this generation")
+    parser.add_argument("--tenant", metavar="NAME", help="only this tenant")
+    parser.add_argument(
+        "--since",
+        metavar="TIME",
+        help="only requests that began at or after this: 2027-01-31, 2027-01-31T09:00Z, a Unix "
+        "time, or 30s, 15m, 12h or 7d ago. With no zone, a time is local",
+    )
+    parser.add_argument("--until", metavar="TIME", help="only requests that began before this")
+    parser.add_argument(
+        "--require-complete", action="store_true", help="fail if the report may lack rows"
+    )
+    formats = parser.add_mutually_exclusive_group()
+    formats.add_argument("--json", action="store_true", help="print one JSON object")
+    formats.add_argument("--csv", action="store_true", help="print CSV")
+
+
+def run(args: argparse.Namespace) -> None:
+    query = _query(args)
+    lines, answer = asyncio.run(_ask(Client(args.cluster), query))
+    if args.require_complete and answer.gaps:
+        raise RingserveError(f"the report may lack rows: {listed(answer.gaps)}")
+    if args.json:
+        result = {"complete": not answer.gaps, "gaps": answer.gaps, f"{args.by}s": lines}
+        show_result(True, {**result, "since": answer.since, "until": answer.until})
+        return
+    columns = COLUMNS[args.by]
+    cells = [[line[column] for column in columns] for line in lines]
+    if args.csv:
+        writer = csv.writer(sys.stdout)
+        writer.writerow([*columns, "complete"])
+        writer.writerows([*map(_inert, row), "false" if answer.gaps else "true"] for row in cells)
+    elif lines:
+        show(*table([name.upper() for name in columns], [[*map(_readable, row)] for row in cells]))
+    else:
+        show("No usage is recorded for that.")
+    for name, counted in ("since", answer.since), ("until", answer.until):
+        if counted is not None and counted != getattr(query, name):
+            say(f"Counted {name} {when(counted)}: usage that old is kept by the hour.")
+    if answer.gaps:
+        say(f"Incomplete: rows may be lacking, because {listed(answer.gaps)}.")
+
+
+def _query(args: argparse.Namespace) -> Query:
+    generation, request = args.generation, None
+    if args.request is not None:
+        text = args.request.strip()
+        if completion := parse_completion_id(text):
+            request = completion.request
+            generation = completion.generation if generation is None else generation
+        elif re.fullmatch("[0-9a-f]{32}", text):
+            request = bytes.fromhex(text)
+        else:
+            raise RingserveError(f"{text!r} is not a completion's id")
+    if generation is not None and not 0 <= generation < 2**63:
+        raise RingserveError(f"{generation} is not a generation")
+    now = time.time()
+    since, until = (None if t is None else _moment(t, now) for t in (args.since, args.until))
+    if since is not None and until is not None and since >= until:
+        raise RingserveError("--since must be earlier than --until")
+    return Query(args.by, generation, args.tenant, request, since, until)
+
+
+def _moment(text: str, now: float) -> float:
+    try:
+        if match := re.fullmatch(r"([0-9]+(?:\.[0-9]+)?) *([smhd])(?: ago)?", text.strip()):
+            moment = now - float(match[1]) * UNITS_S[match[2]]
+        elif re.fullmatch(r"0|[0-9]{9,}(\.[0-9]+)?", text.strip()):  # Eight digits are a date.
+            moment = float(text)
+        else:
+            moment = datetime.fromisoformat(text.strip()).timestamp()
+    except (ValueError, OverflowError):
+        raise RingserveError(
+            f"{text!r} is not a time; write it as 2027-01-31, 2027-01-31T09:00Z or 12h"
+        ) from None
+    return min(max(moment, 0), LATEST_TIME)
+
+
+async def _ask(client: Client, query: Query) -> tuple[list[Line], Answer]:
+    for _ in range(MAX_TRIES):
+        link = await client.connect("usage")
+        lines: list[Line] = []
+        gaps: dict[str, None] = {}
+        try:
+            link.send(query)
+            while True:
+                reply = await link.receive(DECODER, PATIENCE_S)
+                if isinstance(reply, Unanswerable):
+                    raise RingserveError(reply.reason)
+                if isinstance(reply, Lines):
+                    lines += reply.lines
+                    continue
+                gaps.update(dict.fromkeys(reply.gaps))
+                if reply.more is None:
+                    return lines, msgspec.structs.replace(reply, gaps=list(gaps))
+                link.send(msgspec.structs.replace(query, after=reply.more))
+        except LinkError as error:
+            cause = error
+        finally:
+            link.abort()
+        await asyncio.sleep(REDIAL_S)
+    raise RingserveError(f"the ledger gave no answer: {cause}")
+
+
+def _readable(cell: int | str) -> str:
+    return f"{cell:,}" if isinstance(cell, int) else cell
+
+
+def _inert(cell: int | str) -> int | str:
+    """Keep a spreadsheet from running a name as a formula, and a terminal from obeying it."""
+    if isinstance(cell, int):
+        return cell
+    return "'" + plain(cell) if cell.lstrip().startswith(("=", "+", "-", "@")) else plain(cell)

@@ -1,0 +1,250 @@
+"""The ledger's place in the loader: its links, and the one thread that uses its store."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+import msgspec
+
+from ringserve import clock
+from ringserve.protocol import usage as wire
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.handshake import LinkError
+from ringserve.protocol.link import Link
+from ringserve.sql import Database, StoreError
+from ringserve.usage.ledger import LARGEST, Arrival, JournaledLoad, Ledger
+from ringserve.usage.search import Search
+
+GATHER_S = 0.25
+"""Reports wait this long to share a commit, unless a query or a backlog waits for them."""
+TICK_S = 1.0
+MAX_BOOKED_AT_ONCE = 16_384
+"""Ranges and outcomes in one transaction."""
+MAX_MESSAGE_BYTES = 4 << 20
+SILENT_S = 3 * wire.HEARTBEAT_S
+COLLECT_S = 4.0
+"""How long a query waits for a node that says nothing."""
+CATCH_UP_S = 60.0
+"""How long a query waits for a node that is working through a backlog."""
+EXPIRE_AFTER_S = 600.0
+"""After a start, nothing expires until the hosts have had time to report what they kept."""
+EXPIRE_S = 30.0
+
+T = TypeVar("T")
+FROM_AGENT = msgspec.msgpack.Decoder(wire.AgentToLedger)
+FROM_GATEWAY = msgspec.msgpack.Decoder(wire.GatewayToLedger)
+FROM_OPERATOR = msgspec.msgpack.Decoder(wire.Query)
+log = logging.getLogger(__name__)
+
+Name = tuple[str, str]
+"""A node's role and name."""
+
+
+@dataclass
+class _Node:
+    link: Link
+    collected: int = 0
+    busy_until: float = 0
+    """Until then, a query waits for the node's reports to be booked."""
+    refused: set[RingId] = field(default_factory=set)
+    gone: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class LedgerService:
+    def __init__(self, database: Database, loads: Callable[[], Iterable[JournaledLoad]]) -> None:
+        """`loads` gives every load in the journal, retired ones too."""
+        self._db, self._ledger, self._loads = database, Ledger(database), loads
+        self._thread = ThreadPoolExecutor(1, "ledger")
+        self._stopped = False
+        self._nodes: dict[Name, _Node] = {}
+        self._waiting: dict[Name, tuple[_Node, Arrival]] = {}
+        """A node has one message unconfirmed at a time, which bounds this."""
+        self._work, self._hurry = asyncio.Event(), asyncio.Event()
+        self._learnt: dict[int, object] = {}
+        self._question = 0
+        self.problem = ""
+        """Why nothing can be booked at present."""
+
+    async def run(self) -> None:
+        expire_at = clock.now() + EXPIRE_AFTER_S
+        try:
+            while True:
+                await _until(self._work, TICK_S)
+                await _until(self._hurry, GATHER_S if self._waiting else 0)
+                try:
+                    await self._book()
+                    if clock.now() >= expire_at:
+                        more = await self._call(lambda: self._ledger.expire(time.time()))
+                        expire_at = clock.now() + (0 if more else EXPIRE_S)
+                except StoreError as error:
+                    if not self.problem:
+                        log.warning("the ledger cannot book usage: %s", error)
+                    self.problem = str(error)
+                    self._learnt.clear()  # The store may come back as an older copy.
+                    await asyncio.sleep(TICK_S)
+                else:
+                    self.problem = ""
+        finally:
+            self._stopped = True
+            self._thread.submit(self._db.close)
+            self._thread.shutdown(wait=False)
+            for node in self._nodes.values():
+                node.link.abort()
+
+    async def converse(self, link: Link) -> None:
+        if link.peer.role == "operator":
+            while True:
+                await self._answer(link, await link.receive(FROM_OPERATOR, SILENT_S, 4096))
+        name = link.peer.role, link.peer.name
+        if earlier := self._nodes.get(name):
+            # A second process under one name would look like a host that keeps losing its disk.
+            if earlier.link.peer.incarnation == link.peer.incarnation:
+                earlier.link.abort()
+            await _until(earlier.gone, wire.CONFIRM_S)
+        if name in self._nodes or self._stopped:
+            return
+        node = self._nodes[name] = _Node(link)
+        try:
+            await self._listen(name, node)
+        finally:
+            del self._nodes[name]
+            node.gone.set()
+
+    async def _listen(self, name: Name, node: _Node) -> None:
+        link = node.link
+        decoder = FROM_AGENT if link.peer.role == "agent" else FROM_GATEWAY
+        while True:
+            message = await link.receive(decoder, SILENT_S, MAX_MESSAGE_BYTES)
+            if isinstance(message, wire.Heartbeat):
+                link.send(wire.Confirmed())
+                continue
+            if isinstance(message, wire.Report) and not all(map(_well_formed, message.parts)):
+                raise LinkError("a malformed usage report")
+            arrival = Arrival(link.peer.name, link.peer.incarnation, time.time(), message)
+            self._waiting[name] = node, arrival
+            node.busy_until = clock.now() + wire.CONFIRM_S
+            self._work.set()
+            if message.collected or _has_more(message):
+                self._hurry.set()
+
+    async def _call(self, work: Callable[[], T]) -> T:
+        if self._stopped:
+            raise LinkError("this loader no longer leads")
+        return await asyncio.wrap_future(self._thread.submit(work))
+
+    async def _learn(self) -> None:
+        news, marks = [], {}
+        for assigned, served in self._loads():
+            mark = assigned.load.load_id, len(served), sum(assigned.states.values())
+            if self._learnt.get(assigned.load.generation) != mark:
+                marks[assigned.load.generation] = mark
+                # Copied, since the loader may change them while the thread reads.
+                copy = msgspec.structs.replace(assigned, states=dict(assigned.states))
+                news.append((copy, frozenset(served)))
+        if news:
+            await self._call(lambda: self._ledger.learn(news, time.time()))
+            self._learnt.update(marks)
+
+    async def _book(self) -> None:
+        batch, size = {}, 0
+        for name, (node, arrival) in self._waiting.items():
+            batch[name] = node, arrival
+            if (size := size + _size(arrival.message)) >= MAX_BOOKED_AT_ONCE:
+                break
+        await self._learn()
+        arrivals = [arrival for _, arrival in batch.values()]
+        replies = await self._call(lambda: self._ledger.book(arrivals)) if batch else []
+        for (name, (node, arrival)), reply in zip(batch.items(), replies, strict=True):
+            message = arrival.message
+            if self._waiting[name][1] is arrival:
+                del self._waiting[name]
+            node.link.send(reply)
+            node.collected = max(node.collected, message.collected)
+            node.busy_until = clock.now() + COLLECT_S if _has_more(message) else 0
+            if isinstance(message, wire.Report):
+                node.refused -= {part.ring for part in message.parts}
+                node.refused.update(reply.refused)
+        if self._waiting:
+            self._work.set()
+        if size >= MAX_BOOKED_AT_ONCE:
+            self._hurry.set()
+
+    async def _answer(self, link: Link, query: wire.Query) -> None:
+        work = asyncio.create_task(self._search(link, query))
+        try:
+            while not (await asyncio.wait([work], timeout=TICK_S))[0]:
+                link.send(wire.Lines([]))
+            link.send(work.result())
+        except StoreError as error:
+            link.send(wire.Unanswerable(f"the ledger cannot be read: {error}"))
+        finally:
+            work.cancel()
+
+    async def _search(self, link: Link, query: wire.Query) -> wire.Answer:
+        search, gaps = Search(self._db, query), []
+        if query.after is None:
+            await self._learn()
+            hosts = await self._call(search.debtors)
+            missing = await self._collect(hosts)
+            gaps = [f"host {host} did not report" for host in hosts if ("agent", host) in missing]
+            gaps += (
+                f"host {name} has usage of {ring}, which the journal does not place there"
+                for (_, name), node in self._nodes.items()
+                for ring in sorted(node.refused)
+                if search.covers(ring.generation)
+            )
+        steps = search.steps()
+        while (lines := await self._call(lambda: next(steps, None))) is not None:
+            if lines:
+                link.send(wire.Lines(lines))
+        return search.answer(gaps)
+
+    async def _collect(self, hosts: list[str]) -> set[Name]:
+        """Have every node report all that it has. Return those that did not."""
+        self._question += 1
+        question, began = self._question, clock.now()
+        missing = {("agent", host) for host in hosts}
+        missing.update(name for name in self._nodes if name[0] == "gateway")
+        asked: dict[Name, _Node] = {}
+        while True:
+            give_up_at = began + COLLECT_S
+            for name in missing & self._nodes.keys():
+                node = self._nodes[name]
+                if asked.get(name) is not node:
+                    asked[name] = node
+                    node.link.send(wire.Collect(self._question))
+                if node.collected >= question:
+                    missing.remove(name)
+                elif not self.problem:
+                    give_up_at = max(give_up_at, node.busy_until)
+            if not missing or clock.now() >= min(give_up_at, began + CATCH_UP_S):
+                return missing
+            await asyncio.sleep(0.01)
+
+
+async def _until(event: asyncio.Event, seconds: float) -> None:
+    with suppress(TimeoutError):
+        async with asyncio.timeout(seconds):
+            await event.wait()
+    event.clear()
+
+
+def _well_formed(part: wire.Part) -> bool:
+    return 0 <= part.ring.generation <= LARGEST and len(part.ranges) % wire.RANGE.itemsize == 0
+
+
+def _has_more(message: wire.Report | wire.Outcomes) -> bool:
+    if isinstance(message, wire.Report):
+        return message.more
+    return len(message.outcomes) >= wire.MAX_OUTCOMES
+
+
+def _size(message: wire.Report | wire.Outcomes) -> int:
+    if isinstance(message, wire.Report):
+        return sum(len(part.ranges) for part in message.parts) // wire.RANGE.itemsize
+    return len(message.outcomes)
