@@ -13,11 +13,12 @@ import msgspec
 
 from ringserve.api.ids import parse_completion_id
 from ringserve.cli import options
-from ringserve.cli.client import PATIENCE_S, Client
+from ringserve.cli.client import PATIENCE_S, NoLoaderError, whoami
 from ringserve.cli.terminal import listed, plain, say, show, show_result, table, when
+from ringserve.cluster import Cluster
 from ringserve.errors import RingserveError
-from ringserve.protocol.handshake import LinkError
-from ringserve.protocol.link import REDIAL_S
+from ringserve.protocol.handshake import Identity, LinkError
+from ringserve.protocol.link import REDIAL_S, Link, dial_loader
 from ringserve.protocol.usage import (
     Answer,
     Grouping,
@@ -65,7 +66,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> None:
     query = _query(args)
-    lines, answer = asyncio.run(_ask(Client(args.cluster), query))
+    lines, answer = asyncio.run(_ask(Identity(Cluster(args.cluster), "operator", whoami()), query))
     if args.require_complete and answer.gaps:
         raise RingserveError(f"the report may lack rows: {listed(answer.gaps)}")
     if args.json:
@@ -124,9 +125,17 @@ def _moment(text: str, now: float) -> float:
     return min(max(moment, 0), LATEST_TIME)
 
 
-async def _ask(client: Client, query: Query) -> tuple[list[Line], Answer]:
+async def _dial(identity: Identity) -> Link:
+    causes: dict[str, None] = {}
+    try:
+        return await asyncio.wait_for(dial_loader(identity, "usage", causes.setdefault), PATIENCE_S)
+    except TimeoutError:
+        raise NoLoaderError(f"no loader answers: {'; '.join(causes) or 'it is silent'}") from None
+
+
+async def _ask(identity: Identity, query: Query) -> tuple[list[Line], Answer]:
     for _ in range(MAX_TRIES):
-        link = await client.connect("usage")
+        link = await _dial(identity)
         lines: list[Line] = []
         gaps: dict[str, None] = {}
         try:

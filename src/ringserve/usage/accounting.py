@@ -81,7 +81,9 @@ class Request(Struct, array_like=True, gc=False):
                 return attempt
         return None
 
-    def knows(self, session: int, ring: str, layer: int, start: int, end: int, began: float) -> bool:
+    def knows(
+        self, session: int, ring: str, layer: int, start: int, end: int, began: float
+    ) -> bool:
         """Whether `learn` would change nothing, as with most reports of a ring's earlier hosts."""
         attempt = self.attempt(session)
         return attempt is not None and attempt.knows(layer, end, began)

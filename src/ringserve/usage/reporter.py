@@ -140,7 +140,9 @@ class Reporter:
     def _held(self) -> tuple[RingId, ...]:
         return tuple(sorted({harvest.label.ring for harvest in self._records.values()}))
 
-    async def _report(self, line: LedgerLine, sheaves: list[Sheaf], question: int = 0, more: bool = False) -> None:
+    async def _report(
+        self, line: LedgerLine, sheaves: list[Sheaf], question: int = 0, more: bool = False
+    ) -> None:
         disk, held = self._mount(), self._held()
         parts = tuple(sheaf.part for sheaf in sheaves)
         disk.number += 1

@@ -176,7 +176,7 @@ class Search:
     def _summary_lines(self) -> list[Line]:
         if self._query.by == "generation":
             return [{"generation": g, **_summary(self._sums[g])} for g in sorted(self._sums)]
-        names = {
+        names: dict[int, str] = {
             key: name.decode() for key, name in self._db.execute("SELECT * FROM usage_tenants")
         }
 

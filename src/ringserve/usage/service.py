@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -117,8 +117,11 @@ class LedgerService:
 
     async def _listen(self, name: Name, node: _Node) -> None:
         link = node.link
-        decoder = FROM_AGENT if link.peer.role == "agent" else FROM_GATEWAY
+        decoder: msgspec.msgpack.Decoder[Any] = (
+            FROM_AGENT if link.peer.role == "agent" else FROM_GATEWAY
+        )
         while True:
+            message: wire.AgentToLedger | wire.GatewayToLedger
             message = await link.receive(decoder, SILENT_S, MAX_MESSAGE_BYTES)
             if isinstance(message, wire.Heartbeat):
                 link.send(wire.Confirmed())
