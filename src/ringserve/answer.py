@@ -30,7 +30,7 @@ class Ending:
     __slots__ = ("_options", "_tail", "count")
 
     def __init__(self, options: Options, count: int = 0, text: bytes = b"") -> None:
-        """Start after `count` tokens. Of their `text`, the longest stop string's length is enough."""
+        """Start after `count` tokens. Of `text`, the longest stop string's length is enough."""
         self._options = options
         self._tail = text
         self.count = count

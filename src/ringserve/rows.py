@@ -50,3 +50,15 @@ TokenIds = npt.NDArray[np.uint32]
 
 def tenant_id(name: str) -> int:
     return int.from_bytes(hashlib.blake2b(name.encode(), digest_size=8).digest(), "little") >> 1
+
+
+PROBE_ROWS = 64
+
+
+def blocks_for(rows: int) -> int:
+    return -(-rows // BLOCK_ROWS)
+
+
+def cache_blocks(cache_rows: int) -> int:
+    """The size of a stage's cache. Its first blocks are kept for probes."""
+    return blocks_for(PROBE_ROWS) + blocks_for(cache_rows)

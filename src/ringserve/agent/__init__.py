@@ -1,0 +1,1 @@
+"""The agent: starts and stops a host's stages, and forwards their output."""

@@ -1,0 +1,143 @@
+"""The agent's child processes: asks the spawner for them, talks to them, and kills them by pidfd."""
+
+import asyncio
+import os
+import signal
+import socket
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+
+from ringserve.errors import RingserveError
+from ringserve.protocol.handshake import LENGTH, frame
+from ringserve.stage.messages import Failed, Inspect, Launch, StageMessage
+from ringserve.stage.spawner import PID
+
+_MESSAGE = msgspec.msgpack.Decoder(StageMessage)
+_READ_BYTES = 1 << 16
+
+
+class Child:
+    def __init__(
+        self,
+        channel: socket.socket,
+        spawned: Callable[[int], None],
+        said: Callable[[StageMessage], None],
+        exited: Callable[[], None],
+    ) -> None:
+        self._channel = channel
+        self._spawned, self._said, self._exited = spawned, said, exited
+        self._loop = asyncio.get_running_loop()
+        self._pidfd: int | None = None
+        self._doomed = False
+        self._unread = bytearray()
+        channel.setblocking(False)
+
+    def send(self, message: object) -> None:
+        """A stage has one small turn at a time, so this never waits. If it has died, so be it."""
+        with suppress(OSError):
+            self._channel.sendall(frame(message))
+
+    def kill(self) -> None:
+        self._doomed = True
+        if self._pidfd is not None:
+            with suppress(ProcessLookupError):
+                signal.pidfd_send_signal(self._pidfd, signal.SIGKILL)
+
+    def born(self, pid: int, pidfd: int) -> None:
+        self._pidfd = pidfd
+        self._loop.add_reader(self._channel.fileno(), self._read)
+        self._loop.add_reader(pidfd, self._ended, pidfd)
+        self._spawned(pid)
+        if self._doomed:
+            self.kill()
+
+    def stillborn(self, error: str) -> None:
+        self._channel.close()
+        self._said(Failed(f"cannot start a process: {error}"))
+        self._exited()
+
+    def _read(self) -> bool:
+        try:
+            data = self._channel.recv(_READ_BYTES)
+        except BlockingIOError:
+            return False
+        except OSError:
+            data = b""
+        if not data:
+            self._loop.remove_reader(self._channel.fileno())
+            return False
+        unread = self._unread
+        unread += data
+        while len(unread) >= LENGTH.size:
+            end = LENGTH.size + LENGTH.unpack_from(unread)[0]
+            if len(unread) < end:
+                break
+            message = _MESSAGE.decode(unread[LENGTH.size : end])
+            del unread[:end]
+            self._said(message)
+        return True
+
+    def _ended(self, pidfd: int) -> None:
+        while self._read():  # Its last words say why.
+            pass
+        self._loop.remove_reader(self._channel.fileno())
+        self._loop.remove_reader(pidfd)
+        self._channel.close()
+        os.close(pidfd)
+        self._pidfd = None
+        self._exited()
+
+
+class Children:
+    def __init__(self, spawner: socket.socket) -> None:
+        self._spawner = spawner
+        self._requests: asyncio.Queue[tuple[Child, list[int]]] = asyncio.Queue()
+        self._unborn: deque[Child] = deque()
+
+    def spawn(
+        self,
+        job: Launch | Inspect,
+        arena: int | None,
+        spawned: Callable[[int], None],
+        said: Callable[[StageMessage], None],
+        exited: Callable[[], None],
+    ) -> Child:
+        ours, theirs = socket.socketpair()
+        with theirs, open(os.memfd_create("ringserve-job"), "w+b") as file:
+            file.write(msgspec.msgpack.encode(job))
+            file.seek(0)
+            given = [theirs.fileno(), file.fileno(), *([] if arena is None else [arena])]
+            descriptors = [os.dup(descriptor) for descriptor in given]
+        child = Child(ours, spawned, said, exited)
+        self._requests.put_nowait((child, descriptors))
+        return child
+
+    async def run(self) -> None:
+        """Pass requests to the spawner one at a time, so that a paused one blocks nothing else."""
+        loop = asyncio.get_running_loop()
+        answered = asyncio.Event()
+        self._spawner.setblocking(False)
+        loop.add_reader(self._spawner.fileno(), self._hear, answered)
+        while True:
+            child, descriptors = await self._requests.get()
+            answered.clear()
+            self._unborn.append(child)
+            socket.send_fds(self._spawner, [b"+"], descriptors)
+            for descriptor in descriptors:
+                os.close(descriptor)
+            await answered.wait()
+
+    def _hear(self, answered: asyncio.Event) -> None:
+        reply, descriptors, _, _ = socket.recv_fds(self._spawner, PID.size, 1)
+        if not reply:
+            asyncio.get_running_loop().remove_reader(self._spawner.fileno())
+            raise RingserveError("the process that starts stages has died, and all stages with it")
+        (pid,), child = PID.unpack(reply), self._unborn.popleft()
+        answered.set()
+        if pid > 0:
+            child.born(pid, descriptors[0])
+        else:
+            child.stillborn(os.strerror(-pid))

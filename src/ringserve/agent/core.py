@@ -1,0 +1,323 @@
+"""The agent's decisions: which rings this host takes part in, and the fence in front of them.
+
+- Nothing runs until a loader has answered this incarnation. What is on disk only informs the loader.
+- The assignment is the whole desired state. A ring that it lacks is stopped.
+- Tombstones only grow, whoever brings them, so no late or replayed assignment revives a ring.
+- Every message about a ring passes `_member` first. A stranger's is refused, and disturbs nothing.
+"""
+
+from typing import assert_never
+
+import msgspec
+
+from ringserve.agent.instructions import (
+    CloseRing,
+    Connect,
+    Discard,
+    Instruction,
+    KillStage,
+    Log,
+    OpenRing,
+    SetLease,
+    Store,
+    ToGateway,
+    ToLoader,
+    ToPeer,
+)
+from ringserve.agent.member import Member
+from ringserve.agent.place import Place
+from ringserve.agent.worker import Worker
+from ringserve.plan.schema import Ring
+from ringserve.protocol.control import STATUS_S, AgentStatus, Assignment, Load
+from ringserve.protocol.fence import Refused, RingId, Tombstones, admits
+from ringserve.protocol.ring import Alarm, Ask, Batch, Lap, PeerMessage, Returned, Route
+from ringserve.protocol.sessions import Cancel, Confirm, GatewayToHead, Open
+from ringserve.stage.messages import Done, StageMessage
+
+TICK_S = 0.25
+
+
+class AgentCore:
+    def __init__(self, host: str, incarnation: int, known: Assignment | None) -> None:
+        self.out: list[Instruction] = []
+        self.known = known
+        self.members: dict[tuple[int, str], Member] = {}
+        self._host = host
+        self._incarnation = incarnation
+        self._stored_sequence = 0
+        self._problem = ""
+        self._places: dict[tuple[str, int], Place] = {}
+        self._stopping: dict[tuple[RingId, int], Worker] = {}
+        """Stages of rings that have been left, until their processes are gone."""
+        self._peers_up: set[str] = set()
+        self._gateways: list[int] = []
+        self._health: dict[RingId, tuple[bool, bool]] = {}
+        self._ticked_at: float | None = None
+        self._status_at = 0.0
+
+    # The fence
+
+    def _member(self, ring: RingId) -> Member | None:
+        member = self.members.get((ring.generation, ring.ring))
+        return member if member and admits(member.id, ring) else None
+
+    def _refusal(self, ring: RingId) -> Refused:
+        return Refused(ring, retired=self._tombstones.covers(ring))
+
+    @property
+    def _tombstones(self) -> Tombstones:
+        return self.known.tombstones if self.known else Tombstones()
+
+    def refused(self, refusal: Refused, now: float) -> None:
+        if refusal.retired and self.known and self._member(refusal.ring):
+            tombstones = self._tombstones.with_ring(refusal.ring)
+            self._adopt(msgspec.structs.replace(self.known, tombstones=tombstones), now)
+
+    # The loader
+
+    def assign(self, assignment: Assignment, now: float) -> None:
+        known = self.known
+        if known and (assignment.term, assignment.sequence) < (known.term, known.sequence):
+            return
+        tombstones = assignment.tombstones.merge(self._tombstones)
+        self._adopt(msgspec.structs.replace(assignment, tombstones=tombstones), now)
+
+    def stored(self, sequence: int, problem: str, now: float) -> None:
+        self._stored_sequence, self._problem = sequence, problem
+        self.send_status(now)
+
+    def current(self, asked_at: float, now: float) -> None:
+        for member in self.members.values():
+            member.confirm(asked_at, now)
+            self._flush(member, now)
+
+    def send_status(self, now: float) -> None:
+        self._status_at = now
+        members = self.members.values()
+        workers = [*self._stopping.values(), *(w for m in members for w in m.workers.values())]
+        status = AgentStatus(
+            now,
+            self._stored_sequence,
+            tuple(worker.status(now) for worker in workers),
+            tuple(m.head.report(m.lease.holds(now), now) for m in members if m.head),
+            self._problem,
+        )
+        self.out.append(ToLoader(status))
+
+    def _adopt(self, known: Assignment, now: float) -> None:
+        self.known = known
+        wanted = {
+            assigned.load.ring_id(ring.name): (assigned.load, ring)
+            for assigned in known.loads
+            for ring in assigned.load.plan.rings
+            if assigned.states[ring.name].has_stages
+            and self._host in ring.hosts
+            and not known.tombstones.covers(assigned.load.ring_id(ring.name))
+        }
+        for member in list(self.members.values()):
+            if member.id not in wanted:
+                self._leave(member, now)
+        self.out.append(Store(known))
+        for ring_id, (load, ring) in wanted.items():
+            if held := self._member(ring_id):
+                held.amend(load)
+            elif not any(stopping == ring_id for stopping, _ in self._stopping):
+                self._join(load, ring, now)
+        slowdowns = {(ring, index): factor for ring, index, factor in known.slowdowns}
+        for key, place in self._places.items():
+            place.slowdown = slowdowns.get(key, 1.0)
+        peers = frozenset(peer for member in self.members.values() for peer in member.peers)
+        self.out.append(Connect(peers, known.addresses))
+
+    def _join(self, load: Load, ring: Ring, now: float) -> None:
+        places = {
+            index: self._places.setdefault((ring.name, index), Place(self.out))
+            for index, stage in enumerate(ring.stages)
+            if stage.host == self._host
+        }
+        member = Member(self._host, self._incarnation, load, ring, places, self.out)
+        member.can_return |= member.returns_to in self._peers_up
+        self.members[load.generation, ring.name] = member
+        for index, worker in member.workers.items():
+            places[index].workers.append(worker)
+        self.out += Log(member.id, "starting this host's stages"), OpenRing(load, ring)
+        member.tick(0, now)
+
+    def _leave(self, member: Member, now: float) -> None:
+        del self.members[member.id.generation, member.id.ring]
+        self._health.pop(member.id, None)
+        self.out.append(SetLease(member.id, 0))
+        for index, worker in member.workers.items():
+            member.places[index].workers.remove(worker)
+            if not member.places[index].workers:
+                del self._places[member.id.ring, index]
+            if worker.life != "down":
+                worker.life = "stopping"
+                self._stopping[member.id, index] = worker
+                self.out.append(KillStage(member.id, index))
+        self.out += CloseRing(member.id), Log(member.id, "stopping this host's stages")
+        if member.head:
+            self.out += (ToGateway(gateway, self._refusal(member.id)) for gateway in self._gateways)
+            member.head.close_epoch()
+            self.out += (ToGateway(*message) for message in member.head.out)
+        member.dispatch(now)
+
+    # Time
+
+    def tick(self, now: float) -> None:
+        # Time in which this process did not run counts against no stage and no request.
+        elapsed_s = 0 if self._ticked_at is None else min(now - self._ticked_at, 2 * TICK_S)
+        self._ticked_at = now
+        for member in self.members.values():
+            member.tick(elapsed_s, now)
+            member.dispatch(now)
+            self._flush(member, now, report=True)
+        # The loader's answer to a status confirms a head's rings, and must come well within a lease.
+        period_s = STATUS_S / 2 if self._health else STATUS_S
+        if now - self._status_at >= period_s - TICK_S / 2:
+            self.send_status(now)
+
+    def wake(self, now: float) -> None:
+        for place in self._places.values():
+            place.dispatch(now)
+
+    # Other agents
+
+    def from_peer(self, host: str, message: PeerMessage, now: float) -> None:
+        if isinstance(message, Refused):
+            self.refused(message, now)
+            return
+        member = self._member(message.ring)
+        if member is None:
+            self.out.append(ToPeer(host, self._refusal(message.ring)))
+            return
+        match message:
+            case Returned():
+                member.receive_returned(message, now)
+            case Lap():
+                member.receive_lap(message, now)
+            case Alarm():
+                member.receive_alarm(message)
+            case Ask():
+                pass
+            case _:
+                assert_never(message)
+        self._flush(member, now)
+
+    def peer_changed(self, host: str, up: bool) -> None:
+        """The link that this agent dials to `host` has come up or gone down."""
+        (self._peers_up.add if up else self._peers_up.discard)(host)
+        for member in self.members.values():
+            if member.returns_to == host:
+                member.can_return = up
+                if not up:
+                    member.lose("the link to the head broke")
+
+    def peer_left(self, host: str, now: float) -> None:
+        """The last link that `host` dialled to this agent has closed."""
+        for member in self.members.values():
+            if member.head and member.ring.stages[-1].host == host:
+                member.lose("the link from the last stage broke")
+                self._flush(member, now)
+
+    def refuse_route(self, host: str, route: Route) -> Refused | None:
+        """Judge a link for rows that `host` has dialled."""
+        member = self._member(route.ring)
+        if member is None:
+            return self._refusal(route.ring)
+        if route in member.routes and member.ring.stages[route.stage - 1].host == host != self._host:
+            return None
+        return Refused(route.ring, retired=False)
+
+    def route_changed(self, route: Route, up: bool, now: float) -> None:
+        if member := self._member(route.ring):
+            member.route_changed(route, up)
+            self._flush(member, now)
+
+    def batch_arrived(self, route: Route, batch: Batch, now: float) -> None:
+        member = self._member(route.ring)
+        if member is None:
+            return  # Its buffer went with the ring.
+        if admits(member.id, batch.ring) and (batch.stage, batch.lane) == (route.stage, route.lane):
+            member.enqueue(batch, now)
+            self._flush(member, now)
+        else:
+            self.out.append(Discard(route.ring, route.stage, batch.buffer))
+            sender = member.ring.stages[route.stage - 1].host
+            self.out.append(ToPeer(sender, self._refusal(batch.ring)))
+
+    # Stages
+
+    def stage_spawned(self, ring: RingId, index: int, pid: int) -> None:
+        member = self._member(ring)
+        (member.workers[index] if member else self._stopping[ring, index]).pid = pid
+
+    def stage_said(self, ring: RingId, index: int, message: StageMessage, now: float) -> None:
+        if member := self._member(ring):
+            member.stage_said(index, message, now)
+            self._flush(member, now)
+            if not isinstance(message, Done):
+                self._status_at = 0
+
+    def stage_exited(self, ring: RingId, index: int, now: float) -> None:
+        if member := self._member(ring):
+            member.stage_exited(index, now)
+            self._flush(member, now)
+        else:
+            del self._stopping[ring, index]
+            if any(stopping == ring for stopping, _ in self._stopping):
+                return
+            if self.known and not self._tombstones.covers(ring):
+                self._adopt(self.known, now)  # It may have been assigned again meanwhile.
+        self.send_status(now)
+
+    # Gateways
+
+    def gateway_joined(self, gateway: int, now: float) -> None:
+        self._gateways.append(gateway)
+        for member in self.members.values():
+            if member.head:
+                self.out.append(ToGateway(gateway, member.head.report(member.lease.holds(now), now)))
+
+    def gateway_left(self, gateway: int) -> None:
+        self._gateways.remove(gateway)
+        for member in self.members.values():
+            if member.head:
+                member.head.gateway_left(gateway)
+
+    def from_gateway(self, gateway: int, message: GatewayToHead, now: float) -> None:
+        if isinstance(message, Refused):
+            self.refused(message, now)
+            return
+        member = self._member(message.ring)
+        if member is None or member.head is None:
+            self.out.append(ToGateway(gateway, self._refusal(message.ring)))
+            return
+        match message:
+            case Open():
+                member.head.open(gateway, message)
+                member.places[0].dispatch(now)
+            case Cancel():
+                member.head.cancel(message)
+            case Confirm():
+                member.confirm(message.asked_at, now)
+            case _:
+                assert_never(message)
+        self._flush(member, now)
+
+    def _flush(self, member: Member, now: float, report: bool = False) -> None:
+        """Send what a head has for its gateways, and first the news if its health has changed."""
+        head = member.head
+        if head is None:
+            return
+        health = member.lease.holds(now), head.schedule is not None
+        changed = self._health.get(member.id) != health
+        if changed or report:
+            self._health[member.id] = health
+            news = head.report(health[0], now)
+            self.out += (ToGateway(gateway, news) for gateway in self._gateways)
+        if changed:
+            self.send_status(now)
+        if head.out:
+            self.out += (ToGateway(*message) for message in head.out)
+            head.out.clear()

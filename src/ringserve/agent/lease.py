@@ -1,0 +1,39 @@
+"""The ring is its own lease.
+
+At every tick the head sends a lap round the ring's hosts, and an agent forwards it only while its
+assignment holds the ring. So a lap that returns proves that no host had fenced the ring when this
+agent forwarded it, and the lease runs from that moment:
+
+- An agent reads its clock before it forwards a lap, and never stamps that lap again.
+- The head learns that a lap has returned when it does. The others learn it from a later lap's `after`.
+
+Dating from receipt would let a lap that sat in a socket through a pause revive a stale host.
+"""
+
+from ringserve.protocol.ring import LapId
+from ringserve.stage.core import leased
+
+
+class Lease:
+    def __init__(self) -> None:
+        self.until = 0.0
+        self._stamps: dict[LapId, float] = {}
+        self._newest: dict[int, int] = {}
+        """For each incarnation of the head, the newest lap that was stamped."""
+
+    def holds(self, now: float) -> bool:
+        return leased(self.until, now)
+
+    def stamp(self, lap: LapId, now: float, length_s: float) -> bool:
+        """Note a lap that is about to be forwarded. False for an old one, which must not be."""
+        incarnation, counter = lap
+        if counter <= self._newest.get(incarnation, 0):
+            return False
+        self._newest[incarnation] = counter
+        self._stamps = {old: at for old, at in self._stamps.items() if at + length_s > now}
+        self._stamps[lap] = now
+        return True
+
+    def extend(self, returned: LapId | None, length_s: float) -> None:
+        if returned in self._stamps:
+            self.until = max(self.until, self._stamps[returned] + length_s)

@@ -1,0 +1,299 @@
+"""This host's part in one ring of one generation: its stages, its lease and its view of the epoch.
+
+The caller has already passed each event through the fence.
+"""
+
+from typing import assert_never
+
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+from ringserve.agent.instructions import (
+    Discard,
+    Forward,
+    Instruction,
+    KillStage,
+    Log,
+    SetLease,
+    StartStage,
+    ToPeer,
+)
+from ringserve.agent.lease import Lease
+from ringserve.agent.place import Place
+from ringserve.agent.worker import Worker
+from ringserve.head.core import Head
+from ringserve.head.epoch import CALIBRATING_BATCHES
+from ringserve.plan.schema import Ring
+from ringserve.protocol.control import Load
+from ringserve.protocol.ring import Alarm, Ask, Batch, Lane, Lap, LapId, Returned, Route
+from ringserve.rows import cache_blocks
+from ringserve.stage.messages import Done, Failed, Held, NotStarted, Ready, StageMessage
+
+
+class Member:
+    def __init__(
+        self,
+        host: str,
+        incarnation: int,
+        load: Load,
+        ring: Ring,
+        places: dict[int, Place],
+        out: list[Instruction],
+    ) -> None:
+        self.id = load.ring_id(ring.name)
+        self.load = load
+        self.ring = ring
+        self.lease = Lease()
+        self.head = Head(self.id, ring, load.plan.limits, incarnation) if ring.head == host else None
+        self.places = places
+        self.workers = {
+            index: Worker(self.id, index, self.lease, None if index else self.head)
+            for index in places
+        }
+        hosts, last = ring.hosts, len(ring.stages) - 1
+        self.next_host = hosts[(hosts.index(host) + 1) % len(hosts)]
+        self.returns_to = ring.head if last in places and not self.head else None
+        self.peers = {self.next_host, self.returns_to or host} - {host}
+        self.routes_down = {
+            Route(self.id, index, lane)
+            for index in range(1, last + 1)
+            for lane in Lane
+            if (index in places) != (index - 1 in places)
+        }
+        self.routes = frozenset(self.routes_down)
+        self.can_return = self.returns_to is None
+        self.confirmed_until = 0.0
+        """The head sends laps only until then, so even a ring on one host cannot vouch for itself."""
+        self.lease_s = load.plan.lease_s(ring)
+        self._host = host
+        self._incarnation = incarnation
+        self._out = out
+        self._epoch = 0
+        self._epoch_open = False
+        self._losses = 0
+        self._returned_lap: LapId | None = None
+
+    def amend(self, load: Load) -> None:
+        self.load = load
+        self.lease_s = load.plan.lease_s(self.ring)
+        if self.head:
+            self.head.limits = load.plan.limits
+
+    def tick(self, elapsed_s: float, now: float) -> None:
+        plan = self.load.plan
+        for worker in self.workers.values():
+            worker.tick(elapsed_s, now)
+            if worker.life == "down" and now >= worker.start_at:
+                worker.life, worker.age_s = "starting", 0
+                worker.blocks = cache_blocks(plan.limits.cache_rows)
+                self._out.append(StartStage(self.load, self.ring, worker.index, worker.blocks))
+            elif worker.life == "starting":
+                if worker.age_s > plan.reload.place_s + 2 * self.load.pin.load_s:
+                    self._kill(worker, "the stage hung while it started")
+            elif worker.life == "ready" and worker.overdue_s > plan.limits.hung_s:
+                self._kill(worker, "the stage hung on a batch")
+        if self.head:
+            self.head.tick(elapsed_s if self.lease.holds(now) else 0)
+            self.send_lap(now)
+        if not self.lease.holds(now) and self.next_host != self._host:
+            self._out.append(ToPeer(self.next_host, Ask(self.id)))
+
+    def dispatch(self, now: float) -> None:
+        for place in self.places.values():
+            place.dispatch(now)
+
+    # Laps
+
+    def confirm(self, asked_at: float, now: float) -> None:
+        lapsed = now >= self.confirmed_until
+        self.confirmed_until = max(self.confirmed_until, min(asked_at, now) + self.lease_s)
+        if lapsed:
+            self.send_lap(now)
+
+    def send_lap(self, now: float) -> None:
+        if self.head and now < self.confirmed_until:
+            self.head.laps_sent += 1
+            self.head.wants_lap = False
+            lap = Lap(self.id, (self._incarnation, self.head.laps_sent), self._returned_lap)
+            self._forward_lap(lap, now)
+
+    def receive_lap(self, lap: Lap, now: float) -> None:
+        if self.head is None:
+            self._forward_lap(lap, now)
+            self._extend_lease(lap.after, now)
+        elif lap.id[0] == self._incarnation and lap.id > (self._returned_lap or (0, 0)):
+            self._returned_lap = lap.id
+            self.head.lap_returned(lap)
+            if self._extend_lease(lap.id, now):
+                self.send_lap(now)  # Only a later lap tells the other hosts.
+            self.places[0].dispatch(now)
+
+    def _extend_lease(self, returned: LapId | None, now: float) -> bool:
+        """Return whether a lapsed lease has come back."""
+        lapsed = not self.lease.holds(now)
+        self.lease.extend(returned, self.lease_s)
+        self._out.append(SetLease(self.id, self.lease.until))
+        if renewed := lapsed and self.lease.holds(now):
+            self.dispatch(now)
+        return renewed
+
+    def _forward_lap(self, lap: Lap, now: float) -> None:
+        workers = self.workers.values()
+        if any(worker.overdue_s for worker in workers):
+            return  # The head then sees a broken ring, and requests go elsewhere.
+        if not self.lease.stamp(lap.id, now, self.lease_s):
+            return
+        ready = self.can_return and not self.routes_down and all(w.life == "ready" for w in workers)
+        history = b"%d %d" % (self._incarnation, self._losses)
+        lap = msgspec.structs.replace(
+            lap,
+            ready=lap.ready and ready,
+            busy=lap.busy or any(worker.turn or worker.queued_rows for worker in workers),
+            fingerprint=xxh3_64_intdigest(history, lap.fingerprint),
+            highest_epoch=max(lap.highest_epoch, self._epoch),
+            blocks=min(lap.blocks, *(worker.blocks for worker in workers)),
+            costs=lap.costs + b"".join(worker.cost.pack(worker.index) for worker in workers),
+        )
+        if self.next_host == self._host:
+            self.receive_lap(lap, now)
+        else:
+            self._out.append(ToPeer(self.next_host, lap))
+
+    # Epochs
+
+    def lose(self, why: str) -> None:
+        """A batch or a cache may have been lost here, so nothing more of this epoch may run."""
+        self._losses += 1
+        if self._epoch_open:
+            self._out.append(Log(self.id, f"closed the epoch: {why}"))
+            self._epoch_open = False
+            self._drop_waiting()
+            self.receive_alarm(Alarm(self.id, self._epoch))
+
+    def receive_alarm(self, alarm: Alarm) -> None:
+        if self.head is None:
+            self._out.append(ToPeer(self.next_host, alarm))
+        elif self.head.epoch and self.head.epoch.number == alarm.epoch:
+            self.head.close_epoch()
+
+    def route_changed(self, route: Route, up: bool) -> None:
+        # A link that replaces a live one has lost whatever the old one still carried.
+        if route not in self.routes_down:
+            self.lose(f"the link into stage {route.stage} broke")
+        (self.routes_down.discard if up else self.routes_down.add)(route)
+
+    def _open_epoch(self, epoch: int) -> None:
+        self._epoch, self._epoch_open = epoch, True
+        self._drop_waiting()
+        for worker in self.workers.values():
+            worker.expected = dict.fromkeys(Lane, 0)
+
+    def _drop_waiting(self) -> None:
+        for worker in self.workers.values():
+            for queue in worker.queues.values():
+                self._discard(worker, list(queue))
+                queue.clear()
+            if worker.phase == "free":
+                self._discard(worker, worker.turn)
+                worker.turn = []
+
+    def _discard(self, worker: Worker, batches: list[Batch]) -> None:
+        self._out += (Discard(self.id, worker.index, batch.buffer) for batch in batches)
+
+    def _in_epoch(self, batch: Batch) -> bool:
+        if batch.opens_epoch and batch.epoch > self._epoch:
+            self._open_epoch(batch.epoch)
+        return self._epoch_open and batch.epoch == self._epoch
+
+    # Batches
+
+    def enqueue(self, batch: Batch, now: float) -> None:
+        worker = self.workers[batch.stage]
+        current = self._in_epoch(batch)
+        if current and batch.number == worker.expected[batch.lane] and worker.life == "ready":
+            worker.expected[batch.lane] += 1
+            worker.queues[batch.lane].append(batch)
+            # A turn's earlier batches wait for the rest, which are already on this host.
+            if not (batch.follows and batch.stage - 1 in self.workers):
+                self.places[batch.stage].dispatch(now)
+            return
+        self._discard(worker, [batch])
+        if current:
+            self.lose(f"stage {batch.stage} missed a batch")
+
+    def receive_returned(self, returned: Returned, now: float) -> None:
+        if self.head:
+            self.head.returned(returned, now)
+            if self.head.wants_lap:
+                self.send_lap(now)
+            self.places[0].dispatch(now)
+
+    def _pass_on(self, worker: Worker, turn: list[Batch], done: Done, now: float) -> None:
+        if not self._in_epoch(turn[0]):
+            self._discard(worker, turn)
+        elif worker.index + 1 < len(self.ring.stages):
+            for position, batch in enumerate(turn, 1):
+                batch.stage += 1
+                batch.follows = len(turn) - position
+                if batch.stage in self.workers:
+                    self.enqueue(batch, now)
+                else:
+                    self._out.append(Forward(batch))
+        else:
+            results = [(b.lane, b.number, t) for b, t in zip(turn, done.tokens, strict=True)]
+            returned = Returned(self.id, turn[0].epoch, results)
+            if self.returns_to:
+                self._out.append(ToPeer(self.returns_to, returned))
+            self._discard(worker, turn)
+            self.receive_returned(returned, now)
+
+    # Stages
+
+    def stage_said(self, index: int, message: StageMessage, now: float) -> None:
+        worker = self.workers[index]
+        if worker.life == "stopping":
+            return
+        match message:
+            case Done():
+                self._finish_turn(worker, message, now)
+            case Ready():
+                worker.life, worker.error, worker.bad_model = "ready", "", False
+            case Held():
+                worker.phase = "held"
+            case NotStarted():
+                worker.phase = "free"
+                if not self._in_epoch(worker.turn[0]):
+                    self._discard(worker, worker.turn)
+                    worker.turn = []
+            case Failed():
+                worker.bad_model = message.bad_model
+                self._kill(worker, message.error)
+            case _:
+                assert_never(message)
+        self.places[index].dispatch(now)
+
+    def _finish_turn(self, worker: Worker, done: Done, now: float) -> None:
+        turn, worker.turn, worker.phase = worker.turn, [], "free"
+        rows = sum(batch.rows for batch in turn)
+        worker.ran_s += done.seconds
+        if turn[0].number < CALIBRATING_BATCHES:
+            worker.cost.calibrate(rows, done.seconds)
+        else:
+            worker.cost.observe(rows, done.seconds)
+        if worker.cost.row_s:
+            worker.failures = 0
+        self._pass_on(worker, turn, done, now)
+
+    def _kill(self, worker: Worker, error: str) -> None:
+        worker.life, worker.error = "stopping", error
+        self._out.append(KillStage(self.id, worker.index))
+        self.lose(f"stage {worker.index} failed")
+
+    def stage_exited(self, index: int, now: float) -> None:
+        worker = self.workers[index]
+        self._discard(worker, worker.turn)
+        worker.turn = []
+        worker.exited(now)
+        self._out.append(Log(self.id, f"a stage ended: {worker.error}", index))
+        self.lose(f"stage {index} ended")
+        self.places[index].dispatch(now)

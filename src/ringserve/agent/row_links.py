@@ -1,0 +1,240 @@
+"""The links that carry rows between hosts, each end on a thread of its own.
+
+Threads only copy and checksum, which they do without the interpreter lock. They tell the event loop
+what happened, and decide nothing. A link starts as mutual TLS, and drops the encryption only if
+both ends see that it never leaves the machine. Nothing is ever sent twice: when a link breaks, the
+ring's epoch ends.
+"""
+
+import logging
+import queue
+import socket
+import ssl
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Protocol, TypeVar
+
+import msgspec
+
+from ringserve.agent import frames
+from ringserve.agent.leg import Leg
+from ringserve.errors import RingserveError
+from ringserve.protocol.fence import Refused
+from ringserve.protocol.handshake import (
+    GREETING,
+    HANDSHAKE_S,
+    LENGTH,
+    MAX_HELLO_BYTES,
+    ROWS,
+    Identity,
+    LinkError,
+    frame,
+    split_address,
+)
+from ringserve.protocol.link import REDIAL_S, tune
+from ringserve.protocol.ring import Batch, Route
+from ringserve.stage.arena import HEADER_BYTES
+
+KEEPALIVE_S = 1.0
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+
+class Offer(msgspec.Struct, frozen=True, tag=True):
+    route: Route
+    same_machine: bool
+
+
+class Accepted(msgspec.Struct, frozen=True, tag=True):
+    same_machine: bool
+
+
+_OFFER = msgspec.msgpack.Decoder(Offer)
+_REPLY = msgspec.msgpack.Decoder(Accepted | Refused)
+
+
+class Events(Protocol):
+    """Called from the links' threads."""
+
+    def route_changed(self, route: Route, up: bool) -> None: ...
+    def refused(self, refusal: Refused) -> None: ...
+    def accept(self, receiver: "Receiver", host: str, route: Route) -> Leg | Refused: ...
+    def arrived(self, receiver: "Receiver", route: Route, leg: Leg, batch: Batch) -> None: ...
+    def receiver_ended(self, receiver: "Receiver") -> None: ...
+
+
+class _End:
+    def __init__(self, identity: Identity, events: Events, run: Callable[[], None]) -> None:
+        self._identity = identity
+        self._events = events
+        self._socket: socket.socket | None = None
+        threading.Thread(target=run, daemon=True).start()
+
+    def interrupt(self) -> None:
+        """Break the present connection, from any thread."""
+        if sock := self._socket:
+            with suppress(OSError):
+                # Not the TLS socket's own method, after which a racing send would be plain text.
+                socket.socket.shutdown(sock, socket.SHUT_RDWR)
+
+    def _secure(self, sock: socket.socket, *, server: bool) -> ssl.SSLSocket:
+        self._socket = sock
+        sock.settimeout(HANDSHAKE_S)
+        context = self._identity.cluster.tls(self._identity.role, server=server)
+        self._socket = secured = context.wrap_socket(sock, server_side=server)
+        return secured
+
+
+class Sender(_End):
+    """Keeps one route's link up, and sends its batches in order."""
+
+    def __init__(
+        self, identity: Identity, events: Events, route: Route, leg: Leg, host: str
+    ) -> None:
+        self.host = host
+        self._route = route
+        self._leg = leg
+        self._address = ""
+        self._queue: queue.SimpleQueue[Batch | None] = queue.SimpleQueue()
+        self._closed = threading.Event()
+        super().__init__(identity, events, self._run)
+
+    def aim(self, address: str) -> None:
+        if address != self._address:
+            self._address = address
+            self.interrupt()
+
+    def send(self, batch: Batch) -> None:
+        self._queue.put(batch)
+
+    def close(self) -> None:
+        self._closed.set()
+        self._queue.put(None)
+        self.interrupt()
+
+    def _run(self) -> None:
+        while not self._closed.wait(REDIAL_S / 4):
+            with suppress(OSError, RingserveError):
+                if sock := self._dial():
+                    self._events.route_changed(self._route, True)
+                    try:
+                        self._pump(sock)
+                    finally:
+                        self._events.route_changed(self._route, False)
+            if self._socket:
+                self._socket.close()
+            self._closed.wait(REDIAL_S)
+            while not self._queue.empty():
+                if batch := self._queue.get():
+                    self._leg.free(batch.buffer)
+
+    def _dial(self) -> socket.socket | None:
+        self._socket = plain = socket.create_connection(split_address(self._address), HANDSHAKE_S)
+        tune(plain)
+        plain.sendall(ROWS)
+        sock = self._secure(plain, server=False)
+        offer = Offer(self._route, _same_machine(sock))
+        sock.sendall(frame(self._identity.hello("rows")) + frame(offer))
+        peer = self._identity.check(_read(sock, GREETING), sock.getpeercert(), dialled="rows")
+        if peer.name != self.host:
+            raise LinkError(f"{self._address} is {peer.name}, not {self.host}")
+        reply = _read(sock, _REPLY)
+        if isinstance(reply, Refused):
+            self._events.refused(reply)
+            return None
+        return _settle(sock, offer.same_machine and reply.same_machine)
+
+    def _pump(self, sock: socket.socket) -> None:
+        while not self._closed.is_set():
+            try:
+                batch = self._queue.get(timeout=KEEPALIVE_S)
+            except queue.Empty:
+                sock.sendall(frames.KEEPALIVE)  # An idle sender would never see its peer restart.
+                continue
+            if batch:
+                try:
+                    whole = self._leg.arena.frame(batch.buffer, batch.rows)
+                    frames.seal(batch, whole)
+                    sock.sendall(whole)
+                finally:
+                    self._leg.free(batch.buffer)
+
+
+class Receiver(_End):
+    """Reads one dialled link's batches straight into shared memory."""
+
+    def __init__(self, identity: Identity, events: Events, sock: socket.socket) -> None:
+        self.route: Route | None = None
+        super().__init__(identity, events, lambda: self._run(sock))
+
+    def _run(self, plain: socket.socket) -> None:
+        try:
+            sock = self._secure(plain, server=True)
+            peer = self._identity.check(_read(sock, GREETING), sock.getpeercert(), dialled=None)
+            offer = _read(sock, _OFFER)
+            sock.sendall(frame(self._identity.hello("rows")))
+            leg = self._events.accept(self, peer.name, offer.route)
+            if isinstance(leg, Refused):
+                sock.sendall(frame(leg))
+                return
+            same_machine = offer.same_machine and _same_machine(sock)
+            sock.sendall(frame(Accepted(same_machine)))
+            self._pump(_settle(sock, same_machine), offer.route, leg)
+        except (OSError, BufferError, RingserveError) as error:
+            log.log(logging.INFO if self.route else logging.DEBUG, "a link for rows ended: %s", error)
+        finally:
+            if self._socket:
+                self._socket.close()
+            self._events.receiver_ended(self)
+
+    def _pump(self, sock: socket.socket, route: Route, leg: Leg) -> None:
+        header = memoryview(bytearray(HEADER_BYTES))
+        while True:
+            _fill(sock, header)
+            if header.obj == frames.KEEPALIVE:
+                continue
+            batch = frames.parse(header)
+            batch.buffer = leg.take(batch.rows)
+            try:
+                body = leg.arena.frame(batch.buffer, batch.rows)[HEADER_BYTES:]
+                _fill(sock, body)
+                frames.verify(header, body)
+            except BaseException:
+                leg.free(batch.buffer)
+                raise
+            self._events.arrived(self, route, leg, batch)
+
+
+def _same_machine(sock: socket.socket) -> bool:
+    return bool(sock.getsockname()[0] == sock.getpeername()[0])
+
+
+def _settle(sock: ssl.SSLSocket, same_machine: bool) -> socket.socket:
+    """End the handshake. From here on a silent peer may only be paused, so there is no timeout."""
+    settled = sock.unwrap() if same_machine else sock
+    settled.settimeout(None)
+    return settled
+
+
+def _fill(sock: socket.socket, view: memoryview) -> None:
+    done, size = 0, len(view)
+    while done < size:
+        count = sock.recv_into(view[done:])
+        if not count:
+            raise LinkError("the other end closed it")
+        done += count
+
+
+def _read(sock: socket.socket, decoder: msgspec.msgpack.Decoder[T]) -> T:
+    prefix = memoryview(bytearray(LENGTH.size))
+    _fill(sock, prefix)
+    (size,) = LENGTH.unpack(prefix)
+    if size > MAX_HELLO_BYTES:
+        raise LinkError(f"a greeting of {size} bytes is over the limit of {MAX_HELLO_BYTES}")
+    body = memoryview(bytearray(size))
+    _fill(sock, body)
+    try:
+        return decoder.decode(body)
+    except (ValueError, RecursionError, msgspec.DecodeError) as error:
+        raise LinkError(f"a malformed greeting: {error}") from error

@@ -1,0 +1,204 @@
+"""The agent's event loop: feeds events to the core, and carries out its instructions at once.
+
+No `await` lies between an event and its instructions, so what the fence checked is still true.
+"""
+
+import asyncio
+import itertools
+import logging
+import os
+import socket
+from pathlib import Path
+from typing import Any, assert_never
+
+import msgspec
+
+from ringserve import clock
+from ringserve.agent import instructions as do
+from ringserve.agent.children import Children
+from ringserve.agent.core import TICK_S, AgentCore
+from ringserve.agent.peers import Peers
+from ringserve.agent.routes import Routes
+from ringserve.agent.stages import Stages
+from ringserve.agent.state_file import StateFile
+from ringserve.protocol.control import SILENT_S, Assignment, Current, Join, LoaderToAgent
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.link import Link, serve, stay_with_loader
+from ringserve.protocol.sessions import GatewayToHead
+from ringserve.stage.arena import HEADER_BYTES
+from ringserve.usage.reporter import Reporter
+
+STORE_RETRY_S = 5.0
+_FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent)
+_FROM_GATEWAY = msgspec.msgpack.Decoder(GatewayToHead)
+log = logging.getLogger(__name__)
+
+
+async def run(
+    identity: Identity,
+    listener: socket.socket,
+    address: str,
+    state_dir: Path,
+    model_root: Path | None,
+    spawner: socket.socket,
+    stop: asyncio.Event,
+) -> None:
+    asyncio.get_running_loop().set_exception_handler(_fail_hard)
+    state = StateFile(state_dir, identity.cluster.id)
+    core = AgentCore(identity.name, identity.incarnation, state.read())
+    children, reporter = Children(spawner), Reporter(identity, state_dir)
+    async with asyncio.TaskGroup() as tasks:
+        shell = Shell(identity, address, core, tasks, children, reporter, model_root)
+        for work in (
+            serve(identity, listener, shell.converse, take_rows=shell.routes.take),
+            stay_with_loader(identity, "control", shell.obey),
+            shell.tick(),
+            shell.store(state),
+            shell.routes.trim(),
+            children.run(),
+            reporter.run(),
+        ):
+            tasks.create_task(work)
+        log.info("listening on %s", address)
+        await stop.wait()
+        # An agent is built to be killed, so stopping takes that same path. Its stages die with it.
+        os._exit(0)
+
+
+def _fail_hard(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """A core that has raised may be half-way through a change, so it must not go on."""
+    error = context.get("exception")
+    log.error("%s", context["message"], exc_info=error)
+    if "handle" in context or "callback" in context["message"]:
+        os._exit(1)
+
+
+class Shell:
+    def __init__(
+        self,
+        identity: Identity,
+        address: str,
+        core: AgentCore,
+        tasks: asyncio.TaskGroup,
+        children: Children,
+        reporter: Reporter,
+        model_root: Path | None,
+    ) -> None:
+        self._address = address
+        self._core = core
+        self.routes = Routes(identity, core, self._drain)
+        self._peers = Peers(identity, core, self._drain, tasks)
+        self._stages = Stages(identity, core, self._drain, children, reporter, model_root)
+        self._loader: Link | None = None
+        self._gateways: dict[int, Link] = {}
+        self._gateway_numbers = itertools.count()
+        self._to_store: Assignment | None = None
+        self._store_wanted = asyncio.Event()
+
+    async def tick(self) -> None:
+        while True:
+            self._core.tick(clock.now())
+            self._drain()
+            await asyncio.sleep(TICK_S)
+
+    async def store(self, state: StateFile) -> None:
+        """Write the newest assignment on a thread, so that a slow disk delays no batch."""
+        while True:
+            await self._store_wanted.wait()
+            self._store_wanted.clear()
+            if known := self._to_store:
+                problem = await asyncio.to_thread(state.write, known)
+                self._core.stored(known.sequence, problem, clock.now())
+                self._drain()
+                if problem:
+                    asyncio.get_running_loop().call_later(STORE_RETRY_S, self._store_wanted.set)
+
+    async def obey(self, link: Link) -> None:
+        link.send(Join(self._address, self._core.known))
+        self._loader = link
+        self._core.send_status(clock.now())
+        self._drain()
+        while True:
+            message = await link.receive(_FROM_LOADER, SILENT_S)
+            if isinstance(message, Assignment):
+                self._core.assign(message, clock.now())
+            elif isinstance(message, Current):
+                self._core.current(message.asked_at, clock.now())
+            else:
+                self._stages.verify(message, link.send)
+            self._drain()
+
+    async def converse(self, link: Link) -> None:
+        if link.peer.purpose == "ring":
+            await self._peers.converse(link)
+        elif link.peer.purpose == "sessions":
+            await self._serve_gateway(link)
+
+    async def _serve_gateway(self, link: Link) -> None:
+        number = next(self._gateway_numbers)
+        self._gateways[number] = link
+        self._core.gateway_joined(number, clock.now())
+        try:
+            while True:
+                self._drain()
+                message = await link.receive(_FROM_GATEWAY)
+                self._core.from_gateway(number, message, clock.now())
+        finally:
+            self._core.gateway_left(number)
+            del self._gateways[number]
+
+    def _drain(self) -> None:
+        orders = self._core.out[:]
+        self._core.out.clear()
+        for order in orders:
+            self._carry_out(order)
+
+    def _carry_out(self, order: do.Instruction) -> None:
+        match order:
+            case do.RunTurn():
+                self._stages.run(order)
+            case do.Forward():
+                self.routes.forward(order.batch)
+            case do.Fill(batch):
+                leg = self.routes.leg(batch.ring, 0)
+                batch.buffer = leg.take(batch.rows)
+                body = leg.arena.frame(batch.buffer, batch.rows)[HEADER_BYTES:]
+                body[: len(order.table)] = order.table
+            case do.Discard():
+                self.routes.leg(order.ring, order.index).free(order.buffer)
+            case do.ToGateway():
+                self._gateways[order.gateway].send(order.message)
+            case do.ToPeer():
+                self._peers.send(order.host, order.message)
+            case do.WakeAt():
+                asyncio.get_running_loop().call_later(order.time - clock.now(), self._wake)
+            case do.SetLease():
+                self.routes.set_lease(order.ring, order.until)
+            case do.ToLoader():
+                if self._loader:
+                    self._loader.send(order.status)
+            case do.Store():
+                self._to_store = order.known
+                self._store_wanted.set()
+            case do.Connect():
+                self._peers.connect(order.peers, order.addresses)
+                self.routes.aim(order.addresses)
+            case do.OpenRing():
+                self.routes.open(order.load, order.ring)
+            case do.CloseRing():
+                self.routes.close(order.ring)
+            case do.StartStage():
+                leg = self.routes.leg(order.load.ring_id(order.ring.name), order.index)
+                self._stages.start(order, leg.descriptor)
+            case do.KillStage():
+                self._stages.kill(order.ring, order.index)
+            case do.Log():
+                fields = {"generation": order.ring.generation, "ring": order.ring.ring}
+                stage = {} if order.stage is None else {"stage": order.stage}
+                log.info("%s", order.text, extra=fields | stage)
+            case _:
+                assert_never(order)
+
+    def _wake(self) -> None:
+        self._core.wake(clock.now())
+        self._drain()

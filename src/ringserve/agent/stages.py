@@ -1,0 +1,105 @@
+"""Carries out the core's instructions about stage processes, and checks weights for the loader."""
+
+import asyncio
+from collections.abc import Callable
+from pathlib import Path
+
+from ringserve import clock
+from ringserve.agent.children import Child, Children
+from ringserve.agent.core import AgentCore
+from ringserve.agent.instructions import RunTurn, StartStage
+from ringserve.protocol.control import Verified, Verify
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.handshake import Identity
+from ringserve.stage.messages import Failed, Inspect, Launch, StageMessage, Turn
+from ringserve.usage.reporter import Reporter
+
+
+class Stages:
+    def __init__(
+        self,
+        identity: Identity,
+        core: AgentCore,
+        drain: Callable[[], None],
+        children: Children,
+        reporter: Reporter,
+        model_root: Path | None,
+    ) -> None:
+        self._identity = identity
+        self._core = core
+        self._drain = drain
+        self._children = children
+        self._reporter = reporter
+        self._model_root = model_root
+        self._running: dict[tuple[RingId, int], Child] = {}
+
+    def start(self, order: StartStage, arena: int) -> None:
+        load, index, stage = order.load, order.index, order.ring.stages[order.index]
+        ring = load.ring_id(order.ring.name)
+        record: Path | None = None
+
+        def said(message: StageMessage) -> None:
+            self._core.stage_said(ring, index, message, clock.now())
+            self._drain()
+
+        def exited() -> None:
+            self._running.pop((ring, index), None)
+            if record:
+                self._reporter.close(record)
+            self._core.stage_exited(ring, index, clock.now())
+            self._drain()
+
+        def spawned(pid: int) -> None:
+            self._core.stage_spawned(ring, index, pid)
+
+        try:
+            record = self._reporter.open(ring, order.ring, index)
+            job = Launch(
+                self._identity.cluster.id,
+                ring,
+                index,
+                str(load.plan.model_folder(self._model_root)),
+                load.pin,
+                (stage.first_layer, stage.last_layer),
+                stage.device,
+                order.blocks,
+                load.plan.settings,
+                str(record),
+            )
+            self._running[ring, index] = self._children.spawn(job, arena, spawned, said, exited)
+        except OSError as error:
+            loop = asyncio.get_running_loop()
+            loop.call_soon(said, Failed(f"cannot start the stage: {error}"))
+            loop.call_soon(exited)
+
+    def kill(self, ring: RingId, index: int) -> None:
+        if child := self._running.get((ring, index)):
+            child.kill()
+
+    def run(self, order: RunTurn) -> None:
+        first = order.batches[0]
+        buffers = [(batch.buffer, batch.rows) for batch in order.batches]
+        turn = Turn(first.ring, first.epoch, buffers, order.slowdown)
+        self._running[order.ring, order.index].send(turn)
+
+    def verify(self, question: Verify, answer: Callable[[Verified], None]) -> None:
+        slices = {
+            (stage.first_layer, stage.last_layer)
+            for ring in question.plan.rings
+            for stage in ring.stages
+            if stage.host == self._identity.name
+        }
+        folder = question.plan.model_folder(self._model_root)
+        error = "the process that checked the weights died"
+
+        def said(message: StageMessage) -> None:
+            nonlocal error
+            error = message.error if isinstance(message, Failed) else ""
+
+        self._children.spawn(
+            Inspect(str(folder), question.pin, sorted(slices)),
+            None,
+            lambda pid: None,
+            said,
+            lambda: answer(Verified(question.question, error)),
+        )

@@ -1,0 +1,54 @@
+"""The agent's newest assignment on disk. A loader that has lost its journal learns from it."""
+
+import logging
+from pathlib import Path
+
+import msgspec
+
+from ringserve.errors import RingserveError
+from ringserve.files import write_durably
+from ringserve.protocol.control import Assignment
+
+VERSION = 1
+log = logging.getLogger(__name__)
+
+
+class _Versioned(msgspec.Struct):
+    version: int
+    cluster_id: str
+
+
+class _State(_Versioned):
+    known: Assignment
+
+
+class StateFile:
+    def __init__(self, state_dir: Path, cluster_id: str) -> None:
+        self._path = state_dir / "assignment.json"
+        self._cluster_id = cluster_id
+
+    def read(self) -> Assignment | None:
+        """A missing or damaged file is an empty disk, which the loader fills again."""
+        try:
+            data = self._path.read_bytes()
+            found = msgspec.json.decode(data, type=_Versioned)
+            if found.version != VERSION:
+                raise RingserveError(
+                    f"{self._path} has format {found.version}, and this release reads {VERSION}"
+                )
+            if found.cluster_id != self._cluster_id:
+                raise RingserveError(f"{self._path} belongs to another cluster")
+            return msgspec.json.decode(data, type=_State).known
+        except FileNotFoundError:
+            return None
+        except (OSError, ValueError, msgspec.DecodeError) as error:
+            log.warning("starting without %s: %s", self._path, error)
+            return None
+
+    def write(self, known: Assignment) -> str:
+        """Return what went wrong, if anything."""
+        try:
+            write_durably(self._path, msgspec.json.encode(_State(VERSION, self._cluster_id, known)))
+        except OSError as error:
+            return f"cannot write {self._path}: {error.strerror}"
+        return ""

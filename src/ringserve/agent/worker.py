@@ -1,0 +1,101 @@
+"""One stage as its agent sees it: its process, its waiting batches and its turn."""
+
+from collections import deque
+from typing import Literal
+
+from ringserve.agent.lease import Lease
+from ringserve.head.core import Head
+from ringserve.head.costs import Cost
+from ringserve.protocol.control import StageStatus
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.ring import Batch, Lane
+
+FIRST_BACKOFF_S, LAST_BACKOFF_S = 0.1, 10.0
+STABLE_S = 30.0
+"""A process that lived this long restarts without back-off."""
+OVERDUE_FACTOR, MIN_OVERDUE_S, UNTIMED_OVERDUE_S = 20, 1.0, 20.0
+
+
+class Worker:
+    def __init__(self, ring: RingId, index: int, lease: Lease, head: Head | None) -> None:
+        self.ring = ring
+        self.index = index
+        self.lease = lease
+        self.head = head
+        """Where the first stage's batches come from."""
+        self.life: Literal["down", "starting", "ready", "stopping"] = "down"
+        self.pid: int | None = None
+        self.blocks = 0
+        self.start_at = 0.0
+        self.age_s = 0.0
+        """This and `turn_s` count the agent's ticks, so a pause of the whole host adds nothing."""
+        self.failures = 0
+        self.error = ""
+        self.bad_model = False
+        self.cost = Cost()
+        self.queues: dict[Lane, deque[Batch]] = {lane: deque() for lane in Lane}
+        self.expected = dict.fromkeys(Lane, 0)
+        self.turn: list[Batch] = []
+        self.phase: Literal["free", "running", "held"] = "free"
+        """A `turn` in phase `free` was handed back unstarted, and runs next."""
+        self.turn_s = 0.0
+        self.busy = 0.0
+        self.ran_s = 0.0
+        self._backoff_s = 0.0
+
+    def can_run(self, now: float) -> bool:
+        return self.life == "ready" and self.phase == "free" and self.lease.holds(now)
+
+    @property
+    def queued_rows(self) -> int:
+        return sum(batch.rows for queue in self.queues.values() for batch in queue)
+
+    @property
+    def overdue_s(self) -> float:
+        """How far the turn is past a large multiple of its measured cost."""
+        if self.phase == "free":
+            return 0
+        allowed_s = UNTIMED_OVERDUE_S
+        if self.cost.row_s:
+            rows = sum(batch.rows for batch in self.turn)
+            allowed_s = max(MIN_OVERDUE_S, OVERDUE_FACTOR * self.cost.of(rows))
+        return max(0, self.turn_s - allowed_s)
+
+    def tick(self, elapsed_s: float, now: float) -> None:
+        self.age_s += elapsed_s
+        # A stage that holds its output for want of a lease is not at fault.
+        if self.phase == "running" or self.lease.holds(now) or self.overdue_s:
+            self.turn_s += elapsed_s
+        if elapsed_s:
+            self.busy += (min(1, self.ran_s / elapsed_s) - self.busy) * min(1, elapsed_s)
+            self.ran_s = 0
+
+    def exited(self, now: float) -> None:
+        doubled = min(max(2 * self._backoff_s, FIRST_BACKOFF_S), LAST_BACKOFF_S)
+        self._backoff_s = 0 if self.age_s > STABLE_S else doubled
+        self.start_at = now + self._backoff_s
+        self.failures += 1
+        self.error = self.error or "the process died"
+        self.life, self.phase, self.pid, self.cost = "down", "free", None, Cost()
+
+    def status(self, now: float) -> StageStatus:
+        state: Literal["starting", "ready", "suspended", "hung", "failed", "stopping"]
+        if self.life == "down":
+            state = "failed" if self.failures else "starting"
+        elif self.life != "ready":
+            state = self.life
+        elif self.overdue_s:
+            state = "hung"
+        else:
+            state = "ready" if self.lease.holds(now) else "suspended"
+        return StageStatus(
+            self.ring,
+            self.index,
+            state,
+            self.pid,
+            self.queued_rows,
+            round(self.busy, 3),
+            self.failures,
+            self.error,
+            self.bad_model,
+        )

@@ -1,0 +1,179 @@
+"""The head of one ring: it opens epochs, admits sessions, and feeds the first stage.
+
+A lap that finds every stage and link up opens an epoch. Probes then go round, and the next lap
+brings the costs that they measured. From then on the ring is healthy for as long as it has a lease.
+A lapsed lease loses nothing. A closed epoch loses the cache and every session, which gateways replay.
+"""
+
+from ringserve.head.costs import RingCosts
+from ringserve.head.epoch import Epoch
+from ringserve.head.schedule import Schedule
+from ringserve.head.session import Session
+from ringserve.plan.schema import Limits, Ring
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.ring import Batch, Lane, Lap, Returned
+from ringserve.protocol.sessions import Cancel, Ended, HeadToGateway, Open, RingReport
+from ringserve.rows import blocks_for, cache_blocks
+
+IDLE_PROBE_S = 3.0
+"""An idle ring is probed this often, so that a hung or slow stage shows before a request comes."""
+SLOW_PROBE_S = 0.5
+OVERDUE_QUEUE = 1.5
+"""A prompt that has waited this many times `queue_s` is refused after all."""
+
+
+class Head:
+    def __init__(self, ring_id: RingId, ring: Ring, limits: Limits, incarnation: int) -> None:
+        self.id = ring_id
+        self.limits = limits
+        self.out: list[tuple[int, HeadToGateway]] = []
+        """Messages for gateways, by the number of the gateway's link."""
+        self.epoch: Epoch | None = None
+        self.schedule: Schedule | None = None
+        """Set once the epoch's probes are done."""
+        self.laps_sent = 0
+        self.wants_lap = False
+        """Progress waits for a lap, so the next tick is too late."""
+        self._layers = [len(stage.layers) for stage in ring.stages]
+        self._incarnation = incarnation
+        self._last_epoch = 0
+        self._stale_laps = 0
+        """Laps up to this one left before the last change, and say nothing about it."""
+        self._served_s = 0.0
+        """A clock that stops while the ring does, so that a pause makes no prompt overdue."""
+        self._quiet_s = 0.0
+        """Served time since a batch was last seen to move."""
+
+    def lap_returned(self, lap: Lap) -> None:
+        if lap.id[1] <= self._stale_laps:
+            return
+        epoch = self.epoch
+        if epoch is None:
+            if lap.ready:
+                self._open_epoch(lap)
+        elif not lap.ready or lap.fingerprint != epoch.fingerprint:
+            self.close_epoch()
+        elif lap.highest_epoch > epoch.number:
+            self.close_epoch()  # Another incarnation of this head has been at work.
+        else:
+            if lap.busy:
+                self._quiet_s = 0
+            if self.schedule:
+                self.schedule.costs = RingCosts(lap.costs, self._layers)
+            elif not epoch.probes and not epoch.in_flight:
+                self.schedule = Schedule(self.limits, RingCosts(lap.costs, self._layers))
+
+    def _open_epoch(self, lap: Lap) -> None:
+        # The low bits keep two incarnations of this head from ever opening the same epoch.
+        count = (max(lap.highest_epoch, self._last_epoch) >> 32) + 1
+        self._last_epoch = count << 32 | self._incarnation & 0xFFFF_FFFF
+        blocks = min(lap.blocks, cache_blocks(self.limits.cache_rows))
+        self.epoch = Epoch(self.id, self._last_epoch, lap.fingerprint, blocks)
+        self._quiet_s = 0
+
+    def close_epoch(self) -> None:
+        if self.epoch:
+            for session in self.epoch.work.sessions.values():
+                self.out.append((session.gateway, Ended(self.id, session.id, "lost")))
+        self.epoch = self.schedule = None
+        self._stale_laps = self.laps_sent
+
+    def tick(self, served_s: float) -> None:
+        """`served_s` is how much of the time since the last tick the ring had a lease for."""
+        self._served_s += served_s
+        self._quiet_s += served_s
+        epoch, schedule = self.epoch, self.schedule
+        if epoch and epoch.in_flight and self._quiet_s > self.limits.hung_s:
+            self.close_epoch()  # No stage has the batches, and they have not come back.
+        elif epoch and schedule:
+            schedule.limits = self.limits
+            oldest = self._served_s - self.limits.queue_s * OVERDUE_QUEUE
+            for session in list(epoch.work.waiting):
+                if session.opened_at < oldest and not session.started and not session.replay:
+                    epoch.work.close(session)
+                    self._refuse(session, self.limits.queue_s)
+            idle_s = SLOW_PROBE_S if schedule.costs.slow_stages else IDLE_PROBE_S
+            if self._quiet_s > idle_s and not epoch.in_flight and not epoch.probes:
+                epoch.probes.append((Lane.EXPRESS, 1))
+
+    def open(self, gateway: int, request: Open) -> None:
+        if not (self.epoch and self.schedule):
+            self.out.append((gateway, Ended(self.id, request.session, "lost")))
+            return
+        work = self.epoch.work
+        if request.session in work.sessions:
+            return
+        session = Session(gateway, request, self._served_s)
+        if not 0 < blocks_for(session.prompt_rows) <= work.cache.size:
+            self.out.append((gateway, Ended(self.id, session.id, "too_large")))
+            return
+        wait_s = work.waiting.rows_ahead(session.tenant) / self.schedule.prompt_rows_per_s(work)
+        if len(work.sessions) >= self.limits.sessions or (
+            wait_s > self.limits.queue_s and not session.replay
+        ):
+            self._refuse(session, wait_s)
+            return
+        session.cached = work.cache.reusable_rows(session)
+        work.sessions[session.id] = session
+        work.waiting.add(session)
+
+    def _refuse(self, session: Session, wait_s: float) -> None:
+        ended = Ended(self.id, session.id, "overloaded", max(1.0, wait_s / 2))
+        self.out.append((session.gateway, ended))
+
+    def cancel(self, request: Cancel) -> None:
+        if self.epoch and (session := self.epoch.work.sessions.get(request.session)):
+            self.epoch.work.close(session)
+
+    def gateway_left(self, gateway: int) -> None:
+        if self.epoch:
+            for session in list(self.epoch.work.sessions.values()):
+                if session.gateway == gateway:
+                    self.epoch.work.close(session)
+
+    def next_turn(self, now: float) -> list[tuple[Batch, bytes]]:
+        """The batches that the first stage should run now, each with its table."""
+        epoch = self.epoch
+        if epoch is None:
+            return []
+        turn = []
+        if self.schedule:
+            lane, batches = self.schedule.next_turn(epoch.work, epoch.in_flight)
+            turn = [epoch.send(lane, spans, now) for spans in batches]
+        if epoch.probes and not epoch.in_flight:
+            turn = [epoch.send_probe(now)]
+        if turn:
+            self._quiet_s = 0
+        return turn
+
+    def returned(self, returned: Returned, now: float) -> None:
+        epoch = self.epoch
+        if epoch is None or returned.epoch != epoch.number:
+            return
+        self._quiet_s = 0
+        messages, in_order = epoch.receive(returned, now)
+        self.out += messages
+        if not in_order:
+            self.close_epoch()
+        elif not self.schedule and not epoch.probes:
+            self._stale_laps = self.laps_sent
+            self.wants_lap = True
+
+    def report(self, leased: bool, now: float) -> RingReport:
+        if not (self.epoch and self.schedule):
+            return RingReport(self.id, now, healthy=False)
+        work = self.epoch.work
+        waiting, rows_per_s = len(work.waiting), self.schedule.prompt_rows_per_s(work)
+        return RingReport(
+            self.id,
+            now,
+            healthy=leased,
+            intact=True,
+            running=len(work.sessions) - waiting,
+            waiting=waiting,
+            wait_s=work.waiting.rows_ahead() / rows_per_s,
+            lap_s=self.epoch.lap_s,
+            rows_per_s=rows_per_s,
+            cache_used=work.cache.used,
+            slow_stages=self.schedule.costs.slow_stages,
+        )

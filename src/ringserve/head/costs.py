@@ -1,0 +1,77 @@
+"""What a turn costs on each stage, learnt by timing turns."""
+
+import statistics
+import struct
+from collections.abc import Sequence
+
+from ringserve.rows import PROBE_ROWS
+
+_PACKED = struct.Struct("<Iff")
+_GAIN = 0.1
+_OUTLIER = 1.6
+_OUTLIERS_THAT_COUNT = 3
+SLOW_FACTOR = 2.5
+SLOW_EXCESS_S = 0.002
+
+
+class Cost:
+    """A line through one stage's turn times: `fixed_s` plus `row_s` for each row."""
+
+    def __init__(self, fixed_s: float = 0, row_s: float = 0) -> None:
+        self.fixed_s = fixed_s
+        self.row_s = row_s
+        self._outliers: list[float] = []
+
+    def of(self, rows: int) -> float:
+        return self.fixed_s + rows * self.row_s
+
+    def calibrate(self, rows: int, seconds: float) -> None:
+        """Take a turn of an epoch's opening probes, which are of one row and of `PROBE_ROWS`."""
+        if rows == 1:
+            self.fixed_s = max(min(self.fixed_s or seconds, seconds), 1e-6)
+        else:
+            row_s = max((seconds - self.fixed_s) / (rows - 1), seconds / rows / 100)
+            self.row_s = min(self.row_s or row_s, row_s)
+
+    def observe(self, rows: int, seconds: float) -> None:
+        """Follow drift slowly, ignore a lone pause, and jump when the stage's speed has changed."""
+        ratio = max(seconds, 1e-6) / self.of(rows)
+        if 1 / _OUTLIER < ratio < _OUTLIER:
+            self._outliers.clear()
+            fixed = self.fixed_s / self.of(rows)
+            step = _GAIN * (ratio - 1) / (fixed**2 + (1 - fixed) ** 2)
+            self.fixed_s *= 1 + step * fixed
+            self.row_s *= 1 + step * (1 - fixed)
+            return
+        self._outliers = [other for other in self._outliers if (other > 1) == (ratio > 1)]
+        self._outliers.append(ratio)
+        if len(self._outliers) == _OUTLIERS_THAT_COUNT:
+            scale = statistics.median(self._outliers)
+            self.fixed_s *= scale
+            self.row_s *= scale
+            self._outliers.clear()
+
+    def pack(self, stage: int) -> bytes:
+        return _PACKED.pack(stage, self.fixed_s, self.row_s)
+
+
+class RingCosts:
+    """Every stage's cost, as a lap has gathered them."""
+
+    def __init__(self, packed: bytes, layers: Sequence[int]) -> None:
+        self.stages = [Cost(fixed, row) for _, fixed, row in sorted(_PACKED.iter_unpack(packed))]
+        self.lap = Cost(
+            sum(cost.fixed_s for cost in self.stages), sum(cost.row_s for cost in self.stages)
+        )
+        self.slowest = max(self.stages, key=lambda cost: cost.of(PROBE_ROWS))
+        self.slow_stages = self._find_slow(layers)
+
+    def _find_slow(self, layers: Sequence[int]) -> tuple[int, ...]:
+        """Compare running times a layer, which waiting for a neighbour does not lengthen."""
+        times = [cost.of(PROBE_ROWS) for cost in self.stages]
+        usual = statistics.median_low(time / n for time, n in zip(times, layers, strict=True))
+        return tuple(
+            index
+            for index, (time, n) in enumerate(zip(times, layers, strict=True))
+            if time > max(SLOW_FACTOR * usual * n, usual * n + SLOW_EXCESS_S)
+        )

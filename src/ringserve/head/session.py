@@ -1,0 +1,61 @@
+"""One attempt at a request, as the head holds it."""
+
+import struct
+from array import array
+
+from ringserve.answer import Ending
+from ringserve.protocol.sessions import Open
+from ringserve.rows import tenant_id
+
+_CONSTANT = struct.Struct("<16sQQQffI")
+"""The leading fields of `rows.ENTRY`, which are the same for all of a session's rows."""
+
+
+class Session:
+    def __init__(self, gateway: int, request: Open, now: float) -> None:
+        self.gateway = gateway
+        self.id = request.session
+        self.tenant = request.tenant
+        self.options = request.options
+        self.replay = request.generated > 0
+        self.opened_at = now
+        self.ending = Ending(request.options, request.generated, request.text)
+        self.tokens = array("I", request.tokens)
+        """The prompt, and each token as it is generated."""
+        self.prompt_rows = len(self.tokens)
+        self.cached = 0
+        """Rows found in the cache. Until the session starts, an estimate."""
+        self.sent = 0
+        """Positions below this are cached, or have been put in a batch."""
+        self.returned = 0
+        """Positions below this are in the cache of every stage."""
+        self.blocks: list[int] = []
+        self.shared_blocks = 0
+        """How many of `blocks`, from the first, other sessions can find."""
+        self.spare_blocks = 0
+        """Blocks set aside for the answer to grow into."""
+        self.seat = -1
+        self.entry_prefix = b""
+        self.closed = False
+        self._request = request.request
+
+    @property
+    def started(self) -> bool:
+        return self.seat >= 0
+
+    @property
+    def unsent_prompt_rows(self) -> int:
+        return max(0, self.prompt_rows - max(self.sent, self.cached))
+
+    def take_seat(self, seat: int) -> None:
+        options = self.options
+        self.seat = seat
+        self.entry_prefix = _CONSTANT.pack(
+            self._request,
+            self.id,
+            tenant_id(self.tenant),
+            options.seed,
+            options.temperature,
+            options.top_p,
+            seat,
+        )

@@ -1,0 +1,60 @@
+"""Writes the table of a batch."""
+
+import struct
+from collections.abc import Sequence
+
+import numpy as np
+
+from ringserve.head.session import Session
+from ringserve.rows import BLOCK_ROWS, ENTRY, MAY_END, PROBE, SAMPLE
+
+Span = tuple[Session, int, int]
+"""A session, and the first and past-the-last positions of its rows in one batch."""
+
+_VARYING = struct.Struct("<5I")
+"""The trailing fields of `rows.ENTRY`: position, token, slot, previous and flags."""
+_PREFIX_WORDS = (ENTRY.itemsize - _VARYING.size) // 4
+_OFFSETS = np.arange(BLOCK_ROWS, dtype=np.uint32)
+
+
+def table_of(spans: Sequence[Span]) -> bytes:
+    parts: list[bytes] = []
+    pack = _VARYING.pack
+    for session, start, end in spans:
+        flags = 0
+        if end == len(session.tokens):
+            flags = SAMPLE | MAY_END if session.ending.may_end else SAMPLE
+        index, offset = divmod(start, BLOCK_ROWS)
+        slot = session.blocks[index] * BLOCK_ROWS + offset
+        previous = slot - 1 if offset else (session.blocks[index - 1] + 1) * BLOCK_ROWS - 1
+        if end - start == 1:
+            parts += session.entry_prefix, pack(start, session.tokens[start], slot, previous, flags)
+        else:
+            parts.append(_run_of_rows(session, start, end, previous, flags))
+    return b"".join(parts)
+
+
+def _run_of_rows(session: Session, start: int, end: int, previous: int, flags: int) -> bytes:
+    blocks = np.array(session.blocks[start // BLOCK_ROWS : (end - 1) // BLOCK_ROWS + 1], np.uint32)
+    slots = (blocks[:, None] * BLOCK_ROWS + _OFFSETS).ravel()[start % BLOCK_ROWS :][: end - start]
+    words = np.zeros((end - start, ENTRY.itemsize // 4), np.uint32)
+    words[:, :_PREFIX_WORDS] = np.frombuffer(session.entry_prefix, np.uint32)
+    table = words.view(ENTRY).ravel()
+    table["position"] = np.arange(start, end)
+    table["token"] = session.tokens[start:end]
+    table["slot"] = slots
+    table["previous"][0] = previous
+    table["previous"][1:] = slots[:-1]
+    table["flags"][-1] = flags
+    return table.tobytes()
+
+
+def probe_table(rows: int) -> bytes:
+    """A prompt of its own, in the blocks that are kept for it."""
+    table = np.zeros(rows, ENTRY)
+    table["session"] = table["top_p"] = 1
+    table["position"] = table["slot"] = np.arange(rows)
+    table["previous"][1:] = table["slot"][:-1]
+    table["flags"] = PROBE
+    table["flags"][-1] |= SAMPLE
+    return table.tobytes()

@@ -1,0 +1,104 @@
+"""Messages between the agents of a ring.
+
+Batches go from stage to stage in two lanes, each on its own socket and in its own order, so that
+urgent rows can overtake bulky ones. Everything else goes over one link for each pair of hosts,
+where no queue of rows can delay it.
+
+An epoch is a period in which no stage of the ring has lost a batch or its cache. Only the head
+opens one, with a probe. Any agent that sees a loss closes it, and runs none of its batches again.
+"""
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+from ringserve.backends.interface import Token
+from ringserve.protocol.fence import Refused, RingId
+
+MAX_BATCHES_IN_FLIGHT = 512
+"""The head never has more than this in the ring. Each host has room for them all, so a full ring
+cannot deadlock."""
+
+LapId = tuple[int, int]
+"""The head's incarnation and a counter. It is never reused."""
+
+
+class Lane(IntEnum):
+    EXPRESS = 0
+    BULK = 1
+
+
+class Batch(Struct, array_like=True, eq=False):
+    """The header of a batch. Its table and rows lie in a buffer of the host's shared memory."""
+
+    ring: RingId
+    epoch: int
+    lane: Lane
+    number: int
+    """Counts from 0 in each epoch and lane, so that a stage notices a lost batch."""
+    rows: int
+    probe: bool = False
+    stage: int = 0
+    """The stage that runs it next."""
+    follows: int = 0
+    """How many batches of the same turn come after this one."""
+    buffer: int = -1
+    """Which buffer holds it on this host. It means nothing on the wire."""
+
+    @property
+    def opens_epoch(self) -> bool:
+        return self.probe and self.lane == Lane.EXPRESS and self.number == 0
+
+
+class Route(Struct, frozen=True, tag=True):
+    """One lane of one hop between hosts. It is the first message on a link for rows."""
+
+    ring: RingId
+    stage: int
+    """The stage at the receiving end."""
+    lane: Lane
+
+
+class Returned(Struct, frozen=True, tag=True):
+    """The last stage's results for one turn, on their way to the head."""
+
+    ring: RingId
+    epoch: int
+    batches: list[tuple[Lane, int, list[Token]]]
+    """Each batch's lane, number and tokens."""
+
+
+class Lap(Struct, frozen=True, tag=True):
+    """Renews the ring's lease (see `agent.lease`), and gathers its condition on the way."""
+
+    ring: RingId
+    id: LapId
+    after: LapId | None
+    """The newest lap that had returned to the head when this one left."""
+    ready: bool = True
+    """Every stage and link so far is up."""
+    busy: bool = False
+    """Some stage holds a batch."""
+    fingerprint: int = 0
+    """Changes whenever an agent restarts or closes an epoch."""
+    highest_epoch: int = 0
+    blocks: int = 2**32
+    """The smallest cache of any stage."""
+    costs: bytes = b""
+    """Each stage's measured cost, as `head.costs` packs it."""
+
+
+class Alarm(Struct, frozen=True, tag=True):
+    """An agent has closed the epoch. This goes on to the head, sooner than the next lap would."""
+
+    ring: RingId
+    epoch: int
+
+
+class Ask(Struct, frozen=True, tag=True):
+    """Sent while a lease has lapsed. A neighbour that knows the ring is retired refuses it."""
+
+    ring: RingId
+
+
+PeerMessage = Returned | Lap | Alarm | Ask | Refused

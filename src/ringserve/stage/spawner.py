@@ -1,0 +1,81 @@
+"""The process that forks stages.
+
+The agent forks it first, while the agent still has one thread and all its imports. Stages then
+start in about a millisecond and share that memory. The spawner dies with the agent, and each stage
+dies with the spawner.
+"""
+
+import gc
+import os
+import selectors
+import signal
+import socket
+import struct
+from collections.abc import Callable
+from typing import NoReturn
+
+from setproctitle import setproctitle
+
+from ringserve.backends.registry import preload
+from ringserve.stage import process
+from ringserve.stage.linux import die_with
+
+PID = struct.Struct("<i")
+"""The reply to a request, sent with a pidfd. A negative one is an errno, and comes alone."""
+
+
+def start() -> socket.socket:
+    """Fork the spawner. Each message to it carries the descriptors for `process.main`."""
+    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    preload()
+    gc.freeze()  # A collection would write to every object, and so copy the shared pages.
+    _fork(lambda: _serve(theirs), keep=[theirs.fileno()])
+    theirs.close()
+    return ours
+
+
+def _fork(body: Callable[[], None], keep: list[int]) -> int:
+    parent = os.getpid()
+    if pid := os.fork():
+        return pid
+    try:
+        die_with(parent)
+        low = 3
+        for descriptor in (*sorted(keep), 2**31 - 1):
+            os.closerange(low, descriptor)
+            low = descriptor + 1
+        body()
+    finally:
+        os._exit(0)
+
+
+def _serve(requests: socket.socket) -> NoReturn:
+    setproctitle("ringserve spawner")
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is the agent's to handle.
+    selector = selectors.PollSelector()
+    selector.register(requests, selectors.EVENT_READ)
+    while True:
+        for key, _ in selector.select():
+            if key.fileobj is requests:
+                _spawn(requests, selector)
+            else:
+                os.waitid(os.P_PIDFD, key.fd, os.WEXITED)
+                selector.unregister(key.fd)
+                os.close(key.fd)
+
+
+def _spawn(requests: socket.socket, selector: selectors.BaseSelector) -> None:
+    message, descriptors, _, _ = socket.recv_fds(requests, 1, 3)
+    if not message:
+        os._exit(0)
+    try:
+        pid = _fork(lambda: process.main(*descriptors), keep=descriptors)
+    except OSError as error:
+        requests.send(PID.pack(-(error.errno or 1)))
+    else:
+        # Nothing has reaped the child yet, so the pid cannot belong to another process.
+        pidfd = os.pidfd_open(pid)
+        selector.register(pidfd, selectors.EVENT_READ)
+        socket.send_fds(requests, [PID.pack(pid)], [pidfd])
+    for descriptor in descriptors:
+        os.close(descriptor)
