@@ -1,4 +1,4 @@
-"""The agent's child processes: asks the spawner for them, talks to them, and kills them by pidfd."""
+"""Child processes: asks the spawner for them, talks to them, and kills them by pidfd."""
 
 import asyncio
 import os

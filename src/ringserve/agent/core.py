@@ -1,6 +1,6 @@
 """The agent's decisions: which rings this host takes part in, and the fence in front of them.
 
-- Nothing runs until a loader has answered this incarnation. What is on disk only informs the loader.
+- Nothing runs until a loader has answered this incarnation. The disk only informs the loader.
 - The assignment is the whole desired state. A ring that it lacks is stopped.
 - Tombstones only grow, whoever brings them, so no late or replayed assignment revives a ring.
 - Every message about a ring passes `_member` first. A stranger's is refused, and disturbs nothing.
@@ -18,6 +18,8 @@ from ringserve.agent.instructions import (
     KillStage,
     Log,
     OpenRing,
+    RecordReturned,
+    Rejoin,
     SetLease,
     Store,
     ToGateway,
@@ -72,6 +74,7 @@ class AgentCore:
         if refusal.retired and self.known and self._member(refusal.ring):
             tombstones = self._tombstones.with_ring(refusal.ring)
             self._adopt(msgspec.structs.replace(self.known, tombstones=tombstones), now)
+            self.out.append(Rejoin())
 
     # The loader
 
@@ -172,7 +175,7 @@ class AgentCore:
             member.tick(elapsed_s, now)
             member.dispatch(now)
             self._flush(member, now, report=True)
-        # The loader's answer to a status confirms a head's rings, and must come well within a lease.
+        # The loader's answer to a status confirms a head's rings, so it must outpace a lease.
         period_s = STATUS_S / 2 if self._health else STATUS_S
         if now - self._status_at >= period_s - TICK_S / 2:
             self.send_status(now)
@@ -225,7 +228,10 @@ class AgentCore:
         member = self._member(route.ring)
         if member is None:
             return self._refusal(route.ring)
-        if route in member.routes and member.ring.stages[route.stage - 1].host == host != self._host:
+        if (
+            route in member.routes
+            and member.ring.stages[route.stage - 1].host == host != self._host
+        ):
             return None
         return Refused(route.ring, retired=False)
 
@@ -277,7 +283,9 @@ class AgentCore:
         self._gateways.append(gateway)
         for member in self.members.values():
             if member.head:
-                self.out.append(ToGateway(gateway, member.head.report(member.lease.holds(now), now)))
+                self.out.append(
+                    ToGateway(gateway, member.head.report(member.lease.holds(now), now))
+                )
 
     def gateway_left(self, gateway: int) -> None:
         self._gateways.remove(gateway)
@@ -318,6 +326,9 @@ class AgentCore:
             self.out += (ToGateway(gateway, news) for gateway in self._gateways)
         if changed:
             self.send_status(now)
+        if head.returned_tables:
+            self.out.append(RecordReturned(member.id, head.returned_tables))
+            head.returned_tables = []
         if head.out:
             self.out += (ToGateway(*message) for message in head.out)
             head.out.clear()

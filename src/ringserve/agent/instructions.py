@@ -22,6 +22,11 @@ class ToLoader:
 
 
 @dataclass(frozen=True, slots=True)
+class Rejoin:
+    """Tell the loader again what this agent knows, which now has a tombstone from elsewhere."""
+
+
+@dataclass(frozen=True, slots=True)
 class ToPeer:
     host: str
     message: PeerMessage
@@ -111,6 +116,14 @@ class Discard:
 
 
 @dataclass(frozen=True, slots=True)
+class RecordReturned:
+    """Record rows that are back at the head, as proof that outlives the last host's disk."""
+
+    ring: RingId
+    tables: list[bytes]
+
+
+@dataclass(frozen=True, slots=True)
 class WakeAt:
     """Call `wake` at this time."""
 
@@ -127,6 +140,7 @@ class Log:
 Instruction = (
     Store
     | ToLoader
+    | Rejoin
     | ToPeer
     | ToGateway
     | Connect
@@ -139,6 +153,7 @@ Instruction = (
     | RunTurn
     | Forward
     | Discard
+    | RecordReturned
     | WakeAt
     | Log
 )

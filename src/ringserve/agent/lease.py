@@ -5,7 +5,7 @@ assignment holds the ring. So a lap that returns proves that no host had fenced 
 agent forwarded it, and the lease runs from that moment:
 
 - An agent reads its clock before it forwards a lap, and never stamps that lap again.
-- The head learns that a lap has returned when it does. The others learn it from a later lap's `after`.
+- The head sees a lap return. The others learn of that from a later lap's `after`.
 
 Dating from receipt would let a lap that sat in a socket through a pause revive a stale host.
 """

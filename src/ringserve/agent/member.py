@@ -44,7 +44,9 @@ class Member:
         self.load = load
         self.ring = ring
         self.lease = Lease()
-        self.head = Head(self.id, ring, load.plan.limits, incarnation) if ring.head == host else None
+        self.head = (
+            Head(self.id, ring, load.plan.limits, incarnation) if ring.head == host else None
+        )
         self.places = places
         self.workers = {
             index: Worker(self.id, index, self.lease, None if index else self.head)
@@ -63,7 +65,7 @@ class Member:
         self.routes = frozenset(self.routes_down)
         self.can_return = self.returns_to is None
         self.confirmed_until = 0.0
-        """The head sends laps only until then, so even a ring on one host cannot vouch for itself."""
+        """The head sends laps only until then, so a ring on one host cannot vouch for itself."""
         self.lease_s = load.plan.lease_s(ring)
         self._host = host
         self._incarnation = incarnation

@@ -48,7 +48,9 @@ class Routes:
             elif before:
                 for lane in Lane:
                     route = Route(ring_id, index, lane)
-                    own.senders[index, lane] = Sender(self._identity, self, route, before, stage.host)
+                    own.senders[index, lane] = Sender(
+                        self._identity, self, route, before, stage.host
+                    )
 
     def close(self, ring: RingId) -> None:
         own = self._rings.pop(ring)

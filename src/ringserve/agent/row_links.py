@@ -182,7 +182,9 @@ class Receiver(_End):
             sock.sendall(frame(Accepted(same_machine)))
             self._pump(_settle(sock, same_machine), offer.route, leg)
         except (OSError, BufferError, RingserveError) as error:
-            log.log(logging.INFO if self.route else logging.DEBUG, "a link for rows ended: %s", error)
+            log.log(
+                logging.INFO if self.route else logging.DEBUG, "a link for rows ended: %s", error
+            )
         finally:
             if self._socket:
                 self._socket.close()

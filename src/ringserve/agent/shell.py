@@ -8,6 +8,7 @@ import itertools
 import logging
 import os
 import socket
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, assert_never
 
@@ -29,6 +30,7 @@ from ringserve.stage.arena import HEADER_BYTES
 from ringserve.usage.reporter import Reporter
 
 STORE_RETRY_S = 5.0
+SHUT_DOWN_S = 3.0
 _FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent)
 _FROM_GATEWAY = msgspec.msgpack.Decoder(GatewayToHead)
 log = logging.getLogger(__name__)
@@ -49,10 +51,10 @@ async def run(
     children, reporter = Children(spawner), Reporter(identity, state_dir)
     async with asyncio.TaskGroup() as tasks:
         shell = Shell(identity, address, core, tasks, children, reporter, model_root)
+        ticking = tasks.create_task(shell.tick())
         for work in (
             serve(identity, listener, shell.converse, take_rows=shell.routes.take),
             stay_with_loader(identity, "control", shell.obey),
-            shell.tick(),
             shell.store(state),
             shell.routes.trim(),
             children.run(),
@@ -61,8 +63,10 @@ async def run(
             tasks.create_task(work)
         log.info("listening on %s", address)
         await stop.wait()
-        # An agent is built to be killed, so stopping takes that same path. Its stages die with it.
-        os._exit(0)
+        ticking.cancel()  # A tick would start the stages again.
+        with suppress(OSError):
+            await asyncio.wait_for(shell.stages.shut_down(), SHUT_DOWN_S)
+        os._exit(0)  # An agent is built to be killed, so nothing else needs an orderly end.
 
 
 def _fail_hard(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -88,7 +92,7 @@ class Shell:
         self._core = core
         self.routes = Routes(identity, core, self._drain)
         self._peers = Peers(identity, core, self._drain, tasks)
-        self._stages = Stages(identity, core, self._drain, children, reporter, model_root)
+        self.stages = Stages(identity, core, self._drain, children, reporter, model_root)
         self._loader: Link | None = None
         self._gateways: dict[int, Link] = {}
         self._gateway_numbers = itertools.count()
@@ -125,7 +129,7 @@ class Shell:
             elif isinstance(message, Current):
                 self._core.current(message.asked_at, clock.now())
             else:
-                self._stages.verify(message, link.send)
+                self.stages.verify(message, link.send)
             self._drain()
 
     async def converse(self, link: Link) -> None:
@@ -156,7 +160,7 @@ class Shell:
     def _carry_out(self, order: do.Instruction) -> None:
         match order:
             case do.RunTurn():
-                self._stages.run(order)
+                self.stages.run(order)
             case do.Forward():
                 self.routes.forward(order.batch)
             case do.Fill(batch):
@@ -168,6 +172,8 @@ class Shell:
                 self.routes.leg(order.ring, order.index).free(order.buffer)
             case do.ToGateway():
                 self._gateways[order.gateway].send(order.message)
+            case do.RecordReturned():
+                self.stages.record_returned(order.ring, order.tables)
             case do.ToPeer():
                 self._peers.send(order.host, order.message)
             case do.WakeAt():
@@ -177,6 +183,9 @@ class Shell:
             case do.ToLoader():
                 if self._loader:
                     self._loader.send(order.status)
+            case do.Rejoin():
+                if self._loader:
+                    self._loader.send(Join(self._address, self._core.known))
             case do.Store():
                 self._to_store = order.known
                 self._store_wanted.set()
@@ -185,13 +194,15 @@ class Shell:
                 self.routes.aim(order.addresses)
             case do.OpenRing():
                 self.routes.open(order.load, order.ring)
+                self.stages.open_ring(order.load.ring_id(order.ring.name), order.ring)
             case do.CloseRing():
                 self.routes.close(order.ring)
+                self.stages.close_ring(order.ring)
             case do.StartStage():
                 leg = self.routes.leg(order.load.ring_id(order.ring.name), order.index)
-                self._stages.start(order, leg.descriptor)
+                self.stages.start(order, leg.descriptor)
             case do.KillStage():
-                self._stages.kill(order.ring, order.index)
+                self.stages.kill(order.ring, order.index)
             case do.Log():
                 fields = {"generation": order.ring.generation, "ring": order.ring.ring}
                 stage = {} if order.stage is None else {"stage": order.stage}

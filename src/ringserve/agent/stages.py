@@ -2,16 +2,22 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
+
+import numpy as np
 
 from ringserve import clock
 from ringserve.agent.children import Child, Children
 from ringserve.agent.core import AgentCore
 from ringserve.agent.instructions import RunTurn, StartStage
+from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Verified, Verify
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity
+from ringserve.rows import ENTRY
 from ringserve.stage.messages import Failed, Inspect, Launch, StageMessage, Turn
+from ringserve.usage.record import Record
 from ringserve.usage.reporter import Reporter
 
 
@@ -32,6 +38,33 @@ class Stages:
         self._reporter = reporter
         self._model_root = model_root
         self._running: dict[tuple[RingId, int], Child] = {}
+        self._returns: dict[RingId, tuple[Path, Record]] = {}
+
+    def open_ring(self, ring_id: RingId, ring: Ring) -> None:
+        if ring.head == self._identity.name != ring.stages[-1].host:
+            # It is only a second proof. On a disk this bad, the stages fail and say why.
+            with suppress(OSError):
+                path = self._reporter.open(ring_id, ring, len(ring.stages) - 1)
+                self._returns[ring_id] = path, Record(path)
+
+    def close_ring(self, ring: RingId) -> None:
+        if returns := self._returns.pop(ring, None):
+            self._reporter.close(returns[0])
+
+    def record_returned(self, ring: RingId, tables: list[bytes]) -> None:
+        if returns := self._returns.get(ring):
+            for table in tables:
+                returns[1].add(np.frombuffer(table, ENTRY))
+
+    async def shut_down(self) -> None:
+        """Kill every stage, and then mark their usage as whole."""
+        while self._running:
+            for child in self._running.values():
+                child.kill()
+            await asyncio.sleep(0.005)
+        for ring in list(self._returns):
+            self.close_ring(ring)
+        self._reporter.finish()
 
     def start(self, order: StartStage, arena: int) -> None:
         load, index, stage = order.load, order.index, order.ring.stages[order.index]

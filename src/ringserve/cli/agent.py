@@ -31,5 +31,7 @@ def run(args: argparse.Namespace) -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     run_node(
         identity,
-        lambda stop: shell.run(identity, listener, address, state_dir, args.model_root, stages, stop),
+        lambda stop: shell.run(
+            identity, listener, address, state_dir, args.model_root, stages, stop
+        ),
     )

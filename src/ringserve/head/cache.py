@@ -96,7 +96,7 @@ class Cache:
                 self._held -= 1
 
     def _prefix(self, session: Session) -> Iterator[int]:
-        """The cached blocks of the prompt, short of its last row, which must run to give a token."""
+        """The prompt's cached blocks, short of its last row, which must run to give a token."""
         block = 0
         for index in range((session.prompt_rows - 1) // BLOCK_ROWS):
             found = self._found_by.get(_key(session, index, block))

@@ -2,7 +2,7 @@
 
 A lap that finds every stage and link up opens an epoch. Probes then go round, and the next lap
 brings the costs that they measured. From then on the ring is healthy for as long as it has a lease.
-A lapsed lease loses nothing. A closed epoch loses the cache and every session, which gateways replay.
+A lapsed lease loses nothing. A closed epoch loses the cache, and gateways replay its sessions.
 """
 
 from ringserve.head.costs import RingCosts
@@ -28,6 +28,8 @@ class Head:
         self.limits = limits
         self.out: list[tuple[int, HeadToGateway]] = []
         """Messages for gateways, by the number of the gateway's link."""
+        self.returned_tables: list[bytes] = []
+        """The tables of batches that are back, to be recorded before `out` is sent."""
         self.epoch: Epoch | None = None
         self.schedule: Schedule | None = None
         """Set once the epoch's probes are done."""
@@ -151,7 +153,7 @@ class Head:
         if epoch is None or returned.epoch != epoch.number:
             return
         self._quiet_s = 0
-        messages, in_order = epoch.receive(returned, now)
+        messages, in_order = epoch.receive(returned, self.returned_tables, now)
         self.out += messages
         if not in_order:
             self.close_epoch()

@@ -10,7 +10,7 @@ from ringserve.head.work import Work
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import Batch, Lane, Returned
 from ringserve.protocol.sessions import Ended, HeadToGateway, Tokens
-from ringserve.rows import BLOCK_ROWS, PROBE_ROWS
+from ringserve.rows import BLOCK_ROWS, ENTRY, PROBE_ROWS
 
 OPENING_PROBES = (
     (Lane.EXPRESS, 1),
@@ -28,6 +28,7 @@ class Flight:
     number: int
     sent_at: float
     spans: list[Span]
+    table: bytes
 
 
 class Epoch:
@@ -47,21 +48,21 @@ class Epoch:
 
     def send_probe(self, now: float) -> tuple[Batch, bytes]:
         lane, rows = self.probes.popleft()
-        batch = self._batch(lane, rows, [], now)
-        batch.probe = True
-        return batch, probe_table(rows)
+        return self._send(lane, [], probe_table(rows), now)
 
     def send(self, lane: Lane, spans: list[Span], now: float) -> tuple[Batch, bytes]:
-        rows = sum(end - start for _, start, end in spans)
-        return self._batch(lane, rows, spans, now), table_of(spans)
+        return self._send(lane, spans, table_of(spans), now)
 
-    def _batch(self, lane: Lane, rows: int, spans: list[Span], now: float) -> Batch:
+    def _send(self, lane: Lane, spans: list[Span], table: bytes, now: float) -> tuple[Batch, bytes]:
         number = self._sent[lane]
         self._sent[lane] += 1
-        self.flights[lane].append(Flight(number, now, spans))
-        return Batch(self.ring, self.number, lane, number, rows)
+        self.flights[lane].append(Flight(number, now, spans, table))
+        rows = len(table) // ENTRY.itemsize
+        return Batch(self.ring, self.number, lane, number, rows, probe=not spans), table
 
-    def receive(self, returned: Returned, now: float) -> tuple[list[tuple[int, HeadToGateway]], bool]:
+    def receive(
+        self, returned: Returned, tables: list[bytes], now: float
+    ) -> tuple[list[tuple[int, HeadToGateway]], bool]:
         """Return the messages for each gateway, and whether the batches were the expected ones."""
         released: defaultdict[int, Tokens] = defaultdict(lambda: Tokens(self.ring, [], {}))
         ended: list[tuple[int, HeadToGateway]] = []
@@ -72,6 +73,7 @@ class Epoch:
             if not in_order:
                 break
             flight = flights.popleft()
+            tables.append(flight.table)
             if lane == Lane.EXPRESS:
                 self.lap_s += (now - flight.sent_at - self.lap_s) * (0.1 if self.lap_s else 1)
             self._settle(flight.spans, tokens, released, ended)

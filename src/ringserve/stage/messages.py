@@ -1,7 +1,8 @@
 """What a stage and its agent say to each other. Rows never pass here, only their buffers' numbers.
 
 A stage reports `Ready`, and then answers each `Turn` with `Done`. Without a lease it answers
-`NotStarted`, or, if the lease lapsed while it ran, `Held` and later `Done`. `Failed` is its last word.
+`NotStarted`, or, if the lease lapsed while it ran, `Held` and later `Done`.
+`Failed` is its last word.
 """
 
 from typing import Any
