@@ -1,0 +1,79 @@
+"""What each node should be doing, as a pure function of the state."""
+
+from msgspec.structs import replace
+
+from ringserve.loader.records import NodeRole
+from ringserve.loader.state import LiveLoad, LiveRing, State
+from ringserve.protocol.control import AssignedLoad, Assignment, RingState
+from ringserve.protocol.fence import Tombstones
+
+
+class Assignments:
+    """Indexes the state by host once, so that an agent's share costs only its own size."""
+
+    def __init__(self, state: State, term: int) -> None:
+        self._state, self._term = state, term
+        self._rings: dict[str, list[LiveRing]] = {}
+        for live in state.live.values():
+            for ring in live.rings.values():
+                for host in ring.hosts:
+                    self._rings.setdefault(host, []).append(ring)
+        self._unplaced_tombstones = frozenset(
+            (generation, name)
+            for generation, name in state.tombstones.rings
+            if generation not in state.live or name not in state.live[generation].rings
+        )
+        self._for_gateways = self._gateway()
+
+    def of(self, role: NodeRole, name: str) -> Assignment:
+        return self._agent(name) if role == "agent" else self._for_gateways
+
+    def _gateway(self) -> Assignment:
+        state = self._state
+        rings = list(state.rings())
+        heads = [ring.ring.head for ring in rings if ring.state.has_stages]
+        return self._assignment(rings, heads, state.tombstones, show_resting=True)
+
+    def _agent(self, host: str) -> Assignment:
+        state = self._state
+        own = self._rings.get(host, [])
+        rings = [ring for ring in own if ring.state != RingState.RETIRED]
+        retired = {(r.id.generation, r.id.ring) for r in own if r.state == RingState.RETIRED}
+        tombstones = Tombstones(state.tombstones.generations, self._unplaced_tombstones | retired)
+        hosts = [other for ring in rings if ring.state.has_stages for other in ring.hosts]
+        assignment = self._assignment(rings, hosts, tombstones, show_resting=False)
+        slowdowns = tuple(
+            (name, index, factor)
+            for (name, index), factor in state.slowdowns.items()
+            if any(runs_place(ring, name, index) == host for ring in rings)
+        )
+        return replace(assignment, slowdowns=slowdowns)
+
+    def _assignment(
+        self, rings: list[LiveRing], hosts: list[str], tombstones: Tombstones, *, show_resting: bool
+    ) -> Assignment:
+        state = self._state
+        loads = []
+        for generation, live in state.live.items():
+            if own := [ring for ring in rings if ring.id.generation == generation]:
+                resting = (ring.id.ring for ring in own if show_resting and state.rests(ring))
+                loads.append(_assigned(live, own, frozenset(resting)))
+        addresses = {host: at for host in hosts if (at := state.nodes.get(("agent", host)))}
+        numbers = self._term, state.sequence, state.highest_generation
+        return Assignment(*numbers, tuple(loads), tombstones, addresses)
+
+
+def _assigned(live: LiveLoad, rings: list[LiveRing], resting: frozenset[str]) -> AssignedLoad:
+    plan = replace(live.load.plan, rings=tuple(ring.ring for ring in rings))
+    states = {ring.id.ring: ring.state for ring in rings}
+    return AssignedLoad(replace(live.load, plan=plan), states, live.ring_names, resting)
+
+
+def runs_place(ring: LiveRing, name: str, index: int) -> str | None:
+    """The host of that place, if it is one of this ring's."""
+    stages = ring.ring.stages
+    return stages[index].host if ring.id.ring == name and 0 <= index < len(stages) else None
+
+
+def differs(old: Assignment | None, new: Assignment) -> bool:
+    return old is None or replace(old, sequence=new.sequence) != new

@@ -1,0 +1,316 @@
+"""The leading loader, as a synchronous core. One instance lasts for one spell of leadership.
+
+Events only gather news. Decisions are made in a review, which ends in one `Commit`: the store
+checks the term and appends the new entries. Everything that the review wants to say is held until
+`committed`. So no command, `Current` or answer leaves before its cause is durable, or from a loader
+that had been replaced when it was asked. One commit is under way at a time, and whatever happens
+meanwhile shares the next. If a commit fails, drop every link and this core.
+
+A new leader listens before it decides anything, because its journal may be an old copy.
+"""
+
+from dataclasses import dataclass
+from typing import assert_never
+
+import msgspec
+
+from ringserve.errors import RingserveError
+from ringserve.loader import loads, maintenance, records, retirement, rollout, summary
+from ringserve.loader.assignments import Assignments, differs
+from ringserve.loader.fleet import Fleet, Node
+from ringserve.loader.journal import Journal
+from ringserve.loader.merge import merge
+from ringserve.loader.records import Entry
+from ringserve.loader.review import Review
+from ringserve.loader.state import State
+from ringserve.protocol import control, operator
+from ringserve.protocol.control import SILENT_S, STATUS_S
+from ringserve.protocol.handshake import Hello
+from ringserve.protocol.operator import Failure, LoaderToOperator, OperatorToLoader, Progress
+
+TICK_S = 0.02
+"""How often to call `tick`, and so the least time between reviews."""
+REVIEW_S = 0.1
+"""The most time between reviews. Each commit also shows the standbys that the leader is alive."""
+LISTEN_S = 2.0
+QUIET_S = 0.6
+"""Listening goes on while nodes arrive at shorter intervals than this."""
+MAX_LISTEN_S = 10.0
+SNAPSHOT_ENTRIES = 2000
+
+FromNode = (
+    control.Join | control.AgentStatus | control.GatewayStatus | control.Verified | control.Leave
+)
+
+
+@dataclass(frozen=True)
+class Commit:
+    """If the store's term is still `held_term`: set it to `term`, append, and call `committed`."""
+
+    held_term: int
+    term: int
+    entries: tuple[Entry, ...]
+    snapshot: bytes | None
+    """The state after `entries`, when one is due."""
+
+
+@dataclass(frozen=True)
+class Send:
+    link: int
+    message: object
+
+
+@dataclass(frozen=True)
+class Close:
+    link: int
+
+
+@dataclass
+class _Request:
+    message: OperatorToLoader
+    told: Progress | None = None
+    told_at: float = 0
+    answered: bool = False
+
+
+class Loader:
+    def __init__(
+        self, name: str, term: int, state: State, now: float, unix_time: float, replayed: int = 0
+    ) -> None:
+        """`replayed` is the number of entries since the store's snapshot."""
+        self.out: list[Commit | Send | Close] = []
+        self._name, self._held_term = name, term
+        self._unix_offset = unix_time - now
+        self._journal = Journal(state, term, unix_time)
+        self._fleet = Fleet()
+        self._review = Review(self._journal, self._fleet, now)
+        self._nodes: dict[int, Node] = {}
+        self._requests: dict[int, _Request] = {}
+        self._outlooks: dict[int, rollout.Outlook] = {}
+        self._told_term: dict[tuple[str, str], int] = {}
+        self._assigned = 0
+        self._unsnapshotted = replayed
+        self._committing = False
+        self._news = True
+        self._listen_until = now
+        self._listen(now)
+        self._journal.write(records.TermBegan(name))
+
+    def objection(self, now: float, hello: Hello) -> str | None:
+        """A node's new incarnation replaces the old one only once that is silent."""
+        if hello.purpose != "control" or hello.role not in ("agent", "gateway"):
+            return None
+        node = self._fleet.nodes[hello.role].get(hello.name)
+        if node and node.hello.incarnation != hello.incarnation and now - node.heard_at < SILENT_S:
+            self._fleet.rivals[hello.role, hello.name] = now
+            return f"another {hello.role} named {hello.name} is running"
+        return None
+
+    def node_connected(self, now: float, link: int, hello: Hello) -> None:
+        self._nodes[link] = Node(link, "agent" if hello.role == "agent" else "gateway", hello, now)
+
+    def disconnected(self, now: float, link: int) -> None:
+        self._requests.pop(link, None)
+        if (node := self._nodes.pop(link, None)) and node.joined:
+            del self._fleet.nodes[node.role][node.hello.name]
+            self._fleet.rivals.pop((node.role, node.hello.name), None)
+            self._news = True
+
+    def node_said(self, now: float, link: int, message: FromNode) -> None:
+        node = self._nodes.get(link)
+        if node is None:
+            return
+        node.heard_at = now
+        self._journal.unix_time = now + self._unix_offset
+        if isinstance(message, control.Join):
+            self._join(now, node, message)
+        elif not node.joined:
+            self._close(now, link)
+        elif isinstance(message, control.Verified):
+            if message.question in node.questions.values():
+                node.verdicts[message.question] = message.error
+                self._news = True
+        elif isinstance(message, control.Leave):
+            self._journal.write(records.NodeLeft(node.role, node.hello.name))
+            self._close(now, link)
+        else:
+            self._news |= node.hear(message)
+
+    def operator_asked(self, now: float, link: int, request: OperatorToLoader) -> None:
+        self._requests[link] = _Request(request, told_at=now)
+        self._news = True
+
+    def tick(self, now: float) -> None:
+        if self._committing:
+            self._apologise(now)
+        elif self._news or now - self._review.now >= REVIEW_S:
+            self._decide(now)
+
+    def committed(self, now: float) -> None:
+        self._committing = False
+        messages, self._review.messages = self._review.messages, []
+        self.out += [Send(link, message) for link, message in messages]
+        self._requests = {link: r for link, r in self._requests.items() if not r.answered}
+
+    def status(self) -> operator.Status:
+        return summary.status(self._review, self._name, self._outlooks)
+
+    def _close(self, now: float, link: int) -> None:
+        self.disconnected(now, link)
+        self.out.append(Close(link))
+
+    def _join(self, now: float, node: Node, join: control.Join) -> None:
+        journal, key = self._journal, (node.role, node.hello.name)
+        earlier = self._fleet.nodes[node.role].get(node.hello.name)
+        if earlier is not node:
+            if self.objection(now, node.hello):
+                return self._close(now, node.link)
+            if earlier:
+                self._close(now, earlier.link)
+        node.joined = self._news = True
+        self._fleet.nodes[node.role][node.hello.name] = node
+        if key not in self._fleet.heard:
+            self._listen_until = max(self._listen_until, now + QUIET_S)
+        self._fleet.heard[key] = self._fleet.heard.get(key, False) or join.known is not None
+        if join.known:
+            merge(journal, join.known, term_is_ours=self._told_term.get(key) == journal.term)
+        if journal.state.nodes.get(key) != join.address:
+            journal.write(records.NodeJoined(*key, join.address))
+        return None
+
+    def _listen(self, now: float) -> None:
+        state = self._journal.state
+        self._expected = list(state.nodes)
+        self._listening = True
+        self._listen_until = now + (LISTEN_S if state.nodes or state.lost else QUIET_S)
+        self._listen_limit = now + (MAX_LISTEN_S if state.nodes or state.lost else QUIET_S)
+
+    def _decide(self, now: float) -> None:
+        # Time in which this loader or its store stood still is not held against anyone.
+        stalled = now - self._review.now > SILENT_S / 2 and not self._listening
+        for link in [link for link, node in self._nodes.items() if now - node.heard_at > SILENT_S]:
+            self._close(now, link)
+        if stalled:
+            self._listen(now)
+        elif self._listening:
+            present = all(name in self._fleet.nodes[role] for role, name in self._expected)
+            over = now >= min(self._listen_until, self._listen_limit)
+            self._listening = not (over or (present and self._expected))
+        journal, review = self._journal, self._review
+        journal.unix_time = now + self._unix_offset
+        review.begin(now, keep_timers=not stalled)
+        self._news = False
+        if self._listening:
+            for link, request in self._requests.items():
+                self._tell(link, request, Progress("the loader is waiting for the nodes to report"))
+        else:
+            self._act()
+        self._unsnapshotted += len(journal.unsaved)
+        snapshot = None
+        if journal.unsaved and self._unsnapshotted >= SNAPSHOT_ENTRIES:
+            snapshot, self._unsnapshotted = msgspec.msgpack.encode(journal.state), 0
+        self.out.append(Commit(self._held_term, journal.term, tuple(journal.unsaved), snapshot))
+        self._news |= bool(journal.unsaved)
+        self._held_term, journal.unsaved, self._committing = journal.term, [], True
+
+    def _act(self) -> None:
+        review = self._review
+        retirement.confirm(review)
+        self._outlooks = rollout.advance(review)
+        retirement.end_drains(review)
+        for link, request in self._requests.items():
+            try:
+                reply = self._handle(link, request.message)
+            except RingserveError as error:
+                reply = Failure(str(error))
+            self._tell(link, request, reply)
+        nodes = self._fleet.joined()
+        fresh = review.state.sequence != self._assigned
+        if due := [node for node in nodes if fresh or node.sent is None]:
+            self._assign(due)
+        for node in nodes:
+            if node.asked_at is not None:
+                review.messages.append((node.link, control.Current(node.asked_at)))
+                node.asked_at = None
+
+    def _assign(self, nodes: list[Node]) -> None:
+        state, term = self._journal.state, self._journal.term
+        assignments, self._assigned = Assignments(state, term), state.sequence
+        due = []
+        for node in nodes:
+            assignment = assignments.of(node.role, node.hello.name)
+            if differs(node.sent, assignment):
+                node.sent, node.first_sent = assignment, node.first_sent or state.sequence
+                self._told_term[node.role, node.hello.name] = term
+                due.append((node.link, assignment))
+        self._review.messages[:0] = due
+
+    def _tell(self, link: int, request: _Request, reply: LoaderToOperator) -> None:
+        now = self._review.now
+        if not isinstance(reply, Progress):
+            request.answered = True
+        elif reply == request.told and now - request.told_at < STATUS_S / 2:
+            return
+        else:
+            request.told, request.told_at = reply, now
+        self._review.messages.append((link, reply))
+
+    def _apologise(self, now: float) -> None:
+        for link, request in self._requests.items():
+            if now - max(request.told_at, self._review.now) >= STATUS_S:
+                request.told_at = now
+                self.out.append(Send(link, Progress("the loader is waiting for its store")))
+
+    def _handle(self, link: int, request: OperatorToLoader) -> LoaderToOperator:
+        review = self._review
+        match request:
+            case operator.Save():
+                return loads.save(review, request)
+            case operator.Amend():
+                return loads.amend(review, request)
+            case operator.Wait():
+                return self._wait(request.generation)
+            case operator.Share():
+                return loads.share(review, request)
+            case operator.Promote():
+                return loads.promote(review, request)
+            case operator.Abort():
+                return loads.abort(review, request)
+            case operator.Unload():
+                return loads.unload(review, request)
+            case operator.GetLoad():
+                return loads.fetch(review.state, request)
+            case operator.Drain():
+                return maintenance.drain(review, request, link)
+            case operator.Undrain():
+                return maintenance.undrain(review, request)
+            case operator.Forget():
+                return maintenance.forget(review, request)
+            case operator.Slow():
+                return maintenance.slow(review, request)
+            case operator.CheckHosts():
+                return maintenance.check_hosts(review, request, link)
+            case operator.GetStatus():
+                return self.status()
+            case operator.GetHistory():
+                return summary.history(review.state)
+            case _:
+                assert_never(request)
+
+    def _wait(self, generation: int) -> LoaderToOperator:
+        state = self._review.state
+        live, past = state.live.get(generation), state.past.get(generation)
+        outlook = self._outlooks.get(generation)
+        if live and outlook and not state.stopped(live):
+            if outlook.error:
+                return Failure(f"generation {generation}: {outlook.error}")
+            return outlook.settled or Progress(outlook.progress)
+        if (live and live.complete) or (past and past.row.complete):
+            return operator.Settled(generation)
+        if live and not state.stopped(live):
+            return Progress("")
+        hosts = [host for host, left in state.leftovers.items() if generation in left]
+        stopping = any(host in self._fleet.agents for host in hosts)
+        if stopping and self._review.waited("failed", generation) < loads.UNLOAD_WAIT_S:
+            return Progress("stopping its stages")
+        return Failure(loads.ending(state, generation))

@@ -1,0 +1,89 @@
+"""What the connected nodes have said. None of it is journaled: they say it again after a crash."""
+
+from collections.abc import Hashable, Iterable
+from dataclasses import dataclass, field
+
+from ringserve.loader.records import NodeRole
+from ringserve.loader.state import LiveRing
+from ringserve.protocol.control import AgentStatus, Assignment, GatewayStatus, StageStatus
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.handshake import Hello
+from ringserve.protocol.sessions import RingReport
+
+
+@dataclass
+class Node:
+    link: int
+    role: NodeRole
+    hello: Hello
+    heard_at: float
+    joined: bool = False
+    sent: Assignment | None = None
+    first_sent: int | None = None
+    """The first sequence sent on this link. A lower one might come from another journal."""
+    sequence: int = 0
+    asked_at: float | None = None
+    """The newest status that has no `Current` yet."""
+    stages: dict[tuple[RingId, int], StageStatus] = field(default_factory=dict)
+    reports: dict[RingId, RingReport] = field(default_factory=dict)
+    problem: str = ""
+    drained: frozenset[RingId] = frozenset()
+    unready: dict[int, str] = field(default_factory=dict)
+    requests: int = 0
+    questions: dict[Hashable, int] = field(default_factory=dict)
+    verdicts: dict[int, str] = field(default_factory=dict)
+
+    def has(self, sequence: int) -> bool:
+        """Whether an assignment at least as new as that entry is in force."""
+        return self.first_sent is not None and self.sequence >= max(sequence, self.first_sent)
+
+    def hear(self, status: AgentStatus | GatewayStatus) -> bool:
+        """Take in a status, and say whether it could change a decision."""
+        before = self._news()
+        self.sequence, self.asked_at = status.sequence, status.asked_at
+        if isinstance(status, AgentStatus):
+            self.stages = {(stage.ring, stage.index): stage for stage in status.stages}
+            self.reports = {report.ring: report for report in status.rings}
+            self.problem = status.problem
+        else:
+            self.drained, self.unready = frozenset(status.drained), status.unready
+            self.requests = status.requests
+        return self._news() != before
+
+    def _news(self) -> object:
+        states = [stage.state for stage in self.stages.values()]
+        health = [report.healthy for report in self.reports.values()]
+        return self.sequence, states, health, self.drained, self.unready
+
+
+class Fleet:
+    def __init__(self) -> None:
+        self.nodes: dict[NodeRole, dict[str, Node]] = {"agent": {}, "gateway": {}}
+        self.agents, self.gateways = self.nodes["agent"], self.nodes["gateway"]
+        self.heard: dict[tuple[NodeRole, str], bool] = {}
+        """Every node that has joined in this term, and whether it remembered anything."""
+        self.rivals: dict[tuple[NodeRole, str], float] = {}
+        """When a second process last asked for a name that is in use."""
+
+    def joined(self) -> list[Node]:
+        return [*self.agents.values(), *self.gateways.values()]
+
+    def silent(self, hosts: Iterable[str]) -> list[str]:
+        return [host for host in hosts if host not in self.agents]
+
+    def report(self, ring: LiveRing) -> RingReport | None:
+        head = self.agents.get(ring.ring.head)
+        return head.reports.get(ring.id) if head else None
+
+    def healthy(self, ring: LiveRing) -> bool:
+        report = self.report(ring)
+        return bool(report and report.healthy)
+
+    def stages(self, ring: LiveRing) -> list[StageStatus | None]:
+        return [
+            agent.stages.get((ring.id, index)) if (agent := self.agents.get(stage.host)) else None
+            for index, stage in enumerate(ring.ring.stages)
+        ]
+
+    def gateways_behind(self, sequence: int) -> list[str]:
+        return [name for name, gateway in self.gateways.items() if not gateway.has(sequence)]

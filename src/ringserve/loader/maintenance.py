@@ -1,0 +1,138 @@
+"""The operator's requests about hosts and places. Like those in `loads`, they can be repeated."""
+
+from ringserve.errors import RingserveError
+from ringserve.loader import records
+from ringserve.loader.assignments import runs_place
+from ringserve.loader.loads import guard, note
+from ringserve.loader.review import Review, listed, placement_s
+from ringserve.plan.schema import Ring
+from ringserve.protocol import operator
+from ringserve.protocol.control import RingState
+from ringserve.protocol.operator import Done, HostsChecked, Progress
+
+MAX_SLOWDOWN = 1000
+
+
+def _check_names(review: Review, request: operator.Drain | operator.Undrain) -> str:
+    state = review.state
+    guard(state, request)
+    hosts = {name for role, name in state.nodes if role == "agent"} | state.resting_hosts
+    hosts.update(host for ring in state.rings() for host in ring.hosts)
+    rings = {ring.id.ring for ring in state.rings()} | state.resting_rings
+    named = []
+    for noun, names, known in (("host", request.hosts, hosts), ("ring", request.rings, rings)):
+        if unknown := [name for name in names if name not in known]:
+            raise RingserveError(f"the cluster has no {listed(noun, unknown)}")
+        named += [listed(noun, names)] * bool(names)
+    if not named:
+        raise RingserveError("name a host or a ring")
+    return " and ".join(named)
+
+
+def drain(review: Review, request: operator.Drain, link: int) -> Done | Progress:
+    state, named = review.state, _check_names(review, request)
+    hosts = set(request.hosts)
+    rings = [r for r in state.rings() if r.id.ring in request.rings or hosts.intersection(r.hosts)]
+    resting = state.resting_hosts | hosts, state.resting_rings.union(request.rings)
+    if resting != (state.resting_hosts, state.resting_rings):
+        answering = {
+            ring.id
+            for live in state.live.values()
+            for ring in live.within(RingState.SERVING)
+            if review.fleet.healthy(ring) and not state.rests(ring) and not live.held
+        }
+        if answering and answering <= {ring.id for ring in rings} and not request.force:
+            raise RingserveError(
+                f"draining {named} would leave no ring to answer; "
+                "add one with `load --amend` first, or pass --force"
+            )
+        review.journal.write(records.RestingSet(*resting))
+        note(review, request, "drain", None, named)
+    in_use = [ring for ring in rings if ring.state >= RingState.SERVING]
+    busy = [ring.id.ring for ring in in_use if not review.idle(ring, state.rested_at)]
+    if not busy or not state.newest:
+        return review.routed(state.rested_at) or Done()
+    drain_s = state.newest.load.plan.reload.drain_s
+    if review.waited("request", link) >= drain_s:
+        raise RingserveError(
+            f"{listed('ring', busy)} may still be answering after {drain_s:g} s; "
+            "no new request goes there, so drain again to wait longer"
+        )
+    return Progress(f"waiting for the answers on {listed('ring', busy)} to finish")
+
+
+def undrain(review: Review, request: operator.Undrain) -> Done | Progress:
+    state, named = review.state, _check_names(review, request)
+    hosts = state.resting_hosts.difference(request.hosts)
+    rings = state.resting_rings.difference(request.rings)
+    if (hosts, rings) != (state.resting_hosts, state.resting_rings):
+        review.journal.write(records.RestingSet(hosts, rings))
+        note(review, request, "undrain", None, named)
+    still = {
+        ring.id.ring
+        for ring in state.rings()
+        if state.rests(ring)
+        and (ring.id.ring in request.rings or set(request.hosts).intersection(ring.hosts))
+    }
+    remark = f"still drained, by name or through another host: {listed('ring', sorted(still))}"
+    return review.routed(state.rested_at) or Done(remark if still else "")
+
+
+def forget(review: Review, request: operator.Forget) -> Done:
+    state, role, name = review.state, request.role, request.name
+    guard(state, request)
+    if (role, name) not in state.nodes:
+        return Done(f"no {role} named {name} is known")
+    if name in review.fleet.nodes[role]:
+        raise RingserveError(f"{role} {name} is connected; stop it first")
+    if role == "agent" and (used := [ring for ring in state.rings() if name in ring.hosts]):
+        raise RingserveError(f"{used[0].id} uses host {name}; load a plan without it first")
+    review.journal.write(records.NodeLeft(role, name))
+    if role == "agent" and name in state.resting_hosts:
+        review.journal.write(records.RestingSet(state.resting_hosts - {name}, state.resting_rings))
+    note(review, request, "forget", None, f"{role} {name}")
+    return Done()
+
+
+def slow(review: Review, request: operator.Slow) -> Done | Progress:
+    state, place = review.state, (request.ring, request.stage)
+    if not 1 <= request.factor <= MAX_SLOWDOWN:
+        raise RingserveError(f"a factor must be from 1 to {MAX_SLOWDOWN}")
+    found = [(ring, host) for ring in state.rings() if (host := runs_place(ring, *place))]
+    if not (request.factor == 1 and place in state.slowdowns):
+        if not found:
+            raise RingserveError(f"no live load has a ring {place[0]} with a stage {place[1]}")
+        pins = [state.live[ring.id.generation].load.pin for ring, _ in found]
+        if not any(pin.can_slow for pin in pins):
+            raise RingserveError(f"the {pins[-1].backend} back end cannot be slowed")
+    if state.slowdowns.get(place, 1) != request.factor:
+        review.journal.write(records.Slowed(*place, request.factor))
+        detail = f"ring {request.ring} stage {request.stage} by {request.factor:g}"
+        note(review, operator.Change(), "slow", None, detail)
+        return Progress("")
+    hosts = list(dict.fromkeys(host for _, host in found))
+    agents = [review.fleet.agents[host] for host in hosts if host in review.fleet.agents]
+    if not all(agent.sent and agent.has(agent.sent.sequence) for agent in agents):
+        return Progress("")
+    silent = review.fleet.silent(hosts)
+    return Done(f"no contact with {listed('host', silent)} yet" if silent else "")
+
+
+def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> HostsChecked | Progress:
+    plan, pin = request.plan, request.pin
+    rings: dict[str, list[Ring]] = {}
+    for ring in plan.rings:
+        for host in ring.hosts:
+            rings.setdefault(host, []).append(ring)
+    verdicts = {host: review.verify(link, host, plan, own, pin) for host, own in rings.items()}
+    for host in review.fleet.silent(rings):
+        known = ("agent", host) in review.state.nodes
+        verdicts[host] = (
+            "no contact with its agent" if known else "no agent has joined by this name"
+        )
+    limit_s = placement_s(plan, pin)
+    unanswered = [host for host, verdict in verdicts.items() if verdict is None]
+    if unanswered and review.waited("request", link) < limit_s:
+        return Progress(f"verifying the weights on {listed('host', unanswered)}")
+    late = f"did not verify its weights within {limit_s:g} s"
+    return HostsChecked({host: late if v is None else v for host, v in verdicts.items()})

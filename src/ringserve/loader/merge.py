@@ -1,0 +1,49 @@
+"""Takes what a node remembers into the journal, which may be an old copy or a new one.
+
+Ring states only move forward, revisions only rise, tombstones only grow, and a ring's stages never
+change within a generation. So memories merge in any order, any number of times, and an old memory
+changes nothing. Nothing is stopped for being unknown.
+"""
+
+from msgspec.structs import replace
+
+from ringserve.loader import records
+from ringserve.loader.journal import Journal
+from ringserve.protocol.control import AssignedLoad, Assignment, RingState
+
+MARGIN = 1000
+"""How far numbers jump past a node that is ahead, since an absent node may be further still."""
+
+
+def merge(journal: Journal, known: Assignment, *, term_is_ours: bool) -> None:
+    """`term_is_ours` says that this loader has sent the node an assignment in its current term."""
+    state = journal.state
+    if (
+        known.term > journal.term
+        or (known.term == journal.term and not term_is_ours)
+        or known.sequence > state.sequence
+        or known.highest_generation > state.highest_generation
+    ):
+        journal.term = max(journal.term, known.term) + MARGIN
+        highest = max(known.highest_generation, state.highest_generation)
+        raised = records.NumbersRaised(highest, highest + MARGIN)
+        journal.write(raised, after=known.sequence + MARGIN)
+    journal.retire(known.tombstones)
+    for assigned in known.loads:
+        if not state.tombstones.covers_generation(assigned.load.generation):
+            _merge_load(journal, assigned)
+
+
+def _merge_load(journal: Journal, assigned: AssignedLoad) -> None:
+    load, state = assigned.load, journal.state
+    live = state.live.get(load.generation)
+    if live and live.load.load_id != load.load_id:
+        return  # A reused number: the node's assignment will replace its load with ours.
+    if not live or load.revision > live.load.revision:
+        journal.write(records.LoadSaved(load, assigned.ring_names))
+    elif rings := tuple(ring for ring in load.plan.rings if ring.name not in live.rings):
+        more = replace(live.load, plan=replace(live.load.plan, rings=rings))
+        journal.write(records.LoadSaved(more, live.ring_names))
+    live = state.live[load.generation]
+    for step in (RingState.PLACING, RingState.SERVING, RingState.DRAINING, RingState.RETIRED):
+        journal.move((live.rings[name] for name, at in assigned.states.items() if at >= step), step)

@@ -1,0 +1,112 @@
+"""The journal's records, which every later release must be able to read.
+
+Add a field only with a default. A release that adds a kind of record must raise `store.FORMAT`
+before it writes one, so that older loaders refuse the journal by name.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from ringserve.protocol.control import Load, RingState
+from ringserve.protocol.fence import Tombstones
+from ringserve.protocol.operator import Event
+
+NodeRole = Literal["agent", "gateway"]
+
+
+class TermBegan(Struct, frozen=True, tag=True):
+    loader: str
+
+
+class JournalLost(Struct, frozen=True, tag=True):
+    """Written by `recover`: the cluster has a past that this journal has not seen."""
+
+
+class NumbersRaised(Struct, frozen=True, tag=True):
+    highest_generation: int
+    next_generation: int
+
+
+class LoadSaved(Struct, frozen=True, tag=True):
+    """A new load, a new revision of one, or more of its rings as a node remembered them."""
+
+    load: Load
+    ring_names: tuple[str, ...]
+
+
+class RingsMoved(Struct, frozen=True, tag=True):
+    generation: int
+    rings: tuple[str, ...]
+    state: RingState
+    """Never `RETIRED`, which only `Retired` brings about."""
+
+
+class LoadCompleted(Struct, frozen=True, tag=True):
+    generation: int
+
+
+class LoadStopped(Struct, frozen=True, tag=True):
+    """No more of the load's rings will be placed."""
+
+    generation: int
+    outcome: str
+    failed: bool = False
+
+
+class Retired(Struct, frozen=True, tag=True):
+    tombstones: Tombstones
+
+
+class Silenced(Struct, frozen=True, tag=True):
+    """These retired rings can no longer get an answer to a client."""
+
+    rings: tuple[tuple[int, str], ...]
+
+
+class StagesGone(Struct, frozen=True, tag=True):
+    """Each host has no process left of that generation's retired rings."""
+
+    hosts: tuple[tuple[str, int], ...]
+
+
+class NodeJoined(Struct, frozen=True, tag=True):
+    role: NodeRole
+    name: str
+    address: str
+
+
+class NodeLeft(Struct, frozen=True, tag=True):
+    role: NodeRole
+    name: str
+
+
+class Slowed(Struct, frozen=True, tag=True):
+    ring: str
+    stage: int
+    factor: float
+
+
+class RestingSet(Struct, frozen=True, tag=True):
+    """All that is now drained for maintenance."""
+
+    hosts: frozenset[str]
+    rings: frozenset[str]
+
+
+class Noted(Struct, frozen=True, tag=True):
+    event: Event
+
+
+Record = (
+    TermBegan | JournalLost | NumbersRaised | LoadSaved | RingsMoved | LoadCompleted | LoadStopped
+    | Retired | Silenced | StagesGone | NodeJoined | NodeLeft | Slowed | RestingSet | Noted
+)  # fmt: skip
+
+
+class Entry(Struct, frozen=True):
+    sequence: int
+    """Rises with every entry, though not always by one."""
+    at: float
+    """Unix time."""
+    record: Record

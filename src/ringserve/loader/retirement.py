@@ -1,0 +1,67 @@
+"""Follows rings out: draining, retired, silenced, and their processes gone.
+
+A retired ring is silenced once every gateway has the fence, or once one of its own agents has and
+the lease that the others may still hold has run out.
+"""
+
+from ringserve.loader import records
+from ringserve.loader.review import Review
+from ringserve.loader.state import LiveRing
+from ringserve.protocol.control import RingState
+
+LEASE_SLACK = 2
+"""Leases are waited out this many times over, for clocks that run at different rates."""
+
+
+def end_drains(review: Review) -> None:
+    journal, state = review.journal, review.state
+    if not state.newest:
+        return
+    drain_s = state.newest.load.plan.reload.drain_s
+    ended = []
+    for live in state.live.values():
+        if state.stopped(live):
+            ended += live.within(RingState.WAITING, RingState.PLACING)
+        for ring in live.within(RingState.DRAINING):
+            # The journaled time outlives a loader. The review's own survives a wrong clock.
+            drained_s = max(journal.unix_time - ring.moved_at, review.waited("drain", ring.id))
+            if drained_s >= drain_s or review.idle(ring, ring.sequence):
+                ended.append(ring)
+    journal.move(ended, RingState.RETIRED)
+    for generation, live in list(state.live.items()):
+        if not live.within(RingState.WAITING, RingState.DRAINING):
+            if not live.outcome and generation < max(state.live):
+                outcome = f"replaced by generation {max(state.live)}"
+                journal.write(records.LoadStopped(generation, outcome))
+            journal.retire_generations(generation, generation)
+
+
+def confirm(review: Review) -> None:
+    state = review.state
+    if silenced := tuple(k for k, ring in state.unsilenced.items() if _silenced(review, ring)):
+        review.journal.write(records.Silenced(silenced))
+    gone = []
+    for host, generations in state.leftovers.items():
+        if agent := review.fleet.agents.get(host):
+            left = {ring.generation for ring, _ in agent.stages if state.tombstones.covers(ring)}
+            gone += [(host, g) for g, at in generations.items() if agent.has(at) and g not in left]
+    if gone:
+        review.journal.write(records.StagesGone(tuple(gone)))
+
+
+def unfenced_gateways(review: Review, sequence: int) -> list[str]:
+    gateways = review.fleet.gateways
+    return [
+        name
+        for role, name in review.state.nodes
+        if role == "gateway" and not (name in gateways and gateways[name].has(sequence))
+    ]
+
+
+def _silenced(review: Review, ring: LiveRing) -> bool:
+    if not unfenced_gateways(review, ring.sequence):
+        return True
+    agents = review.fleet.agents
+    if any(host in agents and agents[host].has(ring.sequence) for host in ring.hosts):
+        return review.waited("fenced", ring.id) >= LEASE_SLACK * ring.lease_s
+    return False

@@ -1,0 +1,273 @@
+"""Brings a load's rings into service, and sends the rings that it replaces on their way.
+
+Each review starts again from the journal and the nodes' reports, so a new loader simply carries on.
+
+- A ring serves once its head is healthy and the gateways have its tokenizer.
+- overlap: an old ring drains only when its successor serves. If all rings move at once, they all
+  start to serve at once too, so that a load which fails has answered nothing.
+- swap: old rings that share a host with a new one drain first, once its hosts have been verified.
+- A ring whose host is silent holds the rollout up until its deadline, unless it is drained for
+  maintenance or `dead_rings` excuses it.
+- Rings that an amendment removed count as old rings.
+"""
+
+from dataclasses import dataclass
+
+from ringserve.loader import records
+from ringserve.loader.retirement import unfenced_gateways
+from ringserve.loader.review import Review, listed, place, placement_s, trouble
+from ringserve.loader.state import LiveLoad, LiveRing
+from ringserve.protocol.control import RingState
+from ringserve.protocol.operator import Settled
+
+DEAD_S = 5.0
+"""A ring counts as dead once one of its hosts has been silent for this long."""
+FAILED_STARTS = 3
+STOP_S = 10.0
+"""How long a load waits for a reachable host to be rid of stages that are already silenced."""
+
+
+@dataclass(frozen=True)
+class Outlook:
+    """What to tell someone who waits for a load."""
+
+    progress: str = ""
+    error: str = ""
+    settled: Settled | None = None
+
+
+def advance(review: Review) -> dict[int, Outlook]:
+    """Move every load that is not being replaced, newest first."""
+    outlooks = {}
+    for live in reversed(list(review.state.live.values())):
+        if review.state.stopped(live):
+            continue
+        outlooks[live.generation] = _Rollout(review, live).advance()
+        if not live.held:
+            break
+    return outlooks
+
+
+class _Rollout:
+    def __init__(self, review: Review, live: LiveLoad) -> None:
+        self.review, self.live = review, live
+        self.journal, self.state, self.fleet = review.journal, review.state, review.fleet
+        self.reload = live.load.plan.reload
+        self.limit_s = placement_s(live.load.plan, live.load.pin)
+        self.rings = live.planned()
+        self.names = set(live.ring_names)
+        self.old = [
+            ring
+            for ring in self.state.rings()
+            if ring.id.generation < live.generation
+            or (ring.id.generation == live.generation and ring.id.ring not in self.names)
+        ]
+        self.swap = self.reload.strategy == "swap"
+        self.width = self.reload.rings_at_a_time or (1 if self.swap else len(self.rings))
+        self.together = not self.swap and self.width >= len(self.rings)
+        self.dead = {ring.id.ring for ring in self.rings if self._is_dead(ring)}
+        self.waits: list[str] = []
+        self.error = ""
+
+    def advance(self) -> Outlook:
+        removed = (ring for ring in self.old if ring.id.generation == self.live.generation)
+        self.journal.move([r for r in removed if r.state < RingState.SERVING], RingState.RETIRED)
+        needed = self._needed()
+        moving = self._moving(needed)
+        self._place([ring for ring in moving if ring.state == RingState.WAITING])
+        self._serve(moving)
+        if self.error and not self.live.complete:
+            self.journal.write(records.LoadStopped(self.live.generation, self.error, failed=True))
+            return Outlook(error=self.error)
+        self._replace(needed, moving)
+        awaited = moving if self.live.held else needed
+        if all(ring.state == RingState.SERVING for ring in awaited) and not self.live.held:
+            self._finish()
+        self._await_health(awaited)
+        if self.waits:
+            serving = sum(ring.state == RingState.SERVING for ring in self.rings)
+            count = f"{serving} of {len(self.live.ring_names)} rings serve"
+            return Outlook(f"{count}; {self.waits[0]}", self.error)
+        missing = tuple(ring.id.ring for ring in self.rings if ring.id.ring in self.dead)
+        unconfirmed = tuple(sorted(self._hosts_with_leftovers()))
+        return Outlook(settled=Settled(self.live.generation, self.live.held, missing, unconfirmed))
+
+    def _is_dead(self, ring: LiveRing) -> bool:
+        silent = bool(self.fleet.silent(ring.hosts)) and not self.fleet.healthy(ring)
+        return silent and self.review.waited("silent", ring.id) >= DEAD_S
+
+    def _good(self, ring: LiveRing) -> bool:
+        return ring.state == RingState.SERVING and self.fleet.healthy(ring)
+
+    def _wait(self, why: str, *key: object) -> None:
+        """Note what holds the load up, which becomes an error at the placement deadline."""
+        self.waits.append(why)
+        if self.review.waited(self.live.generation, *key) >= self.limit_s:
+            self.error = self.error or f"gave up after {self.limit_s:g} s: {why}"
+
+    def _needed(self) -> list[LiveRing]:
+        """The rings that the rollout cannot go on without."""
+        dead = [r for r in self.rings if r.id.ring in self.dead]
+        dead.sort(key=lambda ring: ring.state == RingState.SERVING)
+        excused = [r for r in dead if self.state.rests(r)]
+        spare = len(dead) if self.live.complete and not self.old else self.reload.dead_rings
+        excused += [r for r in dead if not self.state.rests(r)][:spare]
+        names = {ring.id.ring for ring in excused}
+        return [ring for ring in self.rings if ring.id.ring not in names] or self.rings
+
+    def _in_the_way(self, ring: LiveRing) -> list[LiveRing]:
+        hosts = set(ring.hosts)
+        return [old for old in self.old if old.state.has_stages and not hosts.isdisjoint(old.hosts)]
+
+    def _predecessors(self, ring: LiveRing) -> list[LiveRing]:
+        namesakes = [old for old in self.old if old.id.ring == ring.id.ring]
+        return namesakes or [r for r in self._in_the_way(ring) if r.id.ring not in self.names]
+
+    def _moving(self, needed: list[LiveRing]) -> list[LiveRing]:
+        """The rings whose turn it is. With nothing left to replace, it is everyone's."""
+        if self.together or not any(old.state >= RingState.SERVING for old in self.old):
+            return needed
+        moving = [
+            ring
+            for ring in needed
+            if ring.state == RingState.PLACING
+            or (ring.state == RingState.SERVING and (self.live.held or self._predecessors(ring)))
+        ]
+        waiting = [ring for ring in needed if ring.state == RingState.WAITING]
+        if self.swap:  # First use the room that has been made already.
+            waiting.sort(
+                key=lambda r: any(o.state == RingState.SERVING for o in self._in_the_way(r))
+            )
+        return moving + waiting[: max(0, self.width - len(moving))]
+
+    def _place(self, waiting: list[LiveRing]) -> None:
+        cleared = []
+        for ring in waiting:
+            if self.swap and not self._make_room(ring):
+                continue
+            if absent := [host for host in ring.hosts if ("agent", host) not in self.state.nodes]:
+                self._wait(f"{ring.id}: no agent has joined as {listed('host', absent)}", ring.id)
+            else:
+                cleared.append(ring)
+        self.journal.move(cleared, RingState.PLACING)
+
+    def _make_room(self, ring: LiveRing) -> bool:
+        in_the_way = self._in_the_way(ring)
+        if any(old.state != RingState.DRAINING for old in in_the_way):
+            if self._verified(ring) and not self.error:
+                self.journal.move(in_the_way, RingState.DRAINING)
+                self.waits.append(f"making room for {ring.id}")
+        elif in_the_way:
+            self.waits.append(f"{in_the_way[0].id} is draining")
+        elif crowded := [host for host in ring.hosts if host in self.state.leftovers]:
+            why = f"{ring.id}: waiting for {listed('host', crowded)} to stop the old stages"
+            self._wait(why, ring.id, "room")
+        else:
+            return True
+        return False
+
+    def _verified(self, ring: LiveRing) -> bool:
+        load = self.live.load
+        unanswered = []
+        for host in ring.hosts:
+            verdict = self.review.verify(ring.id, host, load.plan, [ring.ring], load.pin)
+            if verdict:
+                self.error = self.error or f"{ring.id} on host {host}: {verdict}"
+            if verdict != "":
+                unanswered.append(host)
+        if silent := self.fleet.silent(ring.hosts):
+            self._wait(f"{ring.id}: no contact with {listed('host', silent)}", ring.id, "verify")
+        elif unanswered:
+            why = f"{ring.id}: verifying the weights on {listed('host', unanswered)}"
+            self._wait(why, ring.id, "verify")
+        return not unanswered and self._gateways_ready()
+
+    def _gateways_ready(self) -> bool:
+        unready = self.fleet.gateways_behind(self.live.sequence)
+        for name, gateway in self.fleet.gateways.items():
+            error = gateway.unready.get(self.live.generation)
+            if error:
+                self.error = self.error or f"gateway {name} cannot load the tokenizer: {error}"
+            if error is not None and name not in unready:
+                unready.append(name)
+        if unready:
+            self._wait(f"waiting for the tokenizer on {listed('gateway', unready)}", "tokenizer")
+        return not unready
+
+    def _serve(self, moving: list[LiveRing]) -> None:
+        ready = []
+        for ring in moving:
+            if ring.state != RingState.PLACING:
+                continue
+            for index, stage in enumerate(self.fleet.stages(ring)):
+                if stage and (stage.bad_model or stage.failures >= FAILED_STARTS):
+                    self.error = self.error or f"{place(ring, index)} failed: {stage.error}"
+            if self.fleet.healthy(ring):
+                ready.append(ring)
+            else:
+                self._wait(f"{ring.id}: {trouble(self.fleet, ring)}", ring.id, "start")
+        unplaced = [ring for ring in moving if ring.state < RingState.SERVING]
+        if not unplaced or not self._gateways_ready() or (self.error and not self.live.complete):
+            return
+        replacing = any(self._good(old) for old in self.old) and not self.live.complete
+        if not (self.together and replacing) or len(ready) == len(unplaced):
+            self.journal.move(ready, RingState.SERVING)
+
+    def _replace(self, needed: list[LiveRing], moving: list[LiveRing]) -> None:
+        unknown = len(self.live.ring_names) - len(self.rings)
+        if all(self._good(ring) for ring in needed) and unknown <= self.reload.dead_rings:
+            going = self.old
+        elif self.together:
+            going = []
+        else:
+            going = [old for ring in moving if self._good(ring) for old in self._predecessors(ring)]
+        if self.live.held:
+            going = [old for old in going if old.id.generation == self.live.generation]
+        self.journal.move(going, RingState.DRAINING)
+        if not self.live.held and (left := [o for o in self.old if o.state != RingState.RETIRED]):
+            if draining := [str(old.id) for old in left if old.state == RingState.DRAINING]:
+                more = f" and {len(draining) - 1} more" * (len(draining) > 1)
+                self.waits.append(f"draining {draining[0]}{more}")
+            elif all(ring.state == RingState.SERVING for ring in needed):
+                self._wait(f"{left[0].id} stays until enough of the new rings answer", "answer")
+            else:
+                self.waits.append(f"{left[0].id} waits for its turn")
+
+    def _finish(self) -> None:
+        """Complete the load once nothing older can answer, or is left on a host within reach."""
+        generation = self.live.generation
+        if self.waits or any(older < generation for older in self.state.live):
+            self.waits.append("retiring older generations")
+            return
+        # Whatever an absent node remembers from before this load must not come back with it.
+        self.journal.retire_generations(1, generation - 1)
+        for (older, _), ring in self.state.unsilenced.items():
+            if older < generation:
+                gateways = listed("gateway", unfenced_gateways(self.review, ring.sequence))
+                self._wait(
+                    f"{ring.id} is retired but may still answer: it needs word from {gateways}, "
+                    f"or from one of {listed('host', ring.hosts)}",
+                    "silence",
+                )
+                return
+        stopping = [host for host in self._hosts_with_leftovers() if host in self.fleet.agents]
+        if stopping and self.review.waited(generation, "stop") < STOP_S:
+            self.waits.append(f"waiting for {listed('host', stopping)} to stop the old stages")
+        elif not self.live.complete:
+            self.journal.write(records.LoadCompleted(generation))
+
+    def _await_health(self, awaited: list[LiveRing]) -> None:
+        """A load that completed long ago may still have to start again, as after a power cut."""
+        alive = [ring for ring in awaited if ring.id.ring not in self.dead] or awaited
+        for ring in alive:
+            if ring.state == RingState.SERVING and not self.fleet.healthy(ring):
+                self._wait(f"{ring.id}: {trouble(self.fleet, ring)}", ring.id, "health")
+        if any(ring.state != RingState.SERVING for ring in awaited):
+            self.waits.append("placing the next rings")
+        newest = max(self.live.sequence, *(ring.sequence for ring in self.rings), 0)
+        if behind := self.fleet.gateways_behind(newest):
+            self._wait(f"waiting for {listed('gateway', behind)} to route to it", "routes")
+
+    def _hosts_with_leftovers(self) -> list[str]:
+        generation = self.live.generation
+        return [host for host, left in self.state.leftovers.items() if min(left) <= generation]

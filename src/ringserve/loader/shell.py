@@ -1,0 +1,199 @@
+"""The loader's I/O: stands by until it can claim the lead, then carries out the core's orders."""
+
+import asyncio
+import itertools
+import logging
+import socket
+import time
+from collections.abc import Coroutine
+from contextlib import closing, suppress
+from functools import partial
+from pathlib import Path
+from typing import Any, NoReturn
+
+import msgspec
+
+from ringserve import clock
+from ringserve.loader import records
+from ringserve.loader.core import TICK_S, Close, Commit, Loader, Send
+from ringserve.loader.election import POLL_S, Standby
+from ringserve.loader.keys import KeyService
+from ringserve.loader.review import listed
+from ringserve.loader.store import Store
+from ringserve.loader.worker import Worker
+from ringserve.protocol.control import AgentToLoader, Bind, GatewayToLoader
+from ringserve.protocol.handshake import Hello, Identity
+from ringserve.protocol.link import Link, serve
+from ringserve.protocol.operator import OperatorToLoader, Status
+from ringserve.sql import StoreError
+
+RESIGN_S = 1.0
+REPLAY_S = 600.0
+FROM_NODE = {
+    "agent": msgspec.msgpack.Decoder(AgentToLoader),
+    "gateway": msgspec.msgpack.Decoder(GatewayToLoader),
+}
+FROM_OPERATOR = msgspec.msgpack.Decoder(OperatorToLoader)
+
+log = logging.getLogger(__name__)
+
+
+class Leadership:
+    """One spell as the leader. It ends, with all its links, when a commit fails."""
+
+    def __init__(self, core: Loader, term: int, location: str | Path) -> None:
+        self.core, self.term = core, term
+        self._keys = KeyService(location)
+        self._links: dict[int, Link] = {}
+        self._numbers = itertools.count()
+        self._commits: asyncio.Queue[Commit] = asyncio.Queue()
+
+    async def run(self, store: Store, worker: Worker) -> None:
+        try:
+            await _until_one_ends(self._commit(store, worker), self._tick(), self._keys.run())
+        finally:
+            for link in self._links.values():
+                link.abort()
+
+    async def converse(self, link: Link) -> None:
+        number, core, peer = next(self._numbers), self.core, link.peer
+        self._links[number] = link
+        try:
+            if peer.purpose == "operator":
+                while True:
+                    request = await link.receive(FROM_OPERATOR)
+                    core.operator_asked(clock.now(), number, request)
+            elif peer.purpose == "control":
+                core.node_connected(clock.now(), number, peer)
+                while True:
+                    said = await link.receive(FROM_NODE[peer.role])
+                    if isinstance(said, Bind):
+                        self._keys.ask(said, link.send)
+                    else:
+                        core.node_said(clock.now(), number, said)
+        finally:
+            del self._links[number]
+            core.disconnected(clock.now(), number)
+
+    async def _tick(self) -> NoReturn:
+        while True:
+            self.core.tick(clock.now())
+            self._obey()
+            await asyncio.sleep(TICK_S)
+
+    async def _commit(self, store: Store, worker: Worker) -> NoReturn:
+        while True:
+            commit = await self._commits.get()
+            await worker.call(partial(store.commit, commit))
+            self.term = commit.term
+            self.core.committed(clock.now())
+            self._obey()
+            for entry in commit.entries:
+                _log(entry.record)
+
+    def _obey(self) -> None:
+        orders, self.core.out = self.core.out, []
+        for order in orders:
+            match order:
+                case Commit():
+                    self._commits.put_nowait(order)
+                case Send(number, message) if number in self._links:
+                    self._links[number].send(message)
+                case Close(number) if number in self._links:
+                    self._links[number].abort()
+
+
+class LoaderNode:
+    def __init__(self, identity: Identity, location: str | Path) -> None:
+        self._identity, self._location = identity, location
+        self._leadership: Leadership | None = None
+        self._excuse = "is waiting for its store"
+
+    async def run(self, listener: socket.socket, stop: asyncio.Event) -> None:
+        links = serve(self._identity, listener, self._converse, objection=self._objection)
+        await _until_one_ends(links, self._stand(), stop.wait())
+
+    def status(self) -> Status | None:
+        """The cluster as this loader sees it, or None unless it leads."""
+        return self._leadership.core.status() if self._leadership else None
+
+    def _objection(self, hello: Hello) -> str | None:
+        if self._leadership:
+            return self._leadership.core.objection(clock.now(), hello)
+        return f"loader {self._identity.name} {self._excuse}"
+
+    async def _converse(self, link: Link) -> None:
+        if self._leadership:
+            await self._leadership.converse(link)
+
+    def _explain(self, excuse: str) -> None:
+        if excuse != self._excuse:
+            self._excuse = excuse
+            log.info("this loader %s", excuse)
+
+    async def _stand(self) -> NoReturn:
+        while True:
+            store = Store(self._location, self._identity.cluster.id)
+            with closing(Worker(store.close)) as worker:
+                try:
+                    await self._lead(store, worker, await self._claim(store, worker))
+                except StoreError as error:
+                    self._explain(f"is waiting for its store: {error}")
+            await asyncio.sleep(POLL_S)
+
+    async def _claim(self, store: Store, worker: Worker) -> int:
+        standby = Standby()
+        while True:
+            lead = await worker.call(store.lead)
+            if standby.should_claim(clock.now(), lead):
+                return await worker.call(partial(store.claim, lead, self._identity.name))
+            self._explain(f"is a standby, and {lead.holder} leads")
+            await asyncio.sleep(POLL_S)
+
+    async def _lead(self, store: Store, worker: Worker, term: int) -> None:
+        self._explain("is reading its journal")
+        state, replayed = await worker.call(store.replay, within_s=REPLAY_S)
+        core = Loader(self._identity.name, term, state, clock.now(), time.time(), replayed)
+        self._leadership = leadership = Leadership(core, term, self._location)
+        self._explain(f"leads, in term {term}")
+        try:
+            await leadership.run(store, worker)
+        except asyncio.CancelledError:
+            self._leadership = None
+            self._explain("is stopping")
+            with suppress(StoreError):
+                await worker.call(partial(store.resign, leadership.term), within_s=RESIGN_S)
+            raise
+        finally:
+            self._leadership = None
+
+
+async def _until_one_ends(*jobs: Coroutine[Any, Any, object]) -> None:
+    """Unlike a task group, this raises the first error as itself."""
+    tasks = [asyncio.create_task(job) for job in jobs]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+    for task in done:
+        task.result()
+
+
+def _log(record: records.Record) -> None:
+    match record:
+        case records.LoadSaved(load):
+            log.info("saved revision %d", load.revision, extra={"generation": load.generation})
+        case records.RingsMoved(generation, rings, state):
+            what = f"{listed('ring', rings)} now {state.name.lower()}"
+            log.info("%s", what, extra={"generation": generation})
+        case records.LoadCompleted(generation):
+            log.info("the load is complete", extra={"generation": generation})
+        case records.LoadStopped(generation, outcome, failed):
+            level = logging.ERROR if failed else logging.INFO
+            log.log(level, "the load ended: %s", outcome, extra={"generation": generation})
+        case records.NumbersRaised():
+            log.warning("the journal had fallen behind the cluster, so its numbers jump")
+        case records.NodeJoined(role, name, address):
+            log.info("%s %s is at %s", role, name, address)

@@ -1,0 +1,157 @@
+"""The journal in SQL. Every call blocks.
+
+The `leader` row holds the term, and each commit updates that row only where the term is still the
+writer's own. It does so last, and every other row's key includes the term. So a loader that is
+paused part way holds no lock that its successor needs, except between that update and the commit,
+where the server ends its session (`sql.STALLED_MS`).
+"""
+
+import time
+from contextlib import closing, suppress
+from pathlib import Path
+
+import msgspec
+
+from ringserve.errors import RingserveError
+from ringserve.loader.core import Commit
+from ringserve.loader.election import Lead
+from ringserve.loader.records import Entry, JournalLost
+from ringserve.loader.state import State
+from ringserve.sql import Database, StoreError
+
+FORMAT = 1
+SNAPSHOT_FORMAT = 1
+"""Raise this with any change to `State`. A snapshot in another format is ignored."""
+
+TABLES = (
+    "CREATE TABLE leader (format BIGINT NOT NULL, cluster_id TEXT NOT NULL,"
+    " term BIGINT NOT NULL, beat BIGINT NOT NULL, holder TEXT NOT NULL)",
+    "CREATE TABLE journal (sequence BIGINT, term BIGINT, entry BYTEA NOT NULL,"
+    " PRIMARY KEY (sequence, term))",
+    "CREATE TABLE snapshots (sequence BIGINT, term BIGINT, format BIGINT NOT NULL,"
+    " state BYTEA NOT NULL, PRIMARY KEY (sequence, term))",
+)
+APPEND = "INSERT INTO journal VALUES (?, ?, ?)"
+ENTRY = msgspec.msgpack.Decoder(Entry)
+
+
+class DeposedError(StoreError):
+    """Another loader has taken over."""
+
+
+def create(location: str | Path, cluster_id: str, *, lost: bool = False) -> None:
+    """Make a journal in a PostgreSQL database or a folder. `lost` says that there once was one."""
+    if isinstance(location, Path):
+        location.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with closing(Database(location, "journal")) as database, database.transaction():
+        if database.has_table("leader"):
+            raise RingserveError(f"{database.path or 'the database'} already holds a journal")
+        for table in TABLES:
+            database.execute(table)
+        database.execute("INSERT INTO leader VALUES (?, ?, 0, 0, '')", (FORMAT, cluster_id))
+        if lost:
+            entry = Entry(1, time.time(), JournalLost())
+            database.execute(APPEND, (1, 0, msgspec.msgpack.encode(entry)))
+
+
+class Store:
+    def __init__(self, location: str | Path, cluster_id: str) -> None:
+        self._database = Database(location, "journal")
+        self._cluster_id = cluster_id
+
+    def lead(self) -> Lead:
+        """Who leads now. Raises a plain `RingserveError` if trying again cannot help."""
+        database = self._database
+        where = database.path or "the database"
+        rows = []
+        if database.path is None or database.path.exists():
+            with database.transaction():
+                if database.has_table("leader"):
+                    rows = database.execute(
+                        "SELECT format, cluster_id, term, beat, holder FROM leader"
+                    )
+        if not rows:
+            raise RingserveError(
+                f"there is no journal in {where}; for a new cluster run `ringserve init`, "
+                "and if the journal was lost run `ringserve recover`"
+            )
+        version, cluster_id, term, beat, holder = rows[0]
+        if version > FORMAT:
+            raise RingserveError(
+                f"the journal in {where} has format {version}, and this release reads "
+                f"up to {FORMAT}; upgrade ringserve"
+            )
+        if cluster_id != self._cluster_id:
+            raise RingserveError(f"the journal in {where} belongs to another cluster")
+        # Whoever has a SQLite file open holds its lock, so its last leader is gone.
+        return Lead(term, beat, "" if database.path else holder)
+
+    def claim(self, seen: Lead, name: str) -> int:
+        """Begin the next term, unless the lead has changed since it was seen."""
+        with self._database.transaction():
+            won = self._database.execute(
+                "UPDATE leader SET term = term + 1, holder = ? WHERE term = ? AND beat = ?"
+                " RETURNING term",
+                (name, seen.term, seen.beat),
+            )
+        if not won:
+            raise DeposedError("another loader has the lead")
+        return seen.term + 1
+
+    def replay(self) -> tuple[State, int]:
+        """The state, and the number of entries that it took on top of the snapshot."""
+        database = self._database
+        with database.transaction():
+            snapshots = database.execute(
+                "SELECT state FROM snapshots WHERE format = ? ORDER BY sequence DESC LIMIT 1",
+                (SNAPSHOT_FORMAT,),
+            )
+        state = State()
+        if snapshots:
+            with suppress(msgspec.DecodeError):  # The entries hold everything that it did.
+                state = msgspec.msgpack.decode(snapshots[0][0], type=State)
+        with database.transaction():
+            rows = database.execute(
+                "SELECT sequence, entry FROM journal WHERE sequence > ? ORDER BY sequence",
+                (state.sequence,),
+            )
+        for sequence, entry in rows:
+            try:
+                state.apply(ENTRY.decode(entry))
+            except (msgspec.DecodeError, KeyError) as error:
+                raise RingserveError(
+                    f"journal entry {sequence} is damaged ({error}); restore a copy of the "
+                    "journal, or move it away and run `ringserve recover`"
+                ) from error
+        return state, len(rows)
+
+    def commit(self, commit: Commit) -> None:
+        database, term = self._database, commit.term
+        rows = [(entry.sequence, term, msgspec.msgpack.encode(entry)) for entry in commit.entries]
+        with database.transaction():
+            if rows:
+                database.execute_many(APPEND, rows)
+            if commit.snapshot:
+                database.execute(
+                    "INSERT INTO snapshots VALUES (?, ?, ?, ?)",
+                    (rows[-1][0], term, SNAPSHOT_FORMAT, commit.snapshot),
+                )
+            if database.path and not rows:  # No standby watches a file, so spare the disk.
+                held = database.execute("SELECT 1 FROM leader WHERE term = ?", (commit.held_term,))
+            else:
+                held = database.execute(
+                    "UPDATE leader SET term = ?, beat = beat + 1 WHERE term = ? RETURNING 1",
+                    (term, commit.held_term),
+                )
+            if not held:
+                raise DeposedError("another loader has taken over")
+            if commit.snapshot:
+                database.execute("DELETE FROM snapshots WHERE sequence < ?", (rows[-1][0],))
+
+    def resign(self, term: int) -> None:
+        """Let a standby take over at once."""
+        with self._database.transaction():
+            self._database.execute("UPDATE leader SET holder = '' WHERE term = ?", (term,))
+
+    def close(self) -> None:
+        self._database.close()

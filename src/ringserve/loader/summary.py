@@ -1,0 +1,164 @@
+"""What `status` and `history` show."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from ringserve import __version__
+from ringserve.loader.fleet import Fleet
+from ringserve.loader.review import Review, listed, place, trouble
+from ringserve.loader.rollout import Outlook
+from ringserve.loader.state import LiveRing, State
+from ringserve.protocol.control import SILENT_S, RingState
+from ringserve.protocol.operator import (
+    History,
+    LoadRow,
+    NodeRow,
+    Problem,
+    RingRow,
+    StageRow,
+    Status,
+)
+
+PAST_LOADS_SHOWN = 20
+
+
+def history(state: State) -> History:
+    return History(_loads(state, sorted(state.past)), tuple(state.events))
+
+
+def status(review: Review, loader: str, outlooks: dict[int, Outlook]) -> Status:
+    state, fleet = review.state, review.fleet
+    rings = list(state.rings())
+    stages = [row for ring in rings if ring.state.has_stages for row in _stages(fleet, ring)]
+    return Status(
+        (*_load_problems(review), *_node_problems(review), *_ring_problems(state, fleet)),
+        _loads(state, sorted(state.past)[-PAST_LOADS_SHOWN:]),
+        tuple(_ring(state, fleet, ring) for ring in rings),
+        (*_lingering(state, fleet), *stages),
+        tuple(_nodes(state, fleet)),
+        loader,
+        __version__,
+        review.journal.term,
+        state.highest_generation,
+        next((f"generation {g}: {o.progress}" for g, o in outlooks.items() if o.progress), ""),
+    )
+
+
+def _loads(state: State, past: list[int]) -> tuple[LoadRow, ...]:
+    rows = [state.past[generation].row for generation in past]
+    rows += [live.row() for live in state.live.values()]
+    return tuple(sorted(rows, key=lambda row: row.generation))
+
+
+def _ring(state: State, fleet: Fleet, ring: LiveRing) -> RingRow:
+    name: Any = ring.state.name.lower()
+    known = ring.id.generation, ring.id.ring, name, fleet.healthy(ring), state.rests(ring)
+    if report := fleet.report(ring):
+        load = report.running, report.waiting, report.wait_s, report.lap_s, report.cache_used
+        return RingRow(*known, *load)
+    return RingRow(*known)
+
+
+def _stages(fleet: Fleet, ring: LiveRing) -> Iterator[StageRow]:
+    report = fleet.report(ring)
+    slow = report.slow_stages if report else ()
+    for index, (stage, seen) in enumerate(zip(ring.ring.stages, fleet.stages(ring), strict=True)):
+        where = ring.id.generation, ring.id.ring, index, stage.host, stage.layers_text
+        if seen:
+            work = seen.queued_rows, seen.busy
+            yield StageRow(*where, seen.state, seen.pid, index in slow, *work, seen.error)
+        else:
+            yield StageRow(*where, "starting" if stage.host in fleet.agents else "unknown")
+
+
+def _lingering(state: State, fleet: Fleet) -> Iterator[StageRow]:
+    """Processes of retired rings that their hosts still report."""
+    for host, agent in fleet.agents.items():
+        for (ring, index), seen in agent.stages.items():
+            if state.tombstones.covers(ring):
+                live = state.live.get(ring.generation)
+                load = live.load if live else state.plans.get(ring.generation)
+                found = [r for r in (load.plan.rings if load else ()) if r.name == ring.ring]
+                layers = "".join(s.layers_text for r in found for s in r.stages[index : index + 1])
+                yield StageRow(
+                    ring.generation, ring.ring, index, host, layers, "stopping", seen.pid
+                )
+
+
+def _nodes(state: State, fleet: Fleet) -> Iterator[NodeRow]:
+    for (role, name), address in sorted(state.nodes.items()):
+        drained = role == "agent" and name in state.resting_hosts
+        if node := fleet.nodes[role].get(name):
+            yield NodeRow(role, name, address, True, node.hello.software, drained, node.requests)
+        else:
+            yield NodeRow(role, name, address, False, drained=drained)
+
+
+def _load_problems(review: Review) -> Iterator[Problem]:
+    state = review.state
+    serving = [live for live in state.live.values() if live.within(RingState.SERVING)]
+    rings = [ring for live in serving for ring in live.within(RingState.SERVING)]
+    if state.live and not any(review.fleet.healthy(r) and not state.rests(r) for r in rings):
+        yield Problem("no_ring", "no ring can answer")
+    latest = max(state.live.keys() | state.past.keys(), default=0)
+    for row in _loads(state, [latest] if latest in state.past else []):
+        if row.state == "failed":
+            live = state.live.get(row.generation)
+            names = [ring.id.ring for ring in live.within(RingState.SERVING)] if live else []
+            left = f"; still serving: {listed('ring', names)}" if names else ""
+            yield Problem("load_failed", f"generation {row.generation} failed: {row.outcome}{left}")
+    for live in state.live.values():
+        if unknown := [name for name in live.ring_names if name not in live.rings]:
+            text = f"no node has yet described {listed('ring', unknown)}"
+            yield Problem("ring_unknown", f"generation {live.generation}: {text}")
+
+
+def _node_problems(review: Review) -> Iterator[Problem]:
+    state, fleet = review.state, review.fleet
+    used = dict.fromkeys(host for ring in state.rings() for host in ring.hosts)
+    for host in fleet.silent(used | dict.fromkeys(state.leftovers)):
+        if host in state.resting_hosts:
+            continue
+        known = ("agent", host) in state.nodes
+        text = f"no contact with host {host}" if known else f"no agent has joined as host {host}"
+        if left := [str(generation) for generation in state.leftovers.get(host, ())]:
+            text += f", which may still have stages of retired {listed('generation', left)}"
+        yield Problem("host_silent", text)
+    for role, name in state.nodes:
+        if role == "gateway" and name not in fleet.gateways:
+            yield Problem("gateway_silent", f"no contact with gateway {name}; if gone, forget it")
+    for (role, name), at in fleet.rivals.items():
+        if review.now - at < SILENT_S:
+            yield Problem("name_in_use", f"two {role}s are running with the name {name}")
+    versions: dict[str, list[str]] = {}
+    for node in fleet.joined():
+        name = node.hello.name
+        if node.hello.software != __version__:
+            versions.setdefault(node.hello.software, []).append(name)
+        if node.problem:
+            yield Problem("host_problem", f"host {name}: {node.problem}")
+        for generation, error in node.unready.items():
+            if error:
+                text = f"gateway {name} cannot load generation {generation}'s tokenizer: {error}"
+                yield Problem("tokenizer_failed", text)
+    for version, names in versions.items():
+        text = f"the loader runs {__version__}, but {version} runs on {listed('node', names)}"
+        yield Problem("versions_differ", text)
+
+
+def _ring_problems(state: State, fleet: Fleet) -> Iterator[Problem]:
+    for ring in state.rings():
+        if not ring.state.has_stages or state.rests(ring):
+            continue
+        if ring.state >= RingState.SERVING and not fleet.healthy(ring):
+            yield Problem("ring_broken", f"{ring.id} cannot answer: {trouble(fleet, ring)}")
+        report = fleet.report(ring)
+        for index, stage in enumerate(fleet.stages(ring)):
+            if stage and stage.state == "hung":
+                yield Problem("stage_hung", f"{place(ring, index)} is hung")
+            elif stage and (stage.state == "failed" or (stage.state == "starting" and stage.error)):
+                yield Problem("stage_failed", f"{place(ring, index)} failed: {stage.error}")
+            elif report and index in report.slow_stages:
+                yield Problem(
+                    "stage_slow", f"{place(ring, index)} is slow, and holds its ring back"
+                )
