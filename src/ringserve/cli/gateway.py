@@ -1,0 +1,70 @@
+"""`ringserve gateway`"""
+
+import argparse
+import asyncio
+import ssl
+from ipaddress import ip_address
+from pathlib import Path
+
+from ringserve.cli import options
+from ringserve.cluster import Cluster
+from ringserve.errors import RingserveError
+from ringserve.gateway.shell import Settings, Shell
+from ringserve.gateway.tenants import ApiKeys
+from ringserve.node import run_node
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.link import advertised, bind
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_node(parser, listen="127.0.0.1:8000")
+    options.add_model_root(parser)
+    parser.add_argument(
+        "--api-keys",
+        type=Path,
+        metavar="FILE",
+        help='one tenant = "key" a line, read again when it changes; needed beyond loopback',
+    )
+    parser.add_argument(
+        "--tls-cert", type=Path, metavar="FILE", help="serve HTTPS with this PEM certificate chain"
+    )
+    parser.add_argument(
+        "--tls-key", type=Path, metavar="FILE", help="its private key, if that is a separate file"
+    )
+    parser.add_argument(
+        "--grace-s",
+        type=float,
+        default=600,
+        metavar="S",
+        help="how long running answers may go on after SIGTERM (default: %(default)s)",
+    )
+
+
+def run(args: argparse.Namespace) -> None:
+    identity = Identity(Cluster(args.cluster), "gateway", args.name)
+    identity.cluster.tls("gateway", server=False)  # A missing credential is an error now.
+    keys = ApiKeys(args.api_keys) if args.api_keys else None
+    tls = _https(args.tls_cert, args.tls_key)
+    with bind(args.listen) as listener:
+        if keys is None and not ip_address(listener.getsockname()[0]).is_loopback:
+            raise RingserveError(f"{args.listen} is beyond loopback, so it needs --api-keys FILE")
+        address = f"{'https' if tls else 'http'}://{advertised(listener, args.advertise)}"
+        settings = Settings(listener, address, keys, tls, args.model_root, args.grace_s)
+
+        async def main(stop: asyncio.Event) -> None:
+            await Shell(identity, settings).run(stop)
+
+        run_node(identity, main)
+
+
+def _https(certificate: Path | None, key: Path | None) -> ssl.SSLContext | None:
+    if certificate is None:
+        if key:
+            raise RingserveError("--tls-key needs --tls-cert")
+        return None
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(certificate, key)
+    except OSError as error:
+        raise RingserveError(f"cannot use {certificate} and its key: {error}") from error
+    return context

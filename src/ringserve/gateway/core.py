@@ -1,0 +1,280 @@
+"""The gateway's decisions, with no I/O: events go in, and instructions come out in `out`.
+
+It holds nothing that cannot be lost. It serves nothing until its first assignment, and from then on
+needs the loader only to bind idempotency keys.
+
+A ring is broken when its head says so, when the link to its head closes, or when no report has come
+for a lease. Silence is judged only in `tick`, and only over time in which the gateway itself ran.
+"""
+
+from random import Random
+
+from ringserve.api.errors import ApiError
+from ringserve.api.prompt import Prompt
+from ringserve.backends.interface import Tokenizer
+from ringserve.gateway.answers import Answers
+from ringserve.gateway.instructions import Dial, Instruction, LoadTokenizer, ToHead, ToLoader
+from ringserve.gateway.requests import Arrival
+from ringserve.gateway.rings import Rings, RingView
+from ringserve.gateway.routing import Router
+from ringserve.gateway.tally import Tally
+from ringserve.protocol.control import (
+    STATUS_S,
+    Assignment,
+    Bound,
+    GatewayStatus,
+    Join,
+    Leave,
+    Load,
+    LoaderToGateway,
+)
+from ringserve.protocol.fence import Refused
+from ringserve.protocol.sessions import Confirm, Ended, HeadToGateway, RingReport, Tokens
+
+TICK_S = 0.25
+PAUSE_S = 0.5
+"""A tick that is later than this shows that the gateway itself was not running."""
+SWEEP_S = 0.5
+"""How often time limits are checked, and so by how much they may be overrun."""
+REDIAL_SILENT_S = 5.0
+RETRY_TOKENIZER_S = 5.0
+STOPPING_WAIT_S = 5.0
+"""While the gateway stops, a request with no working ring waits only this long."""
+
+
+class Gateway:
+    def __init__(self, now: float, random: Random) -> None:
+        self.out: list[Instruction] = []
+        self.rings, self.tally = Rings(), Tally()
+        self._router = Router(self.rings)
+        self.answers = Answers(self.rings, self._router, self.tally, random, self.out)
+        self.stopping = self.left = False
+        self._dialled: dict[str, str] = {}
+        self._heard_at: dict[str, float] = {}
+        """For each host with a link: when it last said anything."""
+        self._tokenizer_due: dict[int, float] = {}
+        self._status: GatewayStatus | None = None
+        self._ticked_at = self._swept_at = self._current_at = now
+
+    @property
+    def healthy(self) -> bool:
+        return self._router.can_answer and not self.stopping
+
+    # Clients.
+
+    def arrived(self, now: float, arrival: Arrival) -> None:
+        self.answers.arrive(now, arrival)
+
+    def hung_up(self, now: float, client: int) -> None:
+        self.answers.hang_up(client)
+        self._note_drains(now)
+
+    def tokenized(self, now: float, client: int, load_id: int, result: Prompt | ApiError) -> None:
+        self.answers.tokenized(now, client, load_id, result)
+
+    # Heads.
+
+    def head_linked(self, now: float, host: str) -> None:
+        self._heard_at[host] = now
+
+    def head_lost(self, now: float, host: str) -> None:
+        self._cut_off(host)
+        self._review(now)
+
+    def from_head(self, now: float, host: str, message: HeadToGateway) -> None:
+        self._heard_at[host] = now
+        view = self.rings.views.get(message.ring)
+        if view is None or view.head != host or not view.state.has_stages:
+            self._refuse(host, message)
+        elif isinstance(message, Tokens):
+            self.answers.tokens(now, message)
+        elif isinstance(message, RingReport):
+            self._hear_report(now, view, message)
+        elif isinstance(message, Ended):
+            self.answers.ended(now, message)
+        else:
+            if message.retired:
+                self.rings.retire(view)
+            self._break(view, lost=True)
+            self._review(now)
+        self._note_drains(now)
+
+    # The loader.
+
+    def loader_linked(self, now: float, address: str) -> None:
+        self.out.append(ToLoader(Join(address, self.rings.known)))
+        self._send_status(now)
+        self.answers.ask_again(now, older_than_s=0)
+
+    def from_loader(self, now: float, message: LoaderToGateway) -> None:
+        if isinstance(message, Assignment):
+            self._assign(now, message)
+        elif isinstance(message, Bound):
+            self.answers.bound(now, message)
+            self._note_drains(now)
+        else:
+            self._current_at = max(self._current_at, message.asked_at)
+
+    def tokenizer_loaded(self, now: float, load: Load, result: Tokenizer | str) -> None:
+        """Take a load's tokenizer, or the reason why there is none."""
+        generation = self.rings.generations.get(load.generation)
+        if generation and generation.load.load_id == load.load_id:
+            if isinstance(result, str):
+                generation.problem = result
+                self._tokenizer_due[load.generation] = now + RETRY_TOKENIZER_S
+            else:
+                generation.tokenizer, generation.problem = result, ""
+            self._review(now)
+
+    # Time and the operator.
+
+    def tick(self, now: float) -> None:
+        """Call every `TICK_S`."""
+        late_s, self._ticked_at = now - self._ticked_at - TICK_S, now
+        if late_s > PAUSE_S:
+            self._forgive(now, late_s)
+        for view in self.rings.views.values():
+            if view.healthy and now - view.heard_at > view.lease_s:
+                self._break(view, lost=False)
+        self.answers.place_waiting(now)
+        if now - self._swept_at >= SWEEP_S:
+            self._swept_at = now
+            self._sweep(now)
+        self._note_drains(now)
+        if self._status is None or now - self._status.asked_at >= STATUS_S - TICK_S:
+            self._send_status(now)
+
+    def stop(self) -> None:
+        """Begin to stop. The shell takes no more requests, and waits for the running ones."""
+        self.stopping = True
+
+    def leave(self) -> None:
+        """End whatever still runs with an error, and tell the loader."""
+        for request in list(self.answers.requests.values()):
+            self.answers.fail(request, _stopping())
+        self.left = True
+        self.out.append(ToLoader(Leave()))
+
+    def _assign(self, now: float, assignment: Assignment) -> None:
+        if self.rings.is_stale(assignment):
+            return
+        before = list(self.rings.generations.values())
+        for view in self.rings.assign(assignment, self._current_at):
+            self._break(view, lost=True)
+        for generation in self.rings.generations.values():
+            if generation not in before:
+                self.out.append(LoadTokenizer(generation.load))
+        heads = self.rings.heads
+        for host in {**self._dialled, **heads}:
+            if heads.get(host) != self._dialled.get(host):
+                self._dial(host, heads.get(host))
+        self._dialled = heads
+        self._review(now)
+
+    def _dial(self, host: str, address: str | None) -> None:
+        self._cut_off(host)
+        self.out.append(Dial(host, address))
+
+    def _cut_off(self, host: str) -> None:
+        self._heard_at.pop(host, None)
+        for view in self.rings.views.values():
+            if view.head == host:
+                self._break(view, lost=True)
+
+    def _refuse(self, host: str, message: HeadToGateway) -> None:
+        if isinstance(message, Refused):
+            return
+        if isinstance(message, Tokens):
+            self.tally.stale_messages += 1
+        retired = self.rings.tombstones.covers(message.ring)
+        self.out.append(ToHead(host, Refused(message.ring, retired)))
+
+    def _hear_report(self, now: float, view: RingView, report: RingReport) -> None:
+        view.hear(now, report)
+        self.out.append(ToHead(view.head, Confirm(view.id, report.asked_at)))
+        if report.healthy != view.healthy:
+            if report.healthy:
+                view.healthy = True
+            else:
+                self._break(view, lost=False)
+            self._review(now)
+
+    def _break(self, view: RingView, *, lost: bool) -> None:
+        view.healthy = False
+        self._router.reset()
+        self.answers.strand(view, lost=lost)
+
+    def _review(self, now: float) -> None:
+        """Act on a change in the rings."""
+        self._router.reset()
+        self.answers.place_waiting(now)
+        self.answers.emptied = True
+        self._note_drains(now)
+
+    def _note_drains(self, now: float) -> None:
+        if not self.answers.emptied:
+            return
+        self.answers.emptied = False
+        wanted = {request.wanted for request in self.answers.waiting.values()}
+        for view in self.rings.views.values():
+            if view.leaving and not view.sessions and view.id.generation not in wanted:
+                view.drained = True
+        self._send_status(now, only_news=True)
+
+    def _send_status(self, now: float, *, only_news: bool = False) -> None:
+        known, last = self.rings.assignment, self._status
+        generations = self.rings.generations.values()
+        status = GatewayStatus(
+            now,
+            known.sequence if known else 0,
+            tuple(view.id for view in self.rings.views.values() if view.drained),
+            {each.number: each.problem for each in generations if each.tokenizer is None},
+            len(self.answers.requests),
+        )
+        if not (only_news and last and _news(last) == _news(status)):
+            self._status = status
+            self.out.append(ToLoader(status))
+
+    def _forgive(self, now: float, paused_s: float) -> None:
+        """Blame nobody for the gateway's own pause: their messages may be waiting unread."""
+        for view in self.rings.views.values():
+            view.heard_at = min(now, view.heard_at + paused_s)
+        for host, heard_at in self._heard_at.items():
+            self._heard_at[host] = min(now, heard_at + paused_s)
+        for request in self.answers.requests.values():
+            request.progress_at = min(now, request.progress_at + paused_s)
+            request.asked_at = min(now, request.asked_at + paused_s)
+
+    def _sweep(self, now: float) -> None:
+        self.answers.expire(now)
+        self.answers.ask_again(now)
+        if self.stopping:
+            for request in list(self.answers.waiting.values()):
+                if now - request.progress_at > STOPPING_WAIT_S:
+                    self.answers.fail(request, _stopping())
+        for number, due_at in list(self._tokenizer_due.items()):
+            if now >= due_at:
+                del self._tokenizer_due[number]
+                if generation := self.rings.generations.get(number):
+                    self.out.append(LoadTokenizer(generation.load))
+        for host, heard_at in list(self._heard_at.items()):
+            if now - heard_at > REDIAL_SILENT_S:
+                self._test_link(host)
+        self.answers.emptied = True
+
+    def _test_link(self, host: str) -> None:
+        """A silent link may lead to a paused host, or to one that has rebooted and forgotten it."""
+        views = [view for view in self.rings.views.values() if view.head == host]
+        if busy := next((view for view in views if view.sessions), None):
+            # Redialling would cost a paused host its sessions. A rebooted one resets the link.
+            self.out.append(ToHead(host, Confirm(busy.id, busy.report.asked_at)))
+        else:
+            self._dial(host, self._dialled.get(host))
+
+
+def _news(status: GatewayStatus) -> tuple[object, ...]:
+    return status.sequence, status.drained, status.unready
+
+
+def _stopping() -> ApiError:
+    return ApiError("gateway_stopping", "this gateway is stopping; send the request to another")

@@ -1,0 +1,308 @@
+"""One HTTP/1 connection: reads requests within fixed limits, and writes responses in order.
+
+It goes on reading while it answers, because that is how a hang-up is seen. Every state in which it
+waits for the client has a deadline.
+"""
+
+import asyncio
+import socket
+import struct
+from collections import deque
+from dataclasses import dataclass, field
+from http import HTTPStatus
+from typing import Protocol, cast
+
+import httptools
+
+from ringserve import clock
+from ringserve.api.errors import ApiError
+from ringserve.api.request import MAX_BODY_BYTES
+
+MAX_HEAD_BYTES = 32 << 10
+MAX_HEADERS = 128
+MAX_PIPELINED = 16
+HEAD_S = 10.0
+BODY_S = 30.0
+IDLE_S = 75.0
+"""Longer than a load balancer's usual 60 s, so that it is the one to close an idle connection."""
+UNREAD_S = 30.0
+"""How long a client may read nothing once its buffers are full."""
+LINGER_S = 5.0
+"""Closing on a client that is still sending would reset the connection and lose the response."""
+UNSENT_BYTES = 32 << 10
+NEVER = float("inf")
+
+_STATUS_LINES = {s.value: b"HTTP/1.1 %d %b\r\n" % (s.value, s.phrase.encode()) for s in HTTPStatus}
+
+
+@dataclass(eq=False, slots=True)
+class Exchange:
+    method: bytes = b""
+    target: bytes = b""
+    headers: dict[bytes, bytes] = field(default_factory=dict)
+    body: bytearray = field(default_factory=bytearray)
+    keep_alive: bool = False
+    http_1_0: bool = False
+    error: ApiError | None = None
+    tenant: str = ""
+    charged_bytes: int = 0
+
+
+class Site(Protocol):
+    """What a connection serves. `admit` and `charge` refuse by raising `ApiError`."""
+
+    def opened(self, connection: "Connection") -> None: ...
+    def admit(self, connection: "Connection", exchange: Exchange) -> None: ...
+    def charge(self, exchange: Exchange, size: int) -> None: ...
+    def handle(self, connection: "Connection", exchange: Exchange) -> None: ...
+    def forget(self, exchange: Exchange) -> None: ...
+    def resumed(self, connection: "Connection") -> None: ...
+    def closed(self, connection: "Connection") -> None: ...
+
+
+class Connection(asyncio.Protocol):
+    transport: asyncio.Transport
+
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._parser = httptools.HttpRequestParser(self)
+        self._reading: Exchange | None = None
+        self._queue: deque[Exchange] = deque()
+        """Requests that are read. The first is being answered, if `_answering`."""
+        self._answering = self._in_head = self._deaf = self._upgrading = self._chunked = False
+        self._head_bytes = self._unparsed_bytes = 0
+        self._read_by = self._write_by = NEVER
+        self.last_response = False
+        """Close after the response in progress, or else the next."""
+        self.blocked = False
+        """The client is not reading, so hold back whatever can wait."""
+
+    @property
+    def idle(self) -> bool:
+        return not self._queue and self._reading is None
+
+    @property
+    def unsent(self) -> bool:
+        return self.transport.get_write_buffer_size() > 0
+
+    def check_deadlines(self, now: float) -> None:
+        if now > self._write_by:
+            self.transport.abort()
+        elif now > self._read_by and not self._queue:
+            if self._reading and not self._deaf:
+                self.refuse(ApiError("request_timeout", "the request did not arrive in time"))
+            else:
+                self._close()
+
+    def forgive(self, paused_s: float) -> None:
+        self._read_by += paused_s
+        self._write_by += paused_s
+
+    # Responses.
+
+    def respond(self, status: int, headers: bytes, body: bytes) -> None:
+        head = self._head(status, b"%bContent-Length: %d\r\n" % (headers, len(body)))
+        self._write(head if self._queue[0].method == b"HEAD" else head + body)
+        self._finish()
+
+    def begin_stream(self, headers: bytes) -> None:
+        self._chunked = not self._queue[0].http_1_0
+        if self._chunked:
+            headers += b"Transfer-Encoding: chunked\r\n"
+        else:
+            # The body ends when the connection does, so a gateway's death must be a reset.
+            self.last_response = True
+            self._reset_on_close(True)
+        self._write(self._head(200, headers))
+
+    def stream(self, data: bytes) -> None:
+        if not self.transport.is_closing():
+            self.transport.write(b"%x\r\n%b\r\n" % (len(data), data) if self._chunked else data)
+
+    def end_stream(self, data: bytes) -> None:
+        if self._chunked:
+            self._write(b"%x\r\n%b\r\n0\r\n\r\n" % (len(data), data))
+        else:
+            self._write(data)
+            self._reset_on_close(False)
+        self._finish()
+
+    def _head(self, status: int, headers: bytes) -> bytes:
+        exchange = self._queue[0]
+        self.last_response = self.last_response or not exchange.keep_alive
+        if self.last_response:
+            headers += b"Connection: close\r\n"
+        elif exchange.http_1_0:
+            headers += b"Connection: keep-alive\r\n"
+        return b"%b%b\r\n" % (_STATUS_LINES[status], headers)
+
+    def _write(self, data: bytes) -> None:
+        if not self.transport.is_closing():
+            self.transport.write(data)
+
+    def _reset_on_close(self, reset: bool) -> None:
+        if not self.transport.is_closing():
+            sock = self.transport.get_extra_info("socket")
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
+
+    def _finish(self) -> None:
+        exchange = self._queue.popleft()
+        self._site.forget(exchange)
+        self._answering = False
+        if self.last_response:
+            unread = self._deaf or not self.idle
+            self._drop_requests()
+            if unread:
+                self._read_by = clock.now() + LINGER_S
+                if self.transport.can_write_eof() and not self.transport.is_closing():
+                    self.transport.write_eof()
+            else:
+                self._close()
+        elif self._queue:
+            # Not at once: the core is in the middle of the instructions for the last response.
+            asyncio.get_running_loop().call_soon(self._advance)
+        else:
+            self._read_by = clock.now() + (BODY_S if self._reading else IDLE_S)
+
+    def _close(self) -> None:
+        self._read_by, self._write_by = NEVER, min(self._write_by, clock.now() + UNREAD_S)
+        self.transport.close()
+
+    def _advance(self) -> None:
+        if self._queue and not self._answering and not self.blocked:
+            self._answering = True
+            self._site.handle(self, self._queue[0])
+
+    def _drop_requests(self) -> None:
+        for exchange in (*self._queue, *filter(None, [self._reading])):
+            self._site.forget(exchange)
+        self._queue.clear()
+        self._reading, self._deaf = None, True
+
+    def refuse(self, error: ApiError) -> None:
+        """Answer the request that is being read with an error, and read no more."""
+        if not self._deaf:
+            exchange, self._reading, self._deaf = self._reading or Exchange(), None, True
+            exchange.error, exchange.keep_alive = error, False
+            self._queue.append(exchange)
+            self._advance()
+
+    # The transport's events.
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self.transport.set_write_buffer_limits(UNSENT_BYTES)
+        self._read_by = clock.now() + IDLE_S
+        self._site.opened(self)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._site.closed(self)
+        self._drop_requests()
+        del self._parser  # It refers back to this connection.
+
+    def pause_writing(self) -> None:
+        self.blocked, self._write_by = True, clock.now() + UNREAD_S
+
+    def resume_writing(self) -> None:
+        self.blocked = False
+        if not self.transport.is_closing():
+            self._write_by = NEVER
+            self._site.resumed(self)
+            self._advance()
+
+    def data_received(self, data: bytes) -> None:
+        if self._deaf:
+            return
+        # The parser gathers an unfinished header with no limit of its own.
+        self._unparsed_bytes += len(data)
+        try:
+            self._feed(data)
+        except httptools.HttpParserCallbackError as error:
+            if not isinstance(error.__context__, ApiError):
+                raise
+            self.refuse(error.__context__.with_traceback(None))
+        except httptools.HttpParserError as error:
+            self.refuse(ApiError("malformed_request", f"this is not valid HTTP: {error}"))
+        if self._unparsed_bytes > MAX_HEAD_BYTES:
+            self.refuse(_head_too_large())
+        self._advance()
+
+    def _feed(self, data: bytes) -> None:
+        while True:
+            try:
+                self._parser.feed_data(data)
+                return
+            except httptools.HttpParserUpgrade as upgrade:
+                # Java's client offers HTTP/2 with every request, and the parser then skips the
+                # body. Decline by reading on with a new parser that is told only the framing.
+                assert self._reading
+                names = b"content-length", b"transfer-encoding"
+                framing = [
+                    b"%b: %b\r\n" % at for at in self._reading.headers.items() if at[0] in names
+                ]
+                data = b"POST / HTTP/1.1\r\n%b\r\n%b" % (b"".join(framing), data[upgrade.args[0] :])
+                self._parser = httptools.HttpRequestParser(self)
+
+    # The parser's events.
+
+    def on_message_begin(self) -> None:
+        if not self._upgrading:
+            self._reading, self._in_head, self._head_bytes = Exchange(), True, 0
+            self._unparsed_bytes, self._read_by = 0, clock.now() + HEAD_S
+
+    def on_url(self, url: bytes) -> None:
+        if self._in_head and self._reading:
+            self._reading.target += url
+            self._count_head(len(url))
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if self._in_head and self._reading:
+            self._count_head(len(name) + len(value) + 4)
+            headers, name = self._reading.headers, name.lower()
+            headers[name] = b"%b, %b" % (headers[name], value) if name in headers else value
+            if len(headers) > MAX_HEADERS:
+                raise _head_too_large()
+
+    def _count_head(self, size: int) -> None:
+        self._head_bytes += size
+        if self._head_bytes > MAX_HEAD_BYTES:
+            raise _head_too_large()
+
+    def on_headers_complete(self) -> None:
+        exchange, parser = self._reading, self._parser
+        self._upgrading = parser.should_upgrade()
+        if not (self._in_head and exchange):
+            return
+        self._in_head, self._unparsed_bytes, self._read_by = False, 0, clock.now() + BODY_S
+        exchange.method, exchange.keep_alive = parser.get_method(), parser.should_keep_alive()
+        exchange.http_1_0 = parser.get_http_version() != "1.1"
+        if len(self._queue) >= MAX_PIPELINED:
+            raise ApiError("overloaded", f"over {MAX_PIPELINED} requests wait on one connection")
+        self._site.admit(self, exchange)
+        if int(exchange.headers.get(b"content-length", 0)) > MAX_BODY_BYTES:
+            raise _body_too_large()
+        expects = exchange.headers.get(b"expect", b"").lower() == b"100-continue"
+        if expects and not exchange.http_1_0 and not self._queue:
+            self._write(b"HTTP/1.1 100 Continue\r\n\r\n")
+
+    def on_body(self, body: bytes) -> None:
+        if exchange := self._reading:
+            self._unparsed_bytes = 0
+            if len(exchange.body) + len(body) > MAX_BODY_BYTES:
+                raise _body_too_large()
+            self._site.charge(exchange, len(body))
+            exchange.body += body
+
+    def on_message_complete(self) -> None:
+        if self._reading and not self._upgrading:
+            self._queue.append(self._reading)
+            self._reading, self._unparsed_bytes = None, 0
+
+
+def _head_too_large() -> ApiError:
+    limit = f"{MAX_HEAD_BYTES} bytes or {MAX_HEADERS} fields"
+    return ApiError("headers_too_large", f"the request's head is over the limit of {limit}")
+
+
+def _body_too_large() -> ApiError:
+    return ApiError("body_too_large", f"the body is over the limit of {MAX_BODY_BYTES} bytes")

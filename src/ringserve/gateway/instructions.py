@@ -1,0 +1,70 @@
+"""What the core asks its shell to do, in order.
+
+A client gets `Begin` and then `Text` until one has a finish, or `Fail` at any point before that.
+"""
+
+from msgspec import Struct
+
+from ringserve.api.errors import ApiError
+from ringserve.api.request import Ask
+from ringserve.api.response import Heading
+from ringserve.backends.interface import Tokenizer
+from ringserve.protocol.control import GatewayToLoader, Load
+from ringserve.protocol.sessions import GatewayToHead
+from ringserve.protocol.usage import Outcome
+
+
+class Begin(Struct, frozen=True):
+    client: int
+    heading: Heading
+
+
+class Text(Struct, frozen=True, gc=False):
+    client: int
+    text: str
+    tokens: int
+    """The answer's length so far."""
+    finish: int
+
+
+class Fail(Struct, frozen=True):
+    client: int
+    error: ApiError
+
+
+class ToHead(Struct, frozen=True):
+    host: str
+    message: GatewayToHead
+
+
+class ToLoader(Struct, frozen=True):
+    """With no link to the loader, drop it."""
+
+    message: GatewayToLoader
+
+
+class Dial(Struct, frozen=True):
+    """Drop any link to the host, and keep one to this address, if there is an address."""
+
+    host: str
+    address: str | None
+
+
+class LoadTokenizer(Struct, frozen=True):
+    """Answer with `tokenizer_loaded`."""
+
+    load: Load
+
+
+class Tokenize(Struct, frozen=True):
+    """Run `prepare` away from the streams, and answer with `tokenized`."""
+
+    client: int
+    load_id: int
+    ask: Ask
+    tokenizer: Tokenizer
+    context_tokens: int
+    request: bytes
+
+
+Instruction = Begin | Text | Fail | ToHead | ToLoader | Dial | LoadTokenizer | Tokenize | Outcome

@@ -1,0 +1,199 @@
+"""What a gateway knows of the rings: the loader's assignment, and what their heads report.
+
+Tombstones only grow, whoever brought the news, and a ring under one is forgotten at once. A ring
+that has been reported as drained is never used again, because the loader may have retired it.
+"""
+
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
+
+from ringserve.backends.interface import Tokenizer
+from ringserve.plan.schema import Limits
+from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
+from ringserve.protocol.fence import RingId, Tombstones
+from ringserve.protocol.sessions import RingReport
+
+UNMEASURED_ROWS_PER_S = 10_000
+"""Ranks a ring that has not timed its stages yet."""
+
+
+@dataclass(eq=False, slots=True)
+class Generation:
+    load: Load
+    rings: list["RingView"] = field(default_factory=list)
+    tokenizer: Tokenizer | None = None
+    problem: str = ""
+    """Why the tokenizer failed to load."""
+
+    @property
+    def number(self) -> int:
+        return self.load.generation
+
+    @property
+    def limits(self) -> Limits:
+        return self.load.plan.limits
+
+    @property
+    def context_tokens(self) -> int:
+        planned = self.limits.context_tokens
+        return min(planned, self.load.pin.context_tokens or planned)
+
+    @property
+    def ending(self) -> bool:
+        """No ring will take a new request again."""
+        return all(ring.state >= RingState.DRAINING for ring in self.rings)
+
+    @property
+    def ended(self) -> bool:
+        return self.ending and all(ring.drained for ring in self.rings)
+
+
+@dataclass(eq=False, slots=True)
+class RingView:
+    id: RingId
+    generation: Generation
+    head: str
+    lease_s: float
+    salt: int
+    """For rendezvous hashing. It follows the name, so a reload keeps conversations in place."""
+    report: RingReport
+    state: RingState = RingState.WAITING
+    resting: bool = False
+    drained: bool = False
+    draining_since: float = 0
+    healthy: bool = False
+    heard_at: float = 0
+    sessions: dict[int, None] = field(default_factory=dict)
+    unreported_rows: int = 0
+    unreported_sessions: int = 0
+    """What this gateway has sent since the report, so that a burst does not all go one way."""
+
+    @property
+    def leaving(self) -> bool:
+        return self.resting or self.state == RingState.DRAINING
+
+    @property
+    def usable(self) -> bool:
+        return (
+            self.healthy
+            and self.state >= RingState.SERVING
+            and not self.drained
+            and self.generation.tokenizer is not None
+        )
+
+    @property
+    def population(self) -> int:
+        return self.report.running + self.report.waiting + self.unreported_sessions
+
+    @property
+    def wait_s(self) -> float:
+        return self.report.wait_s + self.seconds_for(self.unreported_rows)
+
+    @property
+    def has_room(self) -> bool:
+        limits = self.generation.limits
+        return self.wait_s < limits.queue_s and self.population < limits.sessions
+
+    def seconds_for(self, rows: int) -> float:
+        return rows / (self.report.rows_per_s or UNMEASURED_ROWS_PER_S)
+
+    def hear(self, now: float, report: RingReport) -> None:
+        self.report, self.heard_at = report, now
+        self.unreported_rows = self.unreported_sessions = 0
+
+
+class Rings:
+    def __init__(self) -> None:
+        self.assignment: Assignment | None = None
+        self.tombstones = Tombstones()
+        self.generations: dict[int, Generation] = {}
+        """Oldest first."""
+        self.views: dict[RingId, RingView] = {}
+
+    @property
+    def limits(self) -> Limits:
+        """The limits for a request that has no generation yet."""
+        newest = next(reversed(self.generations.values()), None)
+        return newest.limits if newest else Limits()
+
+    @property
+    def known(self) -> Assignment | None:
+        return self.assignment and replace(self.assignment, tombstones=self.tombstones)
+
+    @property
+    def heads(self) -> dict[str, str]:
+        """The address of each host that heads a ring with stages."""
+        addresses = self.assignment.addresses if self.assignment else {}
+        hosts = (view.head for view in self.views.values() if view.state.has_stages)
+        return {host: addresses[host] for host in hosts if host in addresses}
+
+    @property
+    def models(self) -> dict[str, Load]:
+        """The newest load under each name that a new request may ask for."""
+        live = (each.load for each in self.generations.values() if not each.ending)
+        return {load.plan.name: load for load in live}
+
+    def holds(self, generation: Generation) -> bool:
+        return self.generations.get(generation.number) is generation
+
+    def is_stale(self, assignment: Assignment) -> bool:
+        held = self.assignment
+        return bool(held and (assignment.term, assignment.sequence) < (held.term, held.sequence))
+
+    def assign(self, assignment: Assignment, current_at: float) -> list[RingView]:
+        """Take an assignment, and return the rings that are gone.
+
+        `current_at` is when the one before was last known to be in force. A drain is dated from
+        then, so that a gateway which hears of it late does not overrate the time that is left.
+        """
+        before, generations = self.views, self.generations
+        self.assignment = assignment
+        self.tombstones = self.tombstones.merge(assignment.tombstones)
+        self.views, self.generations = {}, {}
+        for assigned in assignment.loads:
+            load = assigned.load
+            if self.tombstones.covers_generation(load.generation):
+                continue
+            generation = generations.get(load.generation)
+            if generation is None or generation.load.load_id != load.load_id:
+                generation = Generation(load)
+            self.generations[load.generation] = generation
+            self._assign_rings(generation, assigned, before, current_at)
+        return [view for view in before.values() if view.id not in self.views]
+
+    def retire(self, view: RingView) -> None:
+        self.tombstones = self.tombstones.with_ring(view.id)
+        del self.views[view.id]
+        view.generation.rings.remove(view)
+
+    def _assign_rings(
+        self,
+        generation: Generation,
+        assigned: AssignedLoad,
+        before: dict[RingId, RingView],
+        current_at: float,
+    ) -> None:
+        generation.load = load = assigned.load
+        generation.rings = []
+        for ring in load.plan.rings:
+            ring_id, state = load.ring_id(ring.name), assigned.states[ring.name]
+            if state == RingState.RETIRED or self.tombstones.covers(ring_id):
+                continue
+            view = before.get(ring_id) or RingView(
+                ring_id,
+                generation,
+                ring.head,
+                lease_s=0,
+                salt=xxh3_64_intdigest(ring.name.encode()),
+                report=RingReport(ring_id, 0, healthy=False),
+            )
+            if view.state < RingState.DRAINING:
+                view.draining_since = current_at
+            view.state = max(view.state, state)
+            view.lease_s = load.plan.lease_s(ring)
+            view.resting = ring.name in assigned.resting
+            view.drained = view.drained and view.leaving
+            generation.rings.append(view)
+            self.views[ring_id] = view

@@ -1,0 +1,289 @@
+"""Runs a gateway: feeds the core from sockets and clocks, and carries out its instructions."""
+
+import asyncio
+import gc
+import logging
+import socket
+import ssl
+import sys
+from collections.abc import Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+from typing import Any
+
+from msgspec.msgpack import Decoder
+
+from ringserve import clock
+from ringserve.api.errors import ApiError
+from ringserve.api.prompt import Prompt, prepare
+from ringserve.backends.interface import Tokenizer
+from ringserve.backends.registry import backend_named
+from ringserve.errors import RingserveError
+from ringserve.gateway.core import PAUSE_S, TICK_S, Gateway
+from ringserve.gateway.http import HEAD_S, Connection
+from ringserve.gateway.instructions import (
+    Begin,
+    Dial,
+    Fail,
+    Instruction,
+    LoadTokenizer,
+    Text,
+    ToHead,
+    Tokenize,
+    ToLoader,
+)
+from ringserve.gateway.site import Site
+from ringserve.gateway.tenants import ApiKeys
+from ringserve.node import raise_file_limit
+from ringserve.protocol.control import SILENT_S, Load, LoaderToGateway
+from ringserve.protocol.handshake import Identity, LinkError
+from ringserve.protocol.link import REDIAL_S, Link, dial, stay_with_loader, tune
+from ringserve.protocol.sessions import HeadToGateway
+from ringserve.usage.outcomes import OutcomeReporter
+
+MAX_CONNECTIONS = 32_768
+SPARE_FILES = 256
+SOCKET_BUFFER_BYTES = 64 << 10
+"""Left to itself, the kernel would buffer megabytes for each client that does not read."""
+FLUSH_S = 2.0
+"""How long a gateway that is leaving waits for its last words to be sent."""
+
+_FROM_HEAD: Decoder[HeadToGateway] = Decoder(HeadToGateway)
+_FROM_LOADER: Decoder[LoaderToGateway] = Decoder(LoaderToGateway)
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Settings:
+    listener: socket.socket
+    address: str
+    keys: ApiKeys | None
+    tls: ssl.SSLContext | None
+    model_root: Path | None
+    grace_s: float
+
+
+class Shell:
+    def __init__(self, identity: Identity, settings: Settings) -> None:
+        self._identity, self._settings = identity, settings
+        self._core = Gateway(clock.now(), Random())
+        files = raise_file_limit()
+        connections = min(MAX_CONNECTIONS, files - min(SPARE_FILES, files // 2))
+        if connections < MAX_CONNECTIONS:
+            log.warning("the file limit of %d allows only %d connections", files, connections)
+        self._site = Site(self._core, self._act, settings.keys, connections)
+        self._outcomes = OutcomeReporter(identity)
+        self._loader: Link | None = None
+        self._heads: dict[str, Link] = {}
+        self._diallers: dict[str, asyncio.Task[None]] = {}
+        self._tasks: dict[asyncio.Task[None], None] = {}
+        self._tokenizing = ThreadPoolExecutor(1, "tokenize")
+        self._acting = False
+        self._crashed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    async def run(self, stop: asyncio.Event) -> None:
+        loop, settings = asyncio.get_running_loop(), self._settings
+        # Each event waits this long for a thread that is tokenizing. Python's default is 5 ms.
+        sys.setswitchinterval(0.0002)
+        gc.freeze()
+        gc.set_threshold(20_000)
+        tune(settings.listener)
+        settings.listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
+        server = await loop.create_server(
+            lambda: Connection(self._site),
+            sock=settings.listener,
+            backlog=4096,
+            ssl=settings.tls,
+            ssl_handshake_timeout=HEAD_S if settings.tls else None,
+        )
+        log.info("listening on %s", settings.address)
+        self._start(stay_with_loader(self._identity, "control", self._talk_to_loader))
+        self._start(self._outcomes.run())
+        self._start(self._keep_time())
+        serving = self._start(self._serve_until(stop, server))
+        try:
+            await asyncio.wait([serving, self._crashed], return_when="FIRST_COMPLETED")
+            if self._crashed.done():
+                self._crashed.result()
+        finally:
+            self._tokenizing.shutdown(wait=False, cancel_futures=True)
+
+    def _start(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Run `work`. An exception there is a bug, and stops the gateway."""
+
+        def ended(task: asyncio.Task[None]) -> None:
+            del self._tasks[task]
+            if not task.cancelled() and (error := task.exception()) and not self._crashed.done():
+                self._crashed.set_exception(error)
+
+        task = asyncio.create_task(work)
+        self._tasks[task] = None
+        task.add_done_callback(ended)
+        return task
+
+    async def _serve_until(self, stop: asyncio.Event, server: asyncio.Server) -> None:
+        await stop.wait()
+        stop.clear()
+        server.close()
+        self._core.stop()
+        connections, requests = self._site.connections, self._core.answers.requests
+        log.info("stopping once %d requests have ended", len(requests))
+        for connection in connections:
+            connection.last_response = True
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self._settings.grace_s):
+                # One wait even when idle, so that a request on its way gets a refusal.
+                await asyncio.sleep(TICK_S)
+                while not stop.is_set() and not all(each.idle for each in connections):
+                    await asyncio.sleep(TICK_S / 5)
+        self._core.leave()
+        self._act()
+        self._loader = None
+        with suppress(TimeoutError):
+            async with asyncio.timeout(FLUSH_S):
+                await asyncio.sleep(TICK_S / 5)
+                while any(each.unsent for each in connections):
+                    await asyncio.sleep(TICK_S / 5)
+
+    async def _keep_time(self) -> None:
+        checked_at = clock.now()
+        while True:
+            before = clock.now()
+            await asyncio.sleep(TICK_S)
+            now = clock.now()
+            self._core.tick(now)
+            self._act()
+            if (late_s := now - before - TICK_S) > PAUSE_S:
+                for connection in self._site.connections:
+                    connection.forgive(late_s)
+            if now - checked_at >= 1:
+                checked_at = now
+                for connection in list(self._site.connections):
+                    connection.check_deadlines(now)
+                if self._settings.keys:
+                    self._settings.keys.refresh()
+
+    def _act(self) -> None:
+        # A write can resume or close a connection, whose events come back here.
+        if self._acting:
+            return
+        self._acting = True
+        out, text = self._core.out, self._site.text
+        try:
+            for instruction in out:
+                if type(instruction) is Text:
+                    text(instruction)
+                else:
+                    self._carry_out(instruction)
+        finally:
+            out.clear()
+            self._acting = False
+
+    def _carry_out(self, instruction: Instruction) -> None:
+        match instruction:
+            case ToHead(host, message):
+                if link := self._heads.get(host):
+                    link.send(message)
+            case Begin():
+                self._site.begin(instruction)
+            case Text():
+                self._site.text(instruction)
+            case Fail():
+                self._site.fail(instruction)
+            case ToLoader(message):
+                if self._loader:
+                    self._loader.send(message)
+            case Dial(host, address):
+                self._redial(host, address)
+            case LoadTokenizer(load):
+                self._start(self._load_tokenizer(load))
+            case Tokenize():
+                self._start(self._tokenize(instruction))
+            case _:
+                self._outcomes.add(instruction)
+
+    async def _talk_to_loader(self, link: Link) -> None:
+        if self._core.left:
+            return
+        self._loader = link
+        try:
+            self._core.loader_linked(clock.now(), self._settings.address)
+            while True:
+                self._act()
+                message = await link.receive(_FROM_LOADER, SILENT_S)
+                self._core.from_loader(clock.now(), message)
+        finally:
+            self._loader = None
+
+    def _redial(self, host: str, address: str | None) -> None:
+        if link := self._heads.pop(host, None):
+            link.close()
+        if dialler := self._diallers.pop(host, None):
+            dialler.cancel()
+        if address:
+            self._diallers[host] = self._start(self._stay_with_head(host, address))
+
+    async def _stay_with_head(self, host: str, address: str) -> None:
+        complaint = ""
+        while True:
+            try:
+                link = await dial(self._identity, address, "sessions")
+                try:
+                    if link.peer.name != host:
+                        raise LinkError(f"{address} is now the agent of {link.peer.name}")
+                    complaint = ""
+                    await self._talk_to_head(host, link)
+                finally:
+                    link.abort()
+            except RingserveError as error:
+                if complaint != str(error):
+                    complaint = str(error)
+                    log.warning("no link to %s: %s", host, complaint)
+            await asyncio.sleep(REDIAL_S)
+
+    async def _talk_to_head(self, host: str, link: Link) -> None:
+        core = self._core
+        self._heads[host] = link
+        core.head_linked(clock.now(), host)
+        try:
+            # After a `Dial` this link's messages no longer count, even those already read.
+            while self._heads.get(host) is link:
+                message = await link.receive(_FROM_HEAD)
+                core.from_head(clock.now(), host, message)
+                self._act()
+        finally:
+            if self._heads.get(host) is link:
+                del self._heads[host]
+                core.head_lost(clock.now(), host)
+                self._act()
+
+    async def _load_tokenizer(self, load: Load) -> None:
+        def read() -> Tokenizer:
+            folder = load.plan.model_folder(self._settings.model_root)
+            return backend_named(load.pin.backend).tokenizer(folder, load.pin)
+
+        result: Tokenizer | str
+        try:
+            result = await asyncio.to_thread(read)
+        except Exception as error:  # A back end's libraries may raise anything.
+            result = str(error) or type(error).__name__
+            log.error("no tokenizer: %s", result, extra={"generation": load.generation})
+        self._core.tokenizer_loaded(clock.now(), load, result)
+        self._act()
+
+    async def _tokenize(self, job: Tokenize) -> None:
+        def work() -> Prompt | ApiError | None:
+            if job.client not in self._core.answers.requests:
+                return None
+            try:
+                return prepare(job.ask, job.tokenizer, job.context_tokens, job.request)
+            except ApiError as error:
+                return error.with_traceback(None)
+
+        result = await asyncio.get_running_loop().run_in_executor(self._tokenizing, work)
+        if result is not None:
+            self._core.tokenized(clock.now(), job.client, job.load_id, result)
+            self._act()
