@@ -35,7 +35,7 @@ REVIEW_S = 0.1
 LISTEN_S = 2.0
 QUIET_S = 0.6
 """Listening goes on while nodes arrive at shorter intervals than this."""
-MAX_LISTEN_S = 10.0
+MAX_LISTEN_S = 5.0
 SNAPSHOT_ENTRIES = 2000
 
 FromNode = (
@@ -79,6 +79,9 @@ class Loader:
     ) -> None:
         """`replayed` is the number of entries since the store's snapshot."""
         self.out: list[Commit | Send | Close] = []
+        self.state = state
+        """For reading only. Between a review and `committed`, it is ahead of the store."""
+        self.ledger_problem = ""
         self._name, self._held_term = name, term
         self._unix_offset = unix_time - now
         self._journal = Journal(state, term, unix_time)
@@ -153,7 +156,7 @@ class Loader:
         self._requests = {link: r for link, r in self._requests.items() if not r.answered}
 
     def status(self) -> operator.Status:
-        return summary.status(self._review, self._name, self._outlooks)
+        return summary.status(self._review, self._name, self._outlooks, self.ledger_problem)
 
     def _close(self, now: float, link: int) -> None:
         self.disconnected(now, link)

@@ -255,7 +255,7 @@ def _unloaded(review: Review, generation: int) -> Unloaded | Progress:
 
 
 def fetch(state: State, request: operator.GetLoad) -> operator.Fetched:
-    loads = state.plans | {generation: live.load for generation, live in state.live.items()}
+    loads = {generation: kept.load for generation, kept in (state.recent | state.live).items()}
     if request.which == "newest":
         return operator.Fetched(state.newest.load if state.newest else None)
     if request.which != "previous":

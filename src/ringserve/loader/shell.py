@@ -15,6 +15,7 @@ import msgspec
 
 from ringserve import clock
 from ringserve.loader import records
+from ringserve.loader.assignments import for_ledger
 from ringserve.loader.core import TICK_S, Close, Commit, Loader, Send
 from ringserve.loader.election import POLL_S, Standby
 from ringserve.loader.keys import KeyService
@@ -25,7 +26,9 @@ from ringserve.protocol.control import AgentToLoader, Bind, GatewayToLoader
 from ringserve.protocol.handshake import Hello, Identity
 from ringserve.protocol.link import Link, serve
 from ringserve.protocol.operator import OperatorToLoader, Status
-from ringserve.sql import StoreError
+from ringserve.sql import Database, StoreError
+from ringserve.usage.ledger import JournaledLoad
+from ringserve.usage.service import LedgerService
 
 RESIGN_S = 1.0
 REPLAY_S = 600.0
@@ -44,13 +47,18 @@ class Leadership:
     def __init__(self, core: Loader, term: int, location: str | Path) -> None:
         self.core, self.term = core, term
         self._keys = KeyService(location)
+        self._ledger = LedgerService(Database(location, "ledger"), lambda: self._loads.values())
+        self._loads: dict[int, JournaledLoad] = {}
+        self._live: list[int] = []
+        self._publish_loads()
         self._links: dict[int, Link] = {}
         self._numbers = itertools.count()
         self._commits: asyncio.Queue[Commit] = asyncio.Queue()
 
     async def run(self, store: Store, worker: Worker) -> None:
         try:
-            await _until_one_ends(self._commit(store, worker), self._tick(), self._keys.run())
+            services = self._keys.run(), self._ledger.run()
+            await _until_one_ends(self._commit(store, worker), self._tick(), *services)
         finally:
             for link in self._links.values():
                 link.abort()
@@ -63,7 +71,9 @@ class Leadership:
                 while True:
                     request = await link.receive(FROM_OPERATOR)
                     core.operator_asked(clock.now(), number, request)
-            elif peer.purpose == "control":
+            elif peer.purpose == "usage":
+                await self._ledger.converse(link)
+            else:
                 core.node_connected(clock.now(), number, peer)
                 while True:
                     said = await link.receive(FROM_NODE[peer.role])
@@ -77,6 +87,7 @@ class Leadership:
 
     async def _tick(self) -> NoReturn:
         while True:
+            self.core.ledger_problem = self._ledger.problem
             self.core.tick(clock.now())
             self._obey()
             await asyncio.sleep(TICK_S)
@@ -86,10 +97,20 @@ class Leadership:
             commit = await self._commits.get()
             await worker.call(partial(store.commit, commit))
             self.term = commit.term
+            if commit.entries:
+                self._publish_loads()
             self.core.committed(clock.now())
             self._obey()
             for entry in commit.entries:
                 _log(entry.record)
+
+    def _publish_loads(self) -> None:
+        """Show the ledger the loads while the state is durable. Ended ones change no more."""
+        state = self.core.state
+        settled = {g: load for g, load in self._loads.items() if g not in self._live}
+        loads = (state.recent | state.live).items()
+        self._loads = {g: settled.get(g) or for_ledger(kept) for g, kept in loads}
+        self._live = list(state.live)
 
     def _obey(self) -> None:
         orders, self.core.out = self.core.out, []

@@ -28,6 +28,7 @@ class LiveRing(Struct):
     moved_at: float = 0
     lease_s: float = 0
     """The longest that any revision has given it."""
+    served: bool = False
 
 
 class LiveLoad(Struct):
@@ -90,8 +91,8 @@ class State(Struct):
     live: dict[int, LiveLoad] = {}
     """Oldest first."""
     past: dict[int, PastLoad] = {}
-    plans: dict[int, Load] = {}
-    """The latest of the past loads."""
+    recent: dict[int, LiveLoad] = {}
+    """The latest of the past loads in full, for rollbacks and for late reports of usage."""
     unsilenced: dict[tuple[int, str], LiveRing] = {}
     """Retired rings that might still answer."""
     leftovers: dict[str, dict[int, int]] = {}
@@ -142,6 +143,7 @@ class State(Struct):
                 for name in record.rings:
                     ring = live.rings[name]
                     ring.state, ring.sequence, ring.moved_at = record.state, self.sequence, entry.at
+                    ring.served |= record.state == RingState.SERVING
             case records.LoadCompleted():
                 self.live[record.generation].complete = True
             case records.LoadStopped():
@@ -215,7 +217,7 @@ class State(Struct):
             if self.tombstones.covers_generation(generation):
                 del self.live[generation]
                 self.past[generation] = PastLoad(live.row(), live.load.load_id)
-                self.plans[generation] = live.load
-        while len(self.plans) > KEPT_PLANS:
+                self.recent[generation] = live
+        while len(self.recent) > KEPT_PLANS:
             # Failed tries go first, so that a run of them cannot push out the last good load.
-            del self.plans[min(self.plans, key=lambda g: (self.past[g].row.complete, g))]
+            del self.recent[min(self.recent, key=lambda g: (self.recent[g].complete, g))]

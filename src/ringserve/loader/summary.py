@@ -26,12 +26,15 @@ def history(state: State) -> History:
     return History(_loads(state, sorted(state.past)), tuple(state.events))
 
 
-def status(review: Review, loader: str, outlooks: dict[int, Outlook]) -> Status:
+def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: str) -> Status:
     state, fleet = review.state, review.fleet
     rings = list(state.rings())
     stages = [row for ring in rings if ring.state.has_stages for row in _stages(fleet, ring)]
+    problems = [*_load_problems(review), *_node_problems(review), *_ring_problems(state, fleet)]
+    if ledger:
+        problems.append(Problem("ledger_down", f"the ledger cannot book usage: {ledger}"))
     return Status(
-        (*_load_problems(review), *_node_problems(review), *_ring_problems(state, fleet)),
+        tuple(problems),
         _loads(state, sorted(state.past)[-PAST_LOADS_SHOWN:]),
         tuple(_ring(state, fleet, ring) for ring in rings),
         (*_lingering(state, fleet), *stages),
@@ -76,10 +79,10 @@ def _lingering(state: State, fleet: Fleet) -> Iterator[StageRow]:
     for host, agent in fleet.agents.items():
         for (ring, index), seen in agent.stages.items():
             if state.tombstones.covers(ring):
-                live = state.live.get(ring.generation)
-                load = live.load if live else state.plans.get(ring.generation)
-                found = [r for r in (load.plan.rings if load else ()) if r.name == ring.ring]
-                layers = "".join(s.layers_text for r in found for s in r.stages[index : index + 1])
+                load = state.live.get(ring.generation) or state.recent.get(ring.generation)
+                kept = load.rings.get(ring.ring) if load else None
+                stages = kept.ring.stages[index : index + 1] if kept else ()
+                layers = "".join(stage.layers_text for stage in stages)
                 yield StageRow(
                     ring.generation, ring.ring, index, host, layers, "stopping", seen.pid
                 )
