@@ -12,7 +12,7 @@
 from random import Random
 
 from ringserve.api.errors import ApiError
-from ringserve.api.ids import ID_BYTES, CompletionId, key_nonce, parse_completion_id
+from ringserve.api.ids import ID_BYTES, key_nonce, parse_completion_id
 from ringserve.api.prompt import Prompt, prepare
 from ringserve.api.response import Heading, finish_reason
 from ringserve.api.text import AnswerText
@@ -305,9 +305,7 @@ class Answers:
         arrival, load, prompt = request.arrival, draft.generation.load, draft.prompt
         if not draft.flowing:
             draft.flowing, request.fixed = True, load.generation
-            name = CompletionId(
-                arrival.ask.chat, load.generation, request.nonce, request.input_hash
-            )
+            name = request.completion_id(load.generation)
             heading = Heading(
                 name, load.plan.name, len(prompt.tokens), draft.cached_tokens, prompt.drawn_seed
             )
@@ -335,7 +333,8 @@ class Answers:
         if draft:
             counts = len(draft.prompt.tokens), draft.cached_tokens, len(draft.tokens)
             who = request.id, draft.generation.number, arrival.tenant, arrival.unix_time
-            self._out.append(Outcome(*who, result, *counts))
+            name = str(request.completion_id(draft.generation.number)) if draft.flowing else ""
+            self._out.append(Outcome(*who, result, *counts, name))
 
 
 def _key_reused() -> ApiError:

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from msgspec import Struct
 
-from ringserve.api.ids import request_id
+from ringserve.api.ids import CompletionId, request_id
 from ringserve.api.prompt import Prompt
 from ringserve.api.request import Ask
 from ringserve.api.text import AnswerText
@@ -72,6 +72,9 @@ class Request:
 
     def __post_init__(self) -> None:
         self.id = request_id(self.nonce, self.input_hash)
+
+    def completion_id(self, generation: int) -> CompletionId:
+        return CompletionId(self.arrival.ask.chat, generation, self.nonce, self.input_hash)
 
     @property
     def made(self) -> int:

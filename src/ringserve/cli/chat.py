@@ -1,0 +1,118 @@
+"""`ringserve chat`"""
+
+import argparse
+import json
+import os
+import sys
+from collections.abc import Iterator
+from contextlib import closing, suppress
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+from ringserve.cli import options
+from ringserve.cli.client import Client
+from ringserve.cli.terminal import plain, say
+from ringserve.errors import RingserveError
+from ringserve.protocol.operator import GetStatus, Status
+
+SILENT_S = 600
+"""A gateway ends every request well before this, unless it is frozen or gone."""
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_cluster(parser)
+    parser.add_argument("message", nargs="*", help="ask this and exit")
+    parser.add_argument("--url", help="a gateway (default: one of the cluster's)")
+    parser.add_argument("--system", metavar="TEXT", help="a system message")
+    parser.add_argument("--max-tokens", type=int, metavar="N", help="the longest answer")
+    parser.add_argument("--seed", type=int, metavar="N")
+    parser.epilog = (
+        "Each line is a message. Ctrl-C cuts an answer short, and Ctrl-D ends the chat. "
+        "An API key is taken from RINGSERVE_API_KEY."
+    )
+
+
+def run(args: argparse.Namespace) -> None:
+    url = args.url or _find_gateway(args.cluster)
+    history = [{"role": "system", "content": args.system}] if args.system else []
+    interactive = sys.stdin.isatty() and not args.message
+    for line in [" ".join(args.message)] if args.message else _lines(interactive):
+        asked = [*history, {"role": "user", "content": line}]
+        body = {"messages": asked, "max_tokens": args.max_tokens, "seed": args.seed, "stream": True}
+        try:
+            history = [*asked, {"role": "assistant", "content": _print_answer(url, body)}]
+        except (RingserveError, KeyboardInterrupt) as error:
+            if not interactive:
+                raise
+            say(f"{str(error) or 'stopped'}; this turn is left out of the conversation")
+
+
+def _find_gateway(folder: Path) -> str:
+    # What `up` wrote works even while the loader is down.
+    with suppress(OSError, ValueError, LookupError):
+        return str(json.loads((folder / "nodes.json").read_bytes())["gateways"][0])
+    for node in Client(folder).call(GetStatus(), Status).nodes:
+        if node.role == "gateway" and node.connected:
+            return node.address
+    raise RingserveError("the cluster has no gateway running")
+
+
+def _lines(interactive: bool) -> Iterator[str]:
+    if interactive:
+        with suppress(ImportError):
+            import readline  # noqa: F401  Importing it gives `input` editing and history.
+    with suppress(EOFError):
+        while True:
+            if line := input("> " if interactive else "").lstrip("\ufeff").rstrip("\r"):
+                yield line
+
+
+def _print_answer(url: str, body: dict[str, Any]) -> str:
+    pieces = []
+    try:
+        for text in _stream(url, body):
+            pieces.append(text)
+            shown = "".join(c if c in "\n\t" else plain(c) for c in text)
+            print(shown if sys.stdout.isatty() else text, end="", flush=True)
+    except (OSError, HTTPException, ValueError) as error:
+        raise RingserveError(f"cannot talk to the gateway at {url}: {error}") from error
+    finally:
+        if pieces:
+            print(flush=True)
+    return "".join(pieces)
+
+
+def _stream(url: str, body: dict[str, Any]) -> Iterator[str]:
+    parts = urlsplit(url if "://" in url else f"http://{url}")
+    headers = {"Content-Type": "application/json"}
+    if key := os.environ.get("RINGSERVE_API_KEY", "").strip():
+        if not (key.isascii() and key.isprintable()):
+            raise RingserveError("RINGSERVE_API_KEY must be printable ASCII")
+        headers["Authorization"] = f"Bearer {key}"
+    path = parts.path.rstrip("/").removesuffix("/v1") + "/v1/chat/completions"
+    kind = HTTPSConnection if parts.scheme == "https" else HTTPConnection
+    with closing(kind(parts.netloc, timeout=SILENT_S)) as connection:
+        connection.request("POST", path, json.dumps(body), headers)
+        response = connection.getresponse()
+        if response.status == 401:
+            raise RingserveError("the gateway needs a valid API key in RINGSERVE_API_KEY")
+        if response.status != 200:
+            raise RingserveError(_complaint(response.read()) or f"HTTP {response.status}")
+        for line in response:
+            if line.startswith(b"data: [DONE]"):
+                return
+            if line.startswith(b"data: "):
+                event = json.loads(line[6:])
+                if "error" in event:
+                    raise RingserveError(_complaint(line[6:]))
+                yield event["choices"][0]["delta"]["content"]
+    raise RingserveError("the answer was cut short")
+
+
+def _complaint(body: bytes) -> str:
+    try:
+        return plain(json.loads(body)["error"]["message"])
+    except (ValueError, LookupError, TypeError):
+        return ""
