@@ -48,11 +48,19 @@ def wait_for(condition: Callable[[], T | None], what: str, within_s: float = HAN
 class Node:
     role: Literal["loader", "agent", "gateway"]
     name: str
+    address: str
     state_dir: Path
     argv: list[str]
     process: psutil.Process
     faults: dict[str, float] = field(default_factory=dict)
     """The kinds of fault that are not yet healed, and when each began."""
+
+    @staticmethod
+    def described(entry: Mapping[str, Any]) -> "Node":
+        state_dir, process = Path(entry["state_dir"]), psutil.Process(entry["pid"])
+        return Node(
+            entry["role"], entry["name"], entry["address"], state_dir, entry["argv"], process
+        )
 
     def family(self) -> list[psutil.Process]:
         """The node's process and its descendants: for an agent, the whole host."""
@@ -138,10 +146,7 @@ class LocalCluster:
             raise RingserveError(f"`up` failed: {(self.root / 'up.log').read_text()}")
         described = json.loads(listing.read_bytes())
         self.gateways = described["gateways"]
-        self.nodes = [
-            Node(n["role"], n["name"], Path(n["state_dir"]), n["argv"], psutil.Process(n["pid"]))
-            for n in described["nodes"]
-        ]
+        self.nodes = [Node.described(node) for node in described["nodes"]]
         generation = self.json("status")["loads"][-1]["generation"]
         self.history.append(LoadCommand(at, now(), str(plan.model), plan.rings, generation, True))
 
