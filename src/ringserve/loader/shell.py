@@ -32,7 +32,7 @@ from ringserve.usage.service import LedgerService
 
 RESIGN_S = 1.0
 REPLAY_S = 600.0
-FROM_NODE = {
+FROM_NODE: dict[str, msgspec.msgpack.Decoder[Any]] = {
     "agent": msgspec.msgpack.Decoder(AgentToLoader),
     "gateway": msgspec.msgpack.Decoder(GatewayToLoader),
 }
