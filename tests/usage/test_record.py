@@ -1,0 +1,167 @@
+import errno
+import itertools
+import multiprocessing
+import os
+import random
+import signal
+import sys
+import time
+
+import msgspec
+import numpy as np
+import pytest
+
+from ringserve.protocol.usage import RANGE
+from ringserve.rows import MAX_SESSIONS, PROBE
+from ringserve.usage import record
+from ringserve.usage.harvest import Harvest, Label
+from ringserve.usage.record import Record
+from tests.usage.model import batch, request_id, ring_id
+
+
+@pytest.fixture
+def path(tmp_path):
+    record.create(tmp_path / "a.record", msgspec.msgpack.encode(Label(ring_id("east"), 2)))
+    return tmp_path / "a.record"
+
+
+def reap(harvest, ends, *, running_too=True, confirm=True):
+    """Merge what is owed into `ends`. Every session here starts at its number modulo 7."""
+    dropped = False
+    for window in harvest.windows():
+        if sheaf := harvest.take(window, running_too=running_too):
+            for request, session, _, _, start, end in np.frombuffer(
+                sheaf.part.ranges, RANGE
+            ).tolist():
+                assert (request, start) == (request_id(session), session % 7)
+                assert end > start
+                ends[session] = max(ends.get(session, 0), end)
+            dropped |= sheaf.part.dropped
+            if confirm:
+                harvest.confirm(sheaf)
+    return dropped
+
+
+def traffic(seed, seats):
+    """Endless batches, each with the ends that it brings its sessions to."""
+    rng, numbers, seated = random.Random(seed), itertools.count(1), {}
+    while True:
+        sessions = []
+        for seat in rng.sample(range(seats), rng.randint(1, min(seats, 12))):
+            if seat not in seated or rng.random() < 0.4:
+                session = next(numbers)
+                seated[seat] = session, session % 7
+            session, start = seated[seat]
+            seated[seat] = session, start + rng.randint(1, 3)
+            sessions.append((session, seat, start, seated[seat][1]))
+        yield batch(*sessions), {session: end for session, _, _, end in sessions}
+
+
+def test_the_agent_may_harvest_between_any_two_instructions_of_the_stage(path):
+    writer, harvest, seen, ran = Record(path), Harvest(path), {}, {}
+    rng = random.Random(1)
+
+    def trace(frame, event, _):
+        if frame.f_code.co_filename != record.__file__:
+            return None
+        frame.f_trace_opcodes = True
+        fresh = {}
+        reap(harvest, fresh, confirm=rng.random() < 0.01)
+        assert all(end <= ran[session] for session, end in fresh.items())
+        seen.update(fresh)
+        return trace
+
+    for table, ends in itertools.islice(traffic(1, 20), 120):
+        ran.update(ends)
+        before = sys.gettrace()
+        sys.settrace(trace)
+        try:
+            writer.add(table)
+        finally:
+            sys.settrace(before)
+        assert seen == ran
+    assert len(ran) > 2 * len(harvest.mapping.entries), "entries were never reused"
+
+
+def write_for_ever(path, seed, released):
+    writer = Record(path)
+    for table, _ in traffic(seed, 300):
+        writer.add(table)
+        released.value += 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_stage_killed_under_a_running_harvest_leaves_every_released_row(path, seed):
+    context = multiprocessing.get_context("spawn")
+    released, seen, harvest = context.RawValue("q"), {}, Harvest(path)
+    stage = context.Process(target=write_for_ever, args=(path, seed, released))
+    stage.start()
+    try:
+        while released.value < 3000:
+            assert stage.is_alive()
+            reap(harvest, seen, running_too=random.random() < 0.5)
+            time.sleep(random.random() / 500)
+        with pytest.raises(BlockingIOError):
+            harvest.mapping.lock()
+    finally:
+        os.kill(stage.pid, signal.SIGKILL)
+        stage.join()
+    reap(Harvest(path), seen)  # As a new agent would.
+    batches, sure = traffic(seed, 300), {}
+    for _, ends in itertools.islice(batches, released.value):
+        sure.update(ends)
+    possible = sure | next(batches)[1]
+    assert all(seen[session] >= end for session, end in sure.items())
+    assert all(end <= possible[session] for session, end in seen.items())
+
+
+def test_probes_count_for_nothing_and_running_sessions_wait_until_they_stand_still(path):
+    writer, harvest, seen = Record(path), Harvest(path), {}
+    writer.add(batch((9, 0, 2, 3), flags=PROBE))
+    writer.add(batch((7, 0, 0, 5), (14, MAX_SESSIONS - 1, 0, 2)))
+    reap(harvest, seen, running_too=False)
+    writer.add(batch((7, 0, 5, 6)))
+    reap(harvest, seen, running_too=False)
+    assert seen == {14: 2}
+    reap(harvest, seen, running_too=False)
+    assert seen == {14: 2, 7: 6}
+
+
+def test_a_record_holds_a_long_outage_and_then_stops_growing(path):
+    writer, harvest, seen, ran = Record(path), Harvest(path), {}, {}
+    batches = traffic(2, 50)
+    for table, ends in itertools.islice(batches, 4000):
+        writer.add(table)
+        ran.update(ends)
+    size = path.stat().st_size
+    assert path.stat().st_blocks * 512 >= size > 64 * len(ran)
+    for number, (table, ends) in enumerate(itertools.islice(batches, 8000)):
+        if number % 50 == 0:
+            assert not reap(harvest, seen)
+        writer.add(table)
+        ran.update(ends)
+    reap(harvest, seen)
+    assert seen == ran
+    assert path.stat().st_size == size
+    assert len(harvest.windows()) == 1
+
+
+@pytest.mark.parametrize("cause", ["full disk", "limit"])
+def test_a_record_with_no_room_says_so_and_recovers(path, monkeypatch, cause):
+    def full(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(record, "RETRY_FULL_S", 0)
+    if cause == "limit":
+        monkeypatch.setattr(record, "MAX_ENTRIES", 200)
+    else:
+        monkeypatch.setattr(os, "posix_fallocate", full)
+    writer, harvest, seen = Record(path), Harvest(path), {}
+    for session in range(7, 7 * 300, 7):
+        writer.add(batch((session, 0, 0, 3)))
+    assert reap(harvest, seen)
+    assert 100 < len(seen) < 200
+    assert set(seen.values()) == {3}
+    writer.add(batch((7000, 0, 0, 4)))
+    assert not reap(harvest, seen)
+    assert seen[7000] == 4
