@@ -1,0 +1,88 @@
+import contextlib
+import os
+
+import msgspec
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from ringserve.agent import frames
+from ringserve.agent.leg import Leg
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.handshake import LinkError
+from ringserve.protocol.ring import Batch, Lane
+from ringserve.rows import MAX_BATCH_ROWS
+from ringserve.stage.arena import BUFFERS, HEADER_BYTES
+
+numbers = st.integers(0, 2**63 - 1)
+batches = st.builds(
+    Batch,
+    ring=st.builds(RingId, numbers, numbers, st.text("abc-_9", min_size=1, max_size=64)),
+    epoch=numbers,
+    lane=st.sampled_from(Lane),
+    number=numbers,
+    rows=st.integers(1, MAX_BATCH_ROWS),
+    stage=st.integers(0, 10_000),
+)
+
+
+def sealed(batch, body):
+    frame = memoryview(bytearray(HEADER_BYTES) + body)
+    frames.seal(batch, frame)
+    return frame[:HEADER_BYTES], frame[HEADER_BYTES:]
+
+
+@given(batches, st.binary(min_size=1))
+def test_a_frame_arrives_as_it_was_sent(batch, body):
+    header, rest = sealed(batch, body)
+    assert msgspec.structs.astuple(frames.parse(header)) == msgspec.structs.astuple(batch)
+    frames.verify(header, rest)
+    assert header != frames.KEEPALIVE
+
+
+@given(batches, st.binary(min_size=1), st.data())
+def test_a_flipped_bit_is_refused_or_was_padding(batch, body, data):
+    header, rest = sealed(batch, body)
+    whole = header.obj
+    whole[data.draw(st.integers(0, len(whole) - 1))] ^= 1 << data.draw(st.integers(0, 7))
+    with contextlib.suppress(LinkError):
+        parsed = frames.parse(header)
+        frames.verify(header, rest)
+        assert msgspec.structs.astuple(parsed) == msgspec.structs.astuple(batch)
+        assert rest == body
+
+
+@given(st.binary(min_size=HEADER_BYTES, max_size=HEADER_BYTES))
+def test_noise_is_refused(noise):
+    with pytest.raises(LinkError):
+        frames.parse(memoryview(noise))
+        frames.verify(memoryview(noise), memoryview(b"rows"))
+
+
+@pytest.mark.parametrize("rows", [0, -1, MAX_BATCH_ROWS + 1, 2**40])
+def test_a_frame_that_would_overrun_its_buffer_is_refused(rows):
+    header, _ = sealed(Batch(RingId(1, 1, "east"), 1, Lane.BULK, 0, rows), b"x")
+    with pytest.raises(LinkError, match="limit"):
+        frames.parse(header)
+
+
+def test_a_leg_refuses_more_batches_than_it_has_buffers():
+    leg = Leg(64)
+    assert [leg.take(1) for _ in range(BUFFERS)] == list(range(BUFFERS))
+    with pytest.raises(BufferError):
+        leg.take(1)
+    leg.close()
+
+
+def test_a_leg_gives_back_memory_after_a_burst_but_not_a_buffer_in_use():
+    leg = Leg(16384)
+    buffers = [leg.take(100) for _ in range(10)]
+    for buffer in buffers:
+        leg.arena.rows(buffer, 100)[:] = 7
+    for buffer in buffers[1:]:
+        leg.free(buffer)
+    for _ in range(2):
+        assert leg.trim(at_most=100)
+    assert os.fstat(leg.descriptor).st_blocks * 512 < 110 * 16384
+    assert (leg.arena.rows(buffers[0], 100) == 7).all()
+    leg.close()
