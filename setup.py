@@ -1,4 +1,4 @@
-"""The native modules. Without a compiler the package still installs, and runs on numpy."""
+"""The native modules. Without a compiler the package still installs, and runs more slowly."""
 
 from setuptools import Extension, setup
 
@@ -8,6 +8,21 @@ setup(
             "ringserve.backends.stand_in._kernel",
             ["src/ringserve/backends/stand_in/_kernel.c"],
             extra_compile_args=["-O3"],
+            py_limited_api=True,
+            optional=True,
+        ),
+        Extension(
+            "ringserve.backends.llama._kernel",
+            ["src/ringserve/backends/llama/_kernel.c"],
+            depends=["src/ringserve/backends/llama/arithmetic.h"],
+            libraries=["m"],
+            extra_compile_args=[
+                "-O3",
+                "-ffp-contract=off",
+                "-fno-math-errno",
+                "-fno-trapping-math",
+                "-fopenmp-simd",
+            ],
             py_limited_api=True,
             optional=True,
         ),

@@ -19,10 +19,10 @@ from msgspec.structs import replace
 
 from ringserve.answer import Options
 from ringserve.backends.interface import ModelError, Pin, PromptError, Slice, Token
-from ringserve.backends.reference import Reference, blocks_for, sequence_table
+from ringserve.backends.reference import Reference, sequence_table
 from ringserve.backends.registry import backend_named
 from ringserve.errors import RingserveError
-from ringserve.rows import BLOCK_ROWS, MAX_BATCH_ROWS, MAY_END, SAMPLE, Rows, Table
+from ringserve.rows import BLOCK_ROWS, MAX_BATCH_ROWS, MAY_END, SAMPLE, Rows, Table, blocks_for
 
 _TEXT = "A ring of hosts passes 16 rows along, and back. Grüße aus 東京 🙂\n"
 

@@ -2,7 +2,6 @@
 
 import hashlib
 import json
-import mmap
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
@@ -74,15 +73,3 @@ def check_arithmetic(pin: Pin, found: str) -> None:
         raise ModelError(
             f"this host's arithmetic ({found}) differs from the generation's ({pin.arithmetic})"
         )
-
-
-def untouched_memory(size: int) -> mmap.mmap:
-    """Return zeros that take no memory until they are written, a small page at a time."""
-    try:
-        memory = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
-    except OSError as error:
-        raise ModelError(
-            f"no room for a cache of {size:,} bytes; lower cache_rows in the plan's [limits]"
-        ) from error
-    memory.madvise(mmap.MADV_NOHUGEPAGE)
-    return memory

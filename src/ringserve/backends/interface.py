@@ -37,6 +37,8 @@ class Pin(Struct, frozen=True):
     """About how long a stage takes to start."""
     can_slow: bool = False
     """Whether slices honour `slowdown`."""
+    cache_rows: int | None = None
+    """The default for a plan's `cache_rows`, if the usual one would take too much memory."""
 
 
 class Tokenizer(Protocol):

@@ -9,10 +9,19 @@ import numpy as np
 from ringserve.answer import Ending, Finish, Options
 from ringserve.backends.interface import PromptError, Token
 from ringserve.backends.registry import backend_for
-from ringserve.rows import BLOCK_ROWS, ENTRY, MAX_BATCH_ROWS, MAY_END, SAMPLE, Table, TokenIds
+from ringserve.rows import (
+    BLOCK_ROWS,
+    ENTRY,
+    MAX_BATCH_ROWS,
+    MAY_END,
+    SAMPLE,
+    Table,
+    TokenIds,
+    blocks_for,
+)
 
 CACHE_ROWS = 1 << 22
-"""Room for all unfinished answers together, unless the model has a context limit: then twice it."""
+"""Room for all unfinished answers together, unless the model has its own default."""
 CHUNK_BYTES = 1 << 19
 """A prompt runs in chunks that leave most of the processor's cache to the weights."""
 
@@ -24,7 +33,7 @@ class Reference:
         backend = backend_for(folder)
         self.pin = pin = backend.pin(folder, {})
         self.tokenizer = backend.tokenizer(folder, pin)
-        self._blocks = blocks_for(2 * pin.context_tokens if pin.context_tokens else CACHE_ROWS)
+        self._blocks = blocks_for(max(pin.cache_rows or CACHE_ROWS, pin.context_tokens or 0))
         self._slice = backend.load(
             folder, pin, range(pin.layers), blocks=self._blocks, device="", settings={}
         )
@@ -86,10 +95,6 @@ class Reference:
                     self._free.append(self._used)
                     self._used += 1
                 blocks.append(self._free.pop())
-
-
-def blocks_for(rows: int) -> int:
-    return -(-rows // BLOCK_ROWS)
 
 
 def sequence_table(ids: Sequence[int] | TokenIds, options: Options, blocks: list[int]) -> Table:

@@ -5,12 +5,16 @@ import importlib
 from pathlib import Path
 
 from ringserve.backends.folder import CONFIG, read_config
+from ringserve.backends.hub import NEEDS_EXTRA, download, is_name
 from ringserve.backends.interface import Backend, ModelError
 
 ENTRY_POINTS = "ringserve.backends"
 """Other packages register a `Backend` class here, under each `model_type` that it serves."""
 
-_BUILT_IN = {"stand-in": "ringserve.backends.stand_in.backend:StandIn"}
+_BUILT_IN = {
+    "stand-in": "ringserve.backends.stand_in.backend:StandIn",
+    **dict.fromkeys(["llama", "mistral", "qwen2"], "ringserve.backends.llama.backend:Llama"),
+}
 
 
 def preload() -> None:
@@ -25,7 +29,8 @@ def backend_named(name: str) -> Backend:
     try:
         backend: Backend = getattr(importlib.import_module(module), attribute)()
     except ImportError as error:
-        raise ModelError(f"the back end for {name!r} cannot be imported: {error}") from error
+        advice = f"; {NEEDS_EXTRA}" if name in _BUILT_IN else ""
+        raise ModelError(f"the back end for {name!r} is missing: {error}{advice}") from error
     return backend
 
 
@@ -37,7 +42,12 @@ def backend_for(folder: Path) -> Backend:
 
 
 def resolve_model(text: str, base: Path) -> Path:
-    """Return the absolute folder that a plan's `model` value means. It need not exist here."""
+    """Return the absolute folder that a plan's `model` value means. It need not exist here.
+
+    A Hugging Face name is downloaded first.
+    """
+    if is_name(text, base):
+        return download(text, base)
     return (base / Path(text).expanduser()).resolve()
 
 

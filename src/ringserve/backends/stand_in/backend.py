@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 
 from ringserve.backends import folder as files
 from ringserve.backends.interface import Pin, Token
+from ringserve.backends.memory import untouched_memory
 from ringserve.backends.stand_in.layers import run_layers
 from ringserve.backends.stand_in.tokens import StandInTokenizer, next_tokens
 from ringserve.backends.stand_in.weights import (
@@ -42,7 +43,7 @@ class StandInSlice:
         count = len(layers)
         self._embed = tensors[0] if layers.start == 0 else None
         self._weights = tensors[-count:]
-        cache = files.untouched_memory(4 * blocks * count)
+        cache = untouched_memory(4 * blocks * count)
         self._memory = np.frombuffer(cache, np.uint32).reshape(blocks, count)
         self._last = last
         self._batch_s = count * delay.batch_ms / 1e3

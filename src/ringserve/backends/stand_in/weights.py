@@ -11,6 +11,7 @@ import safetensors.numpy
 
 from ringserve.backends.folder import CONFIG, WEIGHTS, open_tensors
 from ringserve.backends.interface import ModelError
+from ringserve.backends.memory import aligned_empty
 
 MODEL_TYPE = "stand-in"
 LANES = 4096
@@ -41,9 +42,7 @@ def write_model(folder: Path, layers: int, seed: int) -> None:
 def read_tensors(folder: Path, names: Sequence[str]) -> Lanes:
     """Return a private copy of the named tensors, one a row."""
     path = folder / WEIGHTS
-    # Vector loads that straddle two cache lines take twice as long.
-    spare = np.empty(len(names) * LANES + 16, np.uint32)
-    tensors = spare[-spare.ctypes.data % 64 // 4 :][: len(names) * LANES].reshape(-1, LANES)
+    tensors = aligned_empty((len(names), LANES), np.uint32)
     with open_tensors(path, "numpy") as file:
         for row, name in zip(tensors, names, strict=True):
             kind = file.get_slice(name).get_dtype()

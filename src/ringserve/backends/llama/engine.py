@@ -1,0 +1,86 @@
+"""What runs a slice's layers: the native kernel, or PyTorch where that was not compiled.
+
+Each is batch-invariant, but they differ from each other in the last bits, so a pin names one.
+"""
+
+import importlib
+import importlib.util
+import os
+from collections.abc import Iterable
+from typing import Protocol
+
+import numpy as np
+import numpy.typing as npt
+from msgspec import Struct
+
+from ringserve.backends.interface import ModelError
+from ringserve.backends.llama.checkpoint import Layer, Tensor
+from ringserve.backends.llama.config import Config, Floats
+from ringserve.backends.memory import untouched_memory
+from ringserve.rows import BLOCK_ROWS, Table
+
+CHOICE = "RINGSERVE_LLAMA_ENGINE"
+
+
+class Head(Struct, frozen=True):
+    norm: Tensor
+    output: Tensor
+
+
+class Cache:
+    """Keys and values by (layer, block, key or value, head), and which block precedes each."""
+
+    def __init__(self, config: Config, layers: int, blocks: int) -> None:
+        shape = (layers, blocks, 2, config.num_key_value_heads, BLOCK_ROWS * config.head_dim)
+        memory = untouched_memory(4 * int(np.prod(shape)))
+        self.entries: Floats = np.frombuffer(memory, np.float32).reshape(shape)
+        self.parents: npt.NDArray[np.uint32] = np.zeros(blocks, np.uint32)
+        self._context = config.context_tokens
+
+    def link(self, table: Table) -> None:
+        """Note the blocks that these rows open. The kernel trusts what is checked here."""
+        positions, slots = table["position"], table["slot"]
+        previous = table["previous"] * (positions > 0)
+        if max(slots.max(), previous.max()) >= len(self.parents) * BLOCK_ROWS:
+            raise IndexError("a slot lies outside the cache")
+        if positions.max() >= self._context:
+            raise IndexError("a position lies beyond the model's context")
+        opens = positions % BLOCK_ROWS == 0
+        self.parents[slots[opens] // BLOCK_ROWS] = previous[opens] // BLOCK_ROWS
+
+
+class Engine(Protocol):
+    def __init__(
+        self,
+        config: Config,
+        layers: Iterable[Layer],
+        head: Head | None,
+        cache: Cache,
+        rotary: Floats,
+        threads: int,
+    ) -> None: ...
+
+    @staticmethod
+    def describe() -> str:
+        """Name all that this engine's bits depend on."""
+
+    def forward(self, table: Table, x: Floats) -> Floats:
+        """Run at most `MAX_BATCH_ROWS` rows through the layers. The next call reuses the result."""
+
+    def logits(self, x: Floats) -> Floats: ...
+
+
+def engine_class() -> type[Engine]:
+    compiled = importlib.util.find_spec(f"{__package__}._kernel")
+    choice = os.environ.get(CHOICE) or ("native" if compiled else "torch")
+    if choice not in ("native", "torch"):
+        raise ModelError(f"{CHOICE} must be native or torch, not {choice!r}")
+    try:
+        module = importlib.import_module(f"{__package__}.{choice}_engine")
+    except ImportError as error:
+        raise ModelError(
+            f"the {choice} engine is missing ({error}); install ringserve with a C compiler "
+            "at hand for the native one, or with its torch extra for the other"
+        ) from error
+    found: type[Engine] = getattr(module, f"{choice.title()}Engine")
+    return found

@@ -1,0 +1,44 @@
+"""Describes this host's arithmetic, so that a host which would give other bits never serves.
+
+Names and versions make the refusal readable. They cannot cover every cause, such as a compiler's
+flags or a BLAS setting, so the description ends with a digest of what a tiny model really computes.
+"""
+
+import hashlib
+import math
+
+import numpy as np
+from msgspec.structs import replace
+
+from ringserve.backends.folder import digest
+from ringserve.backends.llama.checkpoint import Tensor, join_layer, layer_shapes
+from ringserve.backends.llama.config import Config, rotary_table
+from ringserve.backends.llama.engine import Cache, Head, engine_class
+from ringserve.backends.llama.sampling import pick
+from ringserve.rows import BLOCK_ROWS, ENTRY
+
+VERSION = 1
+"""Raise it with any change to this package that changes an answer."""
+_ROWS = 3 * BLOCK_ROWS
+
+
+def arithmetic(config: Config) -> str:
+    tiny = replace(config, hidden_size=256, intermediate_size=512, vocab_size=512)
+    rotary = rotary_table(config)
+    layer = join_layer({name: _noise(name, shape) for name, shape in layer_shapes(tiny).items()})
+    head = Head(_noise("norm", (256,)), _noise("output", (512, 256)))
+    cache = Cache(tiny, 1, _ROWS // BLOCK_ROWS)
+    engine = engine_class()(tiny, [layer], head, cache, rotary, 1)
+    table = np.zeros(min(_ROWS, config.context_tokens), ENTRY)
+    table["position"] = table["slot"] = range(len(table))
+    table["previous"][1:] = table["slot"][:-1]
+    cache.link(table)
+    logits = engine.logits(engine.forward(table, _noise("rows", (len(table), 256)))).copy()
+    tokens = [pick(row.copy(), 0.8, 0.9, 1, position) for position, row in enumerate(logits)]
+    probe = digest(rotary.data, logits.data, str(tokens).encode())
+    return f"llama {VERSION}, {engine.describe()}, probe {probe[:12]}"
+
+
+def _noise(name: str, shape: tuple[int, ...]) -> Tensor:
+    data = hashlib.shake_128(name.encode()).digest(math.prod(shape))
+    return (np.frombuffer(data, np.int8).astype(np.float32) / np.float32(300)).reshape(shape)

@@ -1,0 +1,166 @@
+"""The layers as a list of steps for the native kernel, which `_kernel.c` describes."""
+
+import enum
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import numpy.typing as npt
+
+from ringserve.backends.llama import _kernel
+from ringserve.backends.llama.checkpoint import Layer, Tensor
+from ringserve.backends.llama.config import Config, Floats
+from ringserve.backends.llama.engine import Cache, Head
+from ringserve.backends.memory import aligned_empty
+from ringserve.rows import MAX_BATCH_ROWS, Table
+
+PANEL = 32
+"""The outputs that one task of a product computes."""
+
+Steps = npt.NDArray[np.int64]
+"""Rows of the kernel's `Step`."""
+
+
+class Operation(enum.IntEnum):
+    NORM = 0
+    PRODUCT = 1
+    ADD_PRODUCT = 2
+    GATED_PRODUCT = 3
+    STORE = 4
+    ATTEND = 5
+
+
+class NativeEngine:
+    def __init__(
+        self,
+        config: Config,
+        layers: Iterable[Layer],
+        head: Head | None,
+        cache: Cache,
+        rotary: Floats,
+        threads: int,
+    ) -> None:
+        self._config = config
+        self._helpers = threads - 1
+        self._pool = ThreadPoolExecutor(threads)
+        # The kernel knows arrays by their addresses, so they must live as long as the engine.
+        self._held: list[Tensor] = []
+        self._x = _rows(config.hidden_size)
+        self._normed = _rows(config.hidden_size)
+        self._qkv = _rows(_padded(config.query_size + 2 * config.key_size))
+        self._mixed = _rows(config.query_size)
+        self._inner = _rows(config.intermediate_size)
+        self._logits = _rows(_padded(config.vocab_size) if head else 0)
+        self._positions, self._slots = np.zeros((2, MAX_BATCH_ROWS), np.uint32)
+        self._model = np.array(
+            [
+                *map(self._address, (self._positions, self._slots, cache.parents, rotary)),
+                config.num_attention_heads,
+                config.num_key_value_heads,
+                config.head_dim,
+                np.float64(config.rms_norm_eps).view(np.int64),
+            ],
+            np.int64,
+        )
+        self._layers = np.concatenate(
+            [self._layer(*pair) for pair in zip(layers, cache.entries, strict=True)]
+        )
+        if head:
+            self._head = np.array(
+                [
+                    self._step(Operation.NORM, self._x, self._normed, _floats(head.norm)),
+                    self._step(Operation.PRODUCT, self._normed, self._logits, _pack(head.output)),
+                ]
+            )
+
+    @staticmethod
+    def describe() -> str:
+        return f"native kernel {_kernel.VERSION}"
+
+    def forward(self, table: Table, x: Floats) -> Floats:
+        self._positions[: len(x)] = table["position"]
+        self._slots[: len(x)] = table["slot"]
+        self._run(self._layers, x)
+        return self._x[: len(x)]
+
+    def logits(self, x: Floats) -> Floats:
+        self._run(self._head, x)
+        return self._logits[: len(x), : self._config.vocab_size]
+
+    def _run(self, steps: Steps, x: Floats) -> None:
+        self._x[: len(x)] = x
+        # A helper that wakes after the work is done reads these counters, and nothing else changes.
+        progress = np.zeros(32, np.int64)
+        for _ in range(self._helpers):
+            self._pool.submit(_kernel.work, self._model, steps, len(x), progress)
+        _kernel.work(self._model, steps, len(x), progress)
+
+    def _layer(self, layer: Layer, cache: Floats) -> Steps:
+        x, normed, qkv, mixed, inner = self._x, self._normed, self._qkv, self._mixed, self._inner
+        bias = None if layer.qkv_bias is None else _floats(_pad(layer.qkv_bias))
+        halves = [half.reshape(-1, PANEL // 2, x.shape[1]) for half in (layer.gate, layer.up)]
+        gated = np.concatenate(halves, axis=1).reshape(-1, x.shape[1])
+        return np.array(
+            [
+                self._step(Operation.NORM, x, normed, _floats(layer.attention_norm)),
+                self._step(Operation.PRODUCT, normed, qkv, _pack(layer.qkv), bias),
+                self._step(Operation.STORE, qkv, qkv, cache),
+                self._step(Operation.ATTEND, qkv, mixed, cache),
+                self._step(Operation.ADD_PRODUCT, mixed, x, _pack(layer.output)),
+                self._step(Operation.NORM, x, normed, _floats(layer.mlp_norm)),
+                self._step(Operation.GATED_PRODUCT, normed, inner, _pack(gated)),
+                self._step(Operation.ADD_PRODUCT, inner, x, _pack(layer.down)),
+            ]
+        )
+
+    def _step(
+        self,
+        operation: Operation,
+        source: Floats,
+        target: Floats,
+        weights: Tensor,
+        bias: Floats | None = None,
+    ) -> Steps:
+        addresses = map(self._address, (source, target, weights, bias))
+        sizes = source.shape[1], target.shape[1], weights.itemsize
+        return np.array([operation, *addresses, *sizes], np.int64)
+
+    def _address(self, array: Tensor | None) -> int:
+        if array is None:
+            return 0
+        self._held.append(array)
+        return array.ctypes.data
+
+
+def _pack(matrix: Tensor) -> Tensor:
+    """Lay a matrix out by (panel, input, output), in the order that the kernel reads it."""
+    panels = _pad(matrix).reshape(-1, PANEL, matrix.shape[1])
+    source: Tensor
+    if matrix.dtype.name == "bfloat16":
+        # Outputs j and j + 16 share a 32-bit lane, so that a shift and a mask widen them exactly.
+        source = (
+            panels.view(np.uint16).reshape(len(panels), 2, PANEL // 2, -1).transpose(0, 3, 2, 1)
+        )
+        packed = aligned_empty(source.shape, np.uint16)
+    else:
+        source = panels.transpose(0, 2, 1)
+        packed = aligned_empty(source.shape, np.float32)
+    packed[:] = source
+    return packed
+
+
+def _padded(count: int) -> int:
+    return count + -count % PANEL
+
+
+def _pad(tensor: Tensor) -> Tensor:
+    padding = np.zeros((-len(tensor) % PANEL, *tensor.shape[1:]), tensor.dtype)
+    return np.concatenate([tensor, padding]) if len(padding) else tensor
+
+
+def _floats(tensor: Tensor) -> Floats:
+    return tensor.astype(np.float32)
+
+
+def _rows(size: int) -> Floats:
+    return aligned_empty((MAX_BATCH_ROWS, size), np.float32)

@@ -1,0 +1,163 @@
+"""The layers in PyTorch, made batch-invariant by fixed shapes.
+
+PyTorch picks its order of addition by a tensor's shape and the number of threads. So every
+operation here runs on one thread, on a tile of 16 rows that is padded with zeros. Attention takes
+the rows of one cache block at their own offsets, so its shape depends on the position alone.
+Threads work on different tiles.
+"""
+
+import functools
+import itertools
+import platform
+import re
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import torch
+from msgspec.structs import asdict
+from torch.nn import functional
+
+from ringserve.backends.interface import ModelError
+from ringserve.backends.llama.checkpoint import Layer, Tensor
+from ringserve.backends.llama.config import Config, Floats
+from ringserve.backends.llama.engine import Cache, Head
+from ringserve.rows import BLOCK_ROWS, Table
+
+TILE_ROWS = 16
+
+Weights = dict[str, torch.Tensor]
+
+
+class TorchEngine:
+    def __init__(
+        self,
+        config: Config,
+        layers: Iterable[Layer],
+        head: Head | None,
+        cache: Cache,
+        rotary: Floats,
+        threads: int,
+    ) -> None:
+        self._config = config
+        self._layers = [_widen(asdict(layer)) for layer in layers]
+        self._head = _widen(asdict(head)) if head else {}
+        self._parents = cache.parents
+        self._cache = torch.from_numpy(cache.entries).view(
+            *cache.entries.shape[:-1], BLOCK_ROWS, -1
+        )
+        self._rotary = torch.from_numpy(rotary)
+        self._pool = ThreadPoolExecutor(threads, initializer=torch.set_num_threads, initargs=(1,))
+        torch.set_num_threads(1)
+        for weight in [*self._layers[0].values(), *self._head.values()]:
+            if weight.dim() == 2:
+                _check_place_in_tile(weight)
+
+    @staticmethod
+    def describe() -> str:
+        # The BLAS picks its kernels by the processor's make and model, beyond its instruction set.
+        model = re.findall(
+            r"^(?:vendor_id|cpu family|model|CPU part)\s*: (.*)",
+            Path("/proc/cpuinfo").read_text().partition("\n\n")[0],
+            re.MULTILINE,
+        )
+        capability = torch.backends.cpu.get_cpu_capability()
+        return f"torch {torch.__version__} on {platform.machine()} {capability} {' '.join(model)}"
+
+    def forward(self, table: Table, x: Floats) -> Floats:
+        count = len(table)
+        slots = torch.from_numpy(table["slot"].astype(np.int64))
+        blocks, offsets = slots // BLOCK_ROWS, slots % BLOCK_ROWS
+        turns = _tiles(self._rotary[table["position"].astype(np.int64)])
+        groups = self._groups(table)
+        heads = [self._config.num_attention_heads, *[self._config.num_key_value_heads] * 2]
+        tiles = _tiles(torch.tensor(x))
+        for layer, cache in zip(self._layers, self._cache, strict=True):
+            projected = self._pool.map(functools.partial(self._project, layer), tiles, turns)
+            queries, keys, values = torch.split(torch.cat(list(projected))[:count], heads, dim=1)
+            # Masking multiplies by zero, which would let an earlier owner's NaN through.
+            cache[blocks[offsets == 0]] = 0
+            cache[blocks, 0, :, offsets] = keys
+            cache[blocks, 1, :, offsets] = values
+            attended = self._pool.map(functools.partial(_attend, cache, queries), groups)
+            mixed = _tiles(torch.cat(list(attended)))
+            tiles = list(self._pool.map(functools.partial(self._finish, layer), tiles, mixed))
+        return torch.cat(tiles)[:count].numpy()
+
+    def logits(self, x: Floats) -> Floats:
+        def of_tile(tile: torch.Tensor) -> torch.Tensor:
+            return functional.linear(self._norm(tile, self._head["norm"]), self._head["output"])
+
+        return torch.cat(list(self._pool.map(of_tile, _tiles(torch.tensor(x)))))[: len(x)].numpy()
+
+    def _groups(self, table: Table) -> list[tuple[slice, slice, torch.Tensor]]:
+        """For each block's rows: their place in the batch and in the block, and their blocks."""
+        groups = []
+        start = 0
+        for block, members in itertools.groupby((table["slot"] // BLOCK_ROWS).tolist()):
+            count = len(list(members))
+            depth, offset = divmod(int(table["position"][start]), BLOCK_ROWS)
+            chain = [block]
+            for _ in range(depth):
+                chain.append(int(self._parents[chain[-1]]))
+            rows, within = slice(start, start + count), slice(offset, offset + count)
+            groups.append((rows, within, torch.tensor(chain[::-1])))
+            start += count
+        return groups
+
+    def _project(self, layer: Weights, x: torch.Tensor, turns: torch.Tensor) -> torch.Tensor:
+        config = self._config
+        normed = self._norm(x, layer["attention_norm"])
+        heads = functional.linear(normed, layer["qkv"], layer.get("qkv_bias"))
+        heads = heads.view(TILE_ROWS, -1, config.head_dim)
+        turned = heads[:, : -config.num_key_value_heads]
+        (low, high), (cos, sin) = turned.chunk(2, -1), turns[:, None].chunk(2, -1)
+        turned[:] = torch.cat([low * cos - high * sin, high * cos + low * sin], -1)
+        return heads
+
+    def _finish(self, layer: Weights, x: torch.Tensor, mixed: torch.Tensor) -> torch.Tensor:
+        x = x + functional.linear(mixed, layer["output"])
+        normed = self._norm(x, layer["mlp_norm"])
+        gate = functional.silu(functional.linear(normed, layer["gate"]))
+        return x + functional.linear(gate * functional.linear(normed, layer["up"]), layer["down"])
+
+    def _norm(self, x: torch.Tensor, weight: torch.Tensor) -> torch.Tensor:
+        return functional.rms_norm(x, weight.shape, weight, self._config.rms_norm_eps)
+
+
+def _attend(
+    cache: torch.Tensor, queries: torch.Tensor, group: tuple[slice, slice, torch.Tensor]
+) -> torch.Tensor:
+    rows, within, chain = group
+    tile = queries.new_zeros(BLOCK_ROWS, *queries.shape[1:])
+    tile[within] = queries[rows]
+    keys, values = cache[chain].permute(1, 2, 0, 3, 4).flatten(2, 3)
+    length = keys.shape[1]
+    visible = torch.ones(BLOCK_ROWS, length, dtype=torch.bool).tril(length - BLOCK_ROWS)
+    mixed = functional.scaled_dot_product_attention(
+        tile.transpose(0, 1)[None], keys[None], values[None], visible, enable_gqa=True
+    )
+    return mixed[0].transpose(0, 1)[within].flatten(1)
+
+
+def _tiles(x: torch.Tensor) -> list[torch.Tensor]:
+    return [functional.pad(t, (0, 0, 0, TILE_ROWS - len(t))) for t in torch.split(x, TILE_ROWS)]
+
+
+def _widen(tensors: dict[str, Tensor | None]) -> Weights:
+    return {
+        name: torch.tensor(tensor.astype(np.float32))
+        for name, tensor in tensors.items()
+        if tensor is not None
+    }
+
+
+def _check_place_in_tile(weight: torch.Tensor) -> None:
+    """Some BLAS kernels add a tile's last rows in another order, and nothing documents which."""
+    product = functional.linear(weight[:1].repeat(TILE_ROWS, 1), weight).view(torch.int32)
+    if not (product == product[0]).all():
+        raise ModelError(
+            "PyTorch's matrix product is not batch-invariant on this host; "
+            "install ringserve with a C compiler at hand, for its native engine"
+        )
