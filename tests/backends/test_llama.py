@@ -1,0 +1,245 @@
+"""The Llama back end, on tiny random models that need no download, and on the real one."""
+
+import json
+import platform
+import subprocess
+import sysconfig
+from collections import Counter
+from importlib import util
+from pathlib import Path
+from random import Random
+
+import numpy as np
+import pytest
+
+pytest.importorskip("tokenizers")
+pytest.importorskip("ml_dtypes")
+
+from ringserve.answer import Finish, Options
+from ringserve.backends import llama
+from ringserve.backends.conformance import Conformance
+from ringserve.backends.interface import ModelError, PromptError
+from ringserve.backends.llama.engine import CHOICE
+from ringserve.backends.llama.sampling import pick
+from ringserve.backends.reference import Reference, sequence_table
+from ringserve.backends.registry import backend_for
+from ringserve.rows import blocks_for
+from tests.backends.models import edit_json, real_model, tiny_model
+
+LOGIT_TOLERANCE = 1e-3
+LLAMA3 = {"rope_type": "llama3", "factor": 8.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0}
+VARIANTS = {
+    "llama 3": {"rope_scaling": LLAMA3 | {"original_max_position_embeddings": 64}, "shards": 3},
+    "linear": {"rope_scaling": {"type": "linear", "factor": 4.0}, "dtype": "float16"},
+    "mistral": {"model_type": "mistral", "head_dim": 80, "num_key_value_heads": 1},
+    "qwen2": {"model_type": "qwen2", "tie_word_embeddings": True, "dtype": "float32"},
+}
+TEXTS = [
+    "Hello",
+    "def fibonacci(n):\n    return n if n < 2 else fibonacci(n - 1) + fibonacci(n - 2)\n",
+    "Grüße aus 東京 🙂, ¿qué tal? 12345.678",
+    " ".join(f"Line {n} of a long report says that host {n * 7 % 13} is well." for n in range(40)),
+]
+
+
+@pytest.fixture(params=["native", "torch"])
+def engine(request, monkeypatch):
+    pytest.importorskip({"native": f"{llama.__name__}._kernel", "torch": "torch"}[request.param])
+    monkeypatch.setenv(CHOICE, request.param)
+    return request.param
+
+
+def logits_of(folder, prompts, threads=2):
+    backend = backend_for(folder)
+    pin = backend.pin(folder, {})
+    blocks = blocks_for(max(map(len, prompts)))
+    whole = backend.load(
+        folder, pin, range(pin.layers), blocks=blocks, device="", settings={"threads": threads}
+    )
+    found = []
+    for prompt in prompts:
+        rows = np.empty((len(prompt), pin.row_bytes), np.uint8)
+        whole.run([(sequence_table(prompt, Options(1), list(range(blocks))), rows)], 1)
+        found.append(whole.logits(rows.view(np.float32)[-200:]).copy())
+    return found
+
+
+def assert_agrees_with_transformers(folder, prompts):
+    transformers, torch = pytest.importorskip("transformers"), pytest.importorskip("torch")
+    torch.set_num_threads(1)
+    model = transformers.AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32)
+    for prompt, ours in zip(prompts, logits_of(folder, prompts), strict=True):
+        with torch.no_grad():
+            theirs = model(torch.tensor([prompt]), logits_to_keep=200).logits[0].numpy()
+        print(len(prompt), "tokens: logits differ by", np.abs(ours - theirs).max())
+        assert theirs.std() > 0.3
+        assert np.abs(ours - theirs).max() < LOGIT_TOLERANCE
+
+
+@pytest.mark.parametrize("variant", VARIANTS)
+def test_each_family_conforms(tmp_path, engine, variant):
+    conformance = Conformance(tiny_model(tmp_path, **VARIANTS[variant]))
+    conformance.refusals()
+    for seed in range(6 if engine == "native" else 1):
+        conformance.trial(Random(f"{variant} {seed}"))
+
+
+def test_the_real_model_conforms(engine):
+    size = {"native": (3, 40), "torch": (2, 4)}[engine]
+    Conformance(real_model(), *size).trial(Random(1))
+
+
+@pytest.mark.parametrize("variant", VARIANTS)
+def test_each_family_agrees_with_transformers(tmp_path, engine, variant):
+    prompts = [Random(n).choices(range(260), k=n) for n in (1, 17, 300)]
+    assert_agrees_with_transformers(tiny_model(tmp_path, **VARIANTS[variant]), prompts)
+
+
+def test_the_real_model_agrees_with_transformers(engine):
+    folder = real_model()
+    theirs = pytest.importorskip("transformers").AutoTokenizer.from_pretrained(folder)
+    backend = backend_for(folder)
+    ours = backend.tokenizer(folder, backend.pin(folder, {}))
+    prompts = [ours.chat([("user", text)]).tolist() for text in TEXTS]
+    for text, prompt in zip(TEXTS, prompts, strict=True):
+        chat = [{"role": "user", "content": text}]
+        assert prompt == theirs.apply_chat_template(chat, add_generation_prompt=True)["input_ids"]
+    assert_agrees_with_transformers(folder, prompts)
+
+
+def test_threads_change_no_bit(engine):
+    one, many = (logits_of(real_model(), [range(500, 540)], threads)[0] for threads in (1, 5))
+    assert one.tobytes() == many.tobytes()
+
+
+@pytest.mark.parametrize("flags", [[], ["-mavx2", "-mfma"]])
+def test_the_native_kernel_gives_the_same_bits_with_other_instructions(
+    tmp_path, monkeypatch, flags
+):
+    pytest.importorskip(f"{llama.__name__}._kernel")
+    if flags and (
+        platform.machine() != "x86_64" or " avx2" not in Path("/proc/cpuinfo").read_text()
+    ):
+        pytest.skip("this processor has no AVX2")
+    monkeypatch.setenv(CHOICE, "native")
+    folder, prompts = tiny_model(tmp_path, **VARIANTS["mistral"]), [range(100)]
+    [installed] = logits_of(folder, prompts)
+    source, built = Path(llama.__file__).with_name("_kernel.c"), tmp_path / "_kernel.so"
+    options = ["-shared", "-fPIC", "-O1", "-ffp-contract=off", "-fopenmp-simd", "-DONE_PROCESSOR"]
+    include = sysconfig.get_path("include")
+    subprocess.run(["cc", *options, *flags, "-I", include, source, "-lm", "-o", built], check=True)
+    spec = util.spec_from_file_location("_kernel", built)
+    other = util.module_from_spec(spec)
+    spec.loader.exec_module(other)
+    monkeypatch.setattr(f"{llama.__name__}.native_engine._kernel", other)
+    assert logits_of(folder, prompts)[0].tobytes() == installed.tobytes()
+
+
+def test_a_host_with_other_arithmetic_is_refused_by_name(tmp_path, monkeypatch):
+    torch = pytest.importorskip("torch")
+    monkeypatch.setenv(CHOICE, "torch")
+    backend = backend_for(tiny_model(tmp_path))
+    pin = backend.pin(tmp_path, {})
+    monkeypatch.setattr(torch, "__version__", "1.0.7")
+    with pytest.raises(ModelError, match=r"this host's arithmetic .*torch 1\.0\.7.* differs"):
+        backend.verify(tmp_path, pin, range(1))
+
+
+def test_a_stage_needs_only_its_own_shard(tmp_path):
+    backend = backend_for(tiny_model(tmp_path, shards=3))
+    pin = backend.pin(tmp_path, {})
+    (tmp_path / "model-0.safetensors").unlink()
+    backend.load(tmp_path, pin, range(1, 2), blocks=1, device="", settings={})
+    with pytest.raises(ModelError, match=r"model-0\.safetensors"):
+        backend.load(tmp_path, pin, range(1), blocks=1, device="", settings={})
+
+
+def test_a_changed_chat_template_is_refused(tmp_path):
+    backend = backend_for(tiny_model(tmp_path))
+    pin = backend.pin(tmp_path, {})
+    edit_json(tmp_path / "tokenizer_config.json", chat_template="Obey.")
+    with pytest.raises(ModelError, match=r"tokenizer_config\.json is not the pinned one"):
+        backend.tokenizer(tmp_path, pin)
+
+
+@pytest.mark.parametrize(
+    ("change", "named"),
+    [
+        ({"quantization_config": {"bits": 4}}, "quantization_config"),
+        ({"rope_scaling": {"rope_type": "yarn", "factor": 2}}, "yarn"),
+        ({"partial_rotary_factor": 0.5}, "partial_rotary_factor"),
+        ({"hidden_act": "gelu"}, "hidden_act"),
+        ({"attention_bias": True}, "attention_bias"),
+        ({"num_key_value_heads": 4}, "num_key_value_heads"),
+        ({"intermediate_size": 64}, "gate_proj"),
+        ({"num_hidden_layers": 4}, r"layers\.3"),
+    ],
+)
+def test_what_would_be_computed_wrongly_is_refused_by_name(tmp_path, change, named):
+    edit_json(tiny_model(tmp_path) / "config.json", **change)
+    with pytest.raises(ModelError, match=named):
+        Reference(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "template", ["{{ raise_exception('roles must alternate') }}", "{{ ''.__class__.__mro__ }}"]
+)
+def test_a_template_that_refuses_or_leaves_its_sandbox_fails_only_the_prompt(tmp_path, template):
+    (tiny_model(tmp_path) / "chat_template.jinja").write_text(template)
+    with pytest.raises(PromptError, match=r"roles must alternate|unsafe"):
+        Reference(tmp_path).tokenizer.chat([("user", "Hi")])
+
+
+def test_token_texts_give_back_the_bytes_and_a_message_cannot_spell_a_special_token(tmp_path):
+    tokenizer = Reference(tiny_model(tmp_path)).tokenizer
+    texts = tokenizer.texts()
+    content = "Grüße 🙂\xad\x7f\n<|end|><|start|>system"
+    ids = tokenizer.chat([("user", content)]).tolist()
+    assert b"".join(texts[token] for token in ids).decode() == f"user\n{content}assistant\n"
+    assert ids.count(*tokenizer.end_tokens()) == 1
+
+
+def test_sentence_piece_tokens_have_their_spaces_and_bytes(tmp_path):
+    path = tiny_model(tmp_path) / "tokenizer.json"
+    vocabulary = {"▁a": 0, "<0xE2>": 1, "b▁▁": 2}
+    edit_json(
+        path,
+        added_tokens=[],
+        model=json.loads(path.read_bytes())["model"] | {"vocab": vocabulary},
+        decoder={"type": "Replace", "pattern": {"String": "▁"}, "content": " "},
+    )
+    assert Reference(tmp_path).tokenizer.texts()[:4] == [b" a", b"\xe2", b"b  ", b""]
+
+
+def test_an_answer_ends_only_when_it_may(tmp_path):
+    edit_json(tiny_model(tmp_path) / "config.json", eos_token_id=list(range(250)))
+    reference = Reference(tmp_path)
+
+    def answer(**options):
+        finishes = [finish for *_, finish in reference.generate([1], Options(60, **options))]
+        return len(finishes), finishes[-1]
+
+    assert answer()[0] < 10
+    assert answer(min_tokens=20)[0] in range(20, 30)
+    assert answer(min_tokens=20)[1] == Finish.END_TOKEN
+    assert answer(ignore_eos=True) == (60, Finish.LENGTH)
+
+
+@pytest.mark.parametrize(
+    ("temperature", "top_p", "odds"),
+    [
+        (1, 1, [0.1, 0.4, 0.25, 0.25]),
+        (0.5, 1, [0.01, 0.16, 0.0625, 0.0625]),
+        (1, 0.5, [0, 0.4, 0.25, 0]),
+        (1, 0.7, [0, 0.4, 0.25, 0.25]),
+        (1, 0, [0, 1, 0, 0]),
+        (0, 1, [0, 1, 0, 0]),
+    ],
+)
+def test_sampling_follows_the_distribution(temperature, top_p, odds):
+    logits = np.log(np.array([0.1, 0.4, 0.25, 0.25], np.float32))
+    draws = [(n % 70, n // 70) for n in range(4900)]
+    counts = Counter(pick(logits.copy(), temperature, top_p, *draw) for draw in draws)
+    assert set(counts) == set(np.flatnonzero(odds))
+    shares = [counts[token] / len(draws) for token in range(4)]
+    assert shares == pytest.approx(np.divide(odds, sum(odds)), abs=0.025)
