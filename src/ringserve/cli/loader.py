@@ -26,7 +26,7 @@ def location(args: argparse.Namespace) -> str | Path:
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    options.add_node(parser, listen="127.0.0.1:7400")
+    options.add_node(parser, listen="127.0.0.1:7400", default_name="loader")
     add_store(parser)
 
 

@@ -68,8 +68,7 @@ class Close:
 @dataclass
 class _Request:
     message: OperatorToLoader
-    told: Progress | None = None
-    told_at: float = 0
+    told_at: float
     answered: bool = False
 
 
@@ -140,7 +139,7 @@ class Loader:
             self._news |= node.hear(message)
 
     def operator_asked(self, now: float, link: int, request: OperatorToLoader) -> None:
-        self._requests[link] = _Request(request, told_at=now)
+        self._requests[link] = _Request(request, now)
         self._news = True
 
     def tick(self, now: float) -> None:
@@ -252,10 +251,10 @@ class Loader:
         now = self._review.now
         if not isinstance(reply, Progress):
             request.answered = True
-        elif reply == request.told and now - request.told_at < STATUS_S / 2:
+        elif now - request.told_at < STATUS_S / 2:
             return
         else:
-            request.told, request.told_at = reply, now
+            request.told_at = now
         self._review.messages.append((link, reply))
 
     def _apologise(self, now: float) -> None:

@@ -99,4 +99,4 @@ def trouble(fleet: Fleet, ring: LiveRing) -> str:
             str(i) for i, stage in stages if (stage.state if stage else "starting") == state
         ]:
             return f"{listed('stage', found)} {state}"
-    return "its stages are up, but nothing has gone round; can its hosts reach each other?"
+    return "its stages are up, but no probe has gone round its hosts"

@@ -1,0 +1,247 @@
+"""The loader's core among obedient, instant nodes, with a list for a store."""
+
+from dataclasses import dataclass, field
+from itertools import count
+
+import msgspec
+
+from ringserve.backends.interface import Pin
+from ringserve.loader.core import TICK_S, Close, Commit, Loader
+from ringserve.loader.records import Entry, JournalLost
+from ringserve.loader.state import State
+from ringserve.plan.schema import Plan, Reload
+from ringserve.proof.plans import ring
+from ringserve.protocol import control, operator
+from ringserve.protocol.control import RingState
+from ringserve.protocol.handshake import WIRE_VERSION, Hello
+from ringserve.protocol.sessions import RingReport
+
+UNIX_TIME = 1_800_000_000
+PIN = Pin("fake", "1", 12, 8, {}, can_slow=True)
+
+
+def plan(model="a", rings=None, **reload):
+    rings = rings or {"east": "h1 h2", "west": "h3 h4"}
+    placed = tuple(ring(name, hosts, 12) for name, hosts in rings.items())
+    return Plan("m", model, placed, Reload(**reload))
+
+
+@dataclass
+class Node:
+    role: str
+    name: str
+    known: control.Assignment | None = None
+    link: int | None = None
+    up: bool = True
+    incarnation: int = 1
+    said: tuple = ()
+    said_at: float = 0
+    bad_models: set = field(default_factory=set)
+    crashing_models: set = field(default_factory=set)
+    slow_models: set = field(default_factory=set)
+    busy: bool = False
+    """A gateway has requests on every ring, or a head has sessions."""
+
+    def rings(self):
+        for assigned in self.known.loads if self.known else ():
+            for each in assigned.load.plan.rings:
+                yield assigned, each, assigned.load.ring_id(each.name), assigned.states[each.name]
+
+    def running(self):
+        return {ring_id: a.load.plan.model for a, _, ring_id, at in self.rings() if at.has_stages}
+
+    def stage(self, ring_id, index):
+        model = self.running()[ring_id]
+        if model in self.bad_models:
+            return control.StageStatus(ring_id, index, "failed", error="bad bytes", bad_model=True)
+        if model in self.crashing_models:
+            return control.StageStatus(ring_id, index, "failed", error="no memory", failures=3)
+        state = "starting" if model in self.slow_models else "ready"
+        return control.StageStatus(ring_id, index, state, pid=1)
+
+
+class World:
+    def __init__(self, hosts="h1 h2 h3 h4", gateways="g1"):
+        self.nodes = {name: Node("agent", name) for name in hosts.split()}
+        self.nodes |= {name: Node("gateway", name) for name in gateways.split()}
+        self.now, self.term, self.disk = 100.0, 0, []
+        self.frozen = False
+        self.crash_at = None
+        """The number of commits with entries to go, and whether the last one reaches the disk."""
+        self.crashes = 0
+        self.observers = []
+        self.progress = []
+        self._numbers, self._requests, self._answers = count(1), {}, {}
+        self.restart()
+
+    def __getitem__(self, name):
+        return self.nodes[name]
+
+    def replayed(self):
+        state = State()
+        for entry in self.disk:
+            state.apply(msgspec.msgpack.decode(entry, type=Entry))
+        return state
+
+    def restart(self):
+        self.term += 1
+        self.core = Loader("l", self.term, self.replayed(), self.now, UNIX_TIME + self.now)
+        self._commit = None
+        for node in self.nodes.values():
+            node.link = None
+        for link, request in self._requests.items():
+            self.core.operator_asked(self.now, link, request)
+
+    def lose_journal(self):
+        self.term, self.disk = 0, [msgspec.msgpack.encode(Entry(1, UNIX_TIME, JournalLost()))]
+        self.restart()
+
+    def hello(self, node):
+        return Hello(WIRE_VERSION, "0", "c", node.role, node.name, node.incarnation, "control")
+
+    def run(self, seconds):
+        for _ in range(round(seconds / TICK_S)):
+            self.step()
+
+    def step(self):
+        self.now += TICK_S
+        for node in self.nodes.values():
+            if node.up:
+                self._speak(node)
+        self.core.tick(self.now)
+        self._obey()
+        if self._commit and not self.frozen:
+            self._store()
+        for observer in self.observers:
+            observer()
+
+    def _store(self):
+        commit, self._commit = self._commit, None
+        crash = False
+        if commit.entries and self.crash_at:
+            left, lands = self.crash_at
+            crash, self.crash_at = left == 1, (left - 1, lands) if left > 1 else None
+        if not crash or lands:
+            assert commit.held_term == self.term
+            self.term = commit.term
+            self.disk += map(msgspec.msgpack.encode, commit.entries)
+        if crash:
+            self.crashes += 1
+            self.restart()
+        else:
+            self.core.committed(self.now)
+            self._obey()
+
+    def _obey(self):
+        orders, self.core.out = self.core.out, []
+        by_link = {node.link: node for node in self.nodes.values()} if orders else {}
+        for order in orders:
+            if isinstance(order, Commit):
+                self._commit = order
+            elif node := by_link.get(order.link):
+                if isinstance(order, Close):
+                    node.link = None
+                elif node.up:
+                    self._hear(node, order.message)
+            elif isinstance(order, Close):
+                continue
+            elif isinstance(order.message, operator.Progress):
+                self.progress.append(order.message.text)
+            elif self._requests.pop(order.link, None):
+                self._answers[order.link] = order.message
+
+    def _hear(self, node, message):
+        if isinstance(message, control.Assignment):
+            durable = msgspec.msgpack.decode(self.disk[-1], type=Entry).sequence
+            assert message.sequence <= durable, "sent before it was saved"
+            if known := node.known:
+                assert (message.term, message.sequence) >= (known.term, known.sequence)
+            node.known = message
+        elif isinstance(message, control.Verify):
+            error = "bad bytes" * (message.plan.model in node.bad_models)
+            self.core.node_said(self.now, node.link, control.Verified(message.question, error))
+
+    def _speak(self, node):
+        if node.link is None:
+            if self.core.objection(self.now, self.hello(node)):
+                return
+            node.link, node.said = next(self._numbers), ()
+            self.core.node_connected(self.now, node.link, self.hello(node))
+            self.core.node_said(self.now, node.link, control.Join(f"{node.name}:1", node.known))
+        sequence = node.known.sequence if node.known else 0
+        if (sequence,) == node.said and self.now - node.said_at < 0.25:
+            return
+        node.said, node.said_at = (sequence,), self.now
+        if node.role == "gateway":
+            drained = tuple(
+                ring_id
+                for assigned, each, ring_id, state in node.rings()
+                if (state == RingState.DRAINING or each.name in assigned.resting) and not node.busy
+            )
+            unready = {
+                a.load.generation: "bad tokenizer" * (a.load.plan.model in node.bad_models)
+                for a, *_ in node.rings()
+                if a.load.plan.model in node.bad_models | node.slow_models
+            }
+            status = control.GatewayStatus(self.now, sequence, drained, unready)
+        else:
+            status = control.AgentStatus(self.now, sequence, *self._stages_and_reports(node))
+        self.core.node_said(self.now, node.link, status)
+
+    def _stages_and_reports(self, node):
+        stages, reports = [], []
+        for _, each, ring_id, state in node.rings():
+            if state.has_stages:
+                own = [i for i, stage in enumerate(each.stages) if stage.host == node.name]
+                stages += [node.stage(ring_id, index) for index in own]
+                if each.head == node.name:
+                    healthy = all(self._ready(self.nodes.get(h), ring_id) for h in each.hosts)
+                    reports.append(RingReport(ring_id, 0, healthy, running=int(node.busy)))
+        return tuple(stages), tuple(reports)
+
+    def _ready(self, node, ring_id):
+        running = node and node.up and ring_id in node.running()
+        return bool(running) and node.stage(ring_id, 0).state == "ready"
+
+    def begin(self, request):
+        link = next(self._numbers)
+        self._requests[link] = request
+        self.core.operator_asked(self.now, link, request)
+        return link
+
+    def answer(self, link, within_s=300):
+        """The answer to a request, or None if it takes longer than that."""
+        until = self.now + within_s
+        while link not in self._answers and self.now < until:
+            self.step()
+        return self._answers.get(link)
+
+    def ask(self, request, within_s=300):
+        return self.answer(self.begin(request), within_s)
+
+    def save(self, plan, **options):
+        return self.ask(operator.Save(next(self._numbers), plan, PIN, **options))
+
+    def load(self, plan, **options):
+        saved = self.save(plan, **options)
+        failed = isinstance(saved, operator.Failure)
+        return saved if failed else self.ask(operator.Wait(saved.generation))
+
+    def status(self):
+        return self.ask(operator.GetStatus())
+
+    def states(self):
+        return {row.generation: row.state for row in self.status().loads}
+
+    def routes(self, state=RingState.SERVING):
+        """The rings that the first gateway sees in this state."""
+        return {(i.generation, i.ring) for *_, i, at in self["g1"].rings() if at == state}
+
+    def placed(self):
+        """Generation, ring and host, for whatever the live agents run."""
+        agents = [node for node in self.nodes.values() if node.role == "agent" and node.up]
+        return {(i.generation, i.ring, node.name) for node in agents for i in node.running()}
+
+
+def placement(generation, plan):
+    return {(generation, each.name, host) for each in plan.rings for host in each.hosts}
