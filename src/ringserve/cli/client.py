@@ -8,13 +8,13 @@ import asyncio
 import getpass
 import os
 import socket
-from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
+from ringserve import clock
 from ringserve.cli.terminal import say
 from ringserve.cluster import Cluster
 from ringserve.errors import RingserveError
@@ -35,7 +35,8 @@ from ringserve.protocol.operator import (
 PATIENCE_S = 6.0
 """How long a command that does not wait gives the loader: enough for a standby to take over."""
 QUIET_S = 1.0
-"""A shorter wait for the loader is not worth a mention."""
+"""A shorter wait is not worth a mention."""
+PROGRESS_GAP_S = 2.0
 INCURABLE = ("wire version", "another cluster", "credential", "certificate")
 """Words of the handshake's refusals that no amount of waiting will change."""
 
@@ -55,15 +56,21 @@ def whoami() -> str:
     return f"{user}@{socket.gethostname()}"
 
 
+def _explained(cause: str) -> str:
+    # In TLS 1.3 the dialler finishes first, so all that it sees of a refusal is the link closing.
+    if cause.startswith("the link closed"):
+        return "the loader hung up on seeing the operator's credential, which may be rotated out"
+    return cause
+
+
 class Client:
-    def __init__(
-        self, folder: Path, *, patient: bool = False, tell: Callable[[str], None] = say
-    ) -> None:
+    def __init__(self, folder: Path, *, patient: bool = False) -> None:
         """A patient client waits for a loader for as long as it takes, and says so."""
         self.cluster = Cluster(folder)
         self.cluster.tls("operator", server=False)
         self._identity = Identity(self.cluster, "operator", whoami())
-        self._patient, self._tell, self._told = patient, tell, ""
+        self._patient, self._told = patient, ""
+        self._tell_at = clock.now() + QUIET_S
         self._highest = self.cluster.folder / "highest-generation"
 
     @property
@@ -78,7 +85,7 @@ class Client:
         return asyncio.run(self.ask(request, answer))
 
     async def ask(self, request: OperatorToLoader, answer: type[T]) -> T:
-        give_up_at = asyncio.get_running_loop().time() + PATIENCE_S
+        give_up_at = clock.now() + PATIENCE_S
         while True:
             link = await self._connect(give_up_at)
             self._patient |= isinstance(request, Change)
@@ -93,7 +100,7 @@ class Client:
                 link.abort()
             await asyncio.sleep(REDIAL_S)
             if self._patient:
-                give_up_at = asyncio.get_running_loop().time() + PATIENCE_S
+                give_up_at = clock.now() + PATIENCE_S
         if isinstance(reply, Failure):
             raise RingserveError(reply.message)
         if isinstance(reply, Saved | Status):
@@ -103,25 +110,27 @@ class Client:
         return reply
 
     async def _connect(self, give_up_at: float) -> Link:
-        causes: dict[str, None] = {}
-        dialling = asyncio.create_task(dial_loader(self._identity, "operator", causes.setdefault))
+        causes: set[str] = set()
+        dialling = asyncio.create_task(dial_loader(self._identity, "operator", causes.add))
+        why = f"no answer from {', '.join(self.cluster.settings.loaders)}"
         try:
             while not (await asyncio.wait([dialling], timeout=QUIET_S))[0]:
-                addresses = ", ".join(self.cluster.settings.loaders)
-                why = "; ".join(sorted(causes)) or f"no answer from {addresses}"
-                waits = self._patient and not any(word in why.lower() for word in INCURABLE)
-                if waits:
+                why = "; ".join(sorted(set(map(_explained, causes)))) or why
+                incurable = causes and any(word in why.lower() for word in INCURABLE)
+                causes.clear()
+                if self._patient and not incurable:
+                    give_up_at = clock.now() + PATIENCE_S
                     self._report(f"waiting for a loader: {why}")
-                elif asyncio.get_running_loop().time() >= give_up_at:
+                elif clock.now() >= give_up_at:
                     raise NoLoaderError(f"no loader answers: {why}")
             return dialling.result()
         finally:
             dialling.cancel()
 
     def _report(self, text: str) -> None:
-        if text and text != self._told:
-            self._told = text
-            self._tell(text)
+        if text and text != self._told and clock.now() >= self._tell_at:
+            self._told, self._tell_at = text, clock.now() + PROGRESS_GAP_S
+            say(text)
 
     def _note(self, generation: int) -> None:
         if generation > self.highest_generation:

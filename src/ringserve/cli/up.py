@@ -3,8 +3,10 @@
 import argparse
 import asyncio
 import json
+import os
 import shlex
 import signal
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,14 +18,18 @@ from ringserve.cli.client import Client
 from ringserve.cli.local import start
 from ringserve.cli.local.example import write_example
 from ringserve.cli.local.layout import Memory, lay_out
-from ringserve.cli.local.processes import Node, Processes
+from ringserve.cli.local.processes import Listing, Node, Processes
 from ringserve.cli.terminal import count, say, show_result
 from ringserve.errors import RingserveError
 from ringserve.files import write_durably
+from ringserve.gateway.tenants import ApiKeys
 from ringserve.node import raise_file_limit
 from ringserve.plan.file import read_plan
 from ringserve.plan.schema import Plan
 from ringserve.protocol.operator import Status
+
+REPEAT_S = 0.5
+"""A second signal skips the orderly stop, unless it comes this soon: wrappers often send two."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -67,18 +73,21 @@ def run(args: argparse.Namespace) -> None:
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     start.lock_folder(folder)
     start.refuse_foreign(folder)
+    start.refuse_leftovers(folder)
     (folder / "nodes.json").unlink(missing_ok=True)
     memory = Memory.read(folder)
     memory.store = args.store or memory.store
     memory.api_keys = str(args.api_keys.absolute()) if args.api_keys else memory.api_keys
+    if memory.api_keys:
+        ApiKeys(Path(memory.api_keys))
     memory.example &= given is None
     if memory.example:
         given = read_plan(write_example(folder))
+    os.environ.pop("RINGSERVE_STORE", None)  # That is a real deployment's, not this folder's.
     raise_file_limit()
     hosts = [host for ring in given[0].rings for host in ring.hosts] if given else []
     nodes, reservations = lay_out(args, folder, memory, hosts)
-    start.settle_folder(folder, nodes, memory.store)
-    memory.write(folder)
+    start.settle_folder(folder, nodes, memory)
     try:
         asyncio.run(_supervise(args, folder, memory, nodes, given))
     finally:
@@ -119,8 +128,15 @@ async def _supervise(
             early_deaths.append(f"{news} (its log is {node.log})")
             stop.set()
 
-    for number in (signal.SIGINT, signal.SIGTERM):
-        loop.add_signal_handler(number, lambda: (hurry if stop.is_set() else stop).set())
+    def interrupted() -> None:
+        stop.set()
+        loop.call_later(REPEAT_S, on_signals, hurry.set)
+
+    def on_signals(handler: Callable[[], None]) -> None:
+        for number in (signal.SIGINT, signal.SIGTERM):
+            loop.add_signal_handler(number, handler)
+
+    on_signals(interrupted)
     processes = Processes(ended)
     coming_up = asyncio.create_task(come_up())
     try:
@@ -132,7 +148,7 @@ async def _supervise(
         await stop.wait()
     finally:
         coming_up.cancel()
-        await processes.stop(hurry)
+        await processes.stop(nodes, hurry)
     if early_deaths:
         raise RingserveError(early_deaths[0])
     with suppress(asyncio.CancelledError):
@@ -143,7 +159,7 @@ def _announce(
     args: argparse.Namespace, folder: Path, memory: Memory, nodes: list[Node], status: Status
 ) -> None:
     urls = [f"http://{node.address}" for node in nodes if node.role == "gateway"]
-    listing = {"gateways": urls, "nodes": nodes}
+    listing = Listing(urls, nodes)
     write_durably(folder / "nodes.json", msgspec.json.format(msgspec.json.encode(listing)))
     serving = [row for row in status.loads if row.state in ("serving", "draining")]
     if not serving:

@@ -10,19 +10,22 @@ import json
 import os
 import signal
 import subprocess
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
 import psutil
 
-PR_SET_PDEATHSIG, PR_SET_CHILD_SUBREAPER = 1, 36
+from ringserve import clock
+from ringserve.stage.linux import die_with
+
+PR_SET_CHILD_SUBREAPER = 36
 STOP_ORDER = (("gateway", 2.0), ("agent", 3.0), ("loader", 2.0))
 """Each role and the seconds that it gets. The loader goes last, to take the final reports."""
 LOG_TAIL_BYTES = 4096
-
-_prctl = ctypes.CDLL(None, use_errno=True).prctl
+POLL_S = 0.02
 
 
 class Node(msgspec.Struct):
@@ -54,6 +57,13 @@ class Node(msgspec.Struct):
         return line.removeprefix("ringserve: ")
 
 
+class Listing(msgspec.Struct):
+    """nodes.json."""
+
+    gateways: list[str]
+    nodes: list[Node]
+
+
 class Processes:
     def __init__(self, ended: Callable[[Node, int], None]) -> None:
         """`ended` hears of a node that ends by itself, with its exit status or minus its signal."""
@@ -61,17 +71,10 @@ class Processes:
         self._running: dict[int, tuple[Node, subprocess.Popen[bytes]]] = {}
         self._stopping = False
         # The stages of a killed agent would otherwise be zombies where process 1 reaps nothing.
-        _prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+        ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, *map(ctypes.c_ulong, (1, 0, 0, 0)))
         asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._reap)
 
     def start(self, node: Node) -> None:
-        parent = os.getpid()
-
-        def die_with_parent() -> None:
-            _prctl(PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
-            if os.getppid() != parent:
-                os._exit(1)
-
         node.log.parent.mkdir(mode=0o700, exist_ok=True)
         with node.log.open("ab") as log:
             process = subprocess.Popen(
@@ -80,26 +83,27 @@ class Processes:
                 stdout=log,
                 stderr=log,
                 process_group=0,
-                preexec_fn=die_with_parent,
+                preexec_fn=partial(die_with, os.getpid()),
             )
         node.pid = process.pid
         self._running[process.pid] = node, process
 
-    async def stop(self, hurry: asyncio.Event) -> None:
-        """Return once no descendant is left. Setting `hurry` skips the nodes' own shutdown."""
+    async def stop(self, nodes: Sequence[Node], hurry: asyncio.Event) -> None:
+        """End these nodes, whoever started them. Setting `hurry` skips their own shutdown."""
         self._stopping = True
-        clock = asyncio.get_running_loop().time
-        _signal_each(os.killpg, self._running, signal.SIGCONT)
+        running = find_running(nodes)
+        _signal_each([*running, *psutil.Process().children(recursive=True)], signal.SIGCONT)
         for role, grace_s in STOP_ORDER:
-            pids = {pid for pid, (node, _) in self._running.items() if node.role == role}
-            _signal_each(os.kill, pids, signal.SIGTERM)
-            deadline = clock() + grace_s
-            while pids & self._running.keys() and clock() < deadline and not hurry.is_set():
-                await asyncio.sleep(0.02)
-        # Orphans become children here, and a child's id stays its own until it is reaped.
+            group = [process for process, node in running.items() if node.role == role]
+            _signal_each(group, signal.SIGTERM)
+            deadline = clock.now() + grace_s
+            while any(map(_lives, group)) and clock.now() < deadline and not hurry.is_set():
+                await asyncio.sleep(POLL_S)
+        _signal_each(running, signal.SIGKILL)
+        # Each orphan becomes a child of this process, so this ends only when no descendant is left.
         while self._reap():
-            _signal_each(os.kill, [c.pid for c in psutil.Process().children()], signal.SIGKILL)
-            await asyncio.sleep(0.02)
+            _signal_each(psutil.Process().children(), signal.SIGKILL)
+            await asyncio.sleep(POLL_S)
 
     def _reap(self) -> bool:
         """Collect the children that have ended, and return whether any remains."""
@@ -117,7 +121,24 @@ class Processes:
                     self._ended(node, process.returncode)
 
 
-def _signal_each(send: Callable[[int, int], None], pids: Iterable[int], number: int) -> None:
-    for pid in pids:
-        with suppress(ProcessLookupError):
-            send(pid, number)
+def find_running(nodes: Sequence[Node]) -> dict[psutil.Process, Node]:
+    """The processes that run these nodes' `argv`, which names their own state folders."""
+    by_argv = {tuple(node.argv): node for node in nodes}
+    return {
+        process: by_argv[argv]
+        for process in psutil.process_iter(["cmdline"])
+        if (argv := tuple(process.info["cmdline"] or ())) in by_argv
+    }
+
+
+def _lives(process: psutil.Process) -> bool:
+    try:
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    except psutil.Error:
+        return False
+
+
+def _signal_each(processes: Iterable[psutil.Process], number: int) -> None:
+    for process in processes:
+        with suppress(psutil.Error):
+            process.send_signal(number)

@@ -5,6 +5,7 @@ import fcntl
 import hashlib
 import http.client
 import os
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -15,7 +16,7 @@ from ringserve.cli.client import Client, whoami
 from ringserve.cli.init import create_cluster
 from ringserve.cli.local.layout import Memory
 from ringserve.cli.local.ports import HOST
-from ringserve.cli.local.processes import Node
+from ringserve.cli.local.processes import Listing, Node, find_running
 from ringserve.cli.terminal import say
 from ringserve.cluster import SETTINGS_FILE, Cluster, Settings
 from ringserve.errors import RingserveError
@@ -49,7 +50,17 @@ def refuse_foreign(folder: Path) -> None:
                 )
 
 
-def settle_folder(folder: Path, nodes: list[Node], store: str | None) -> None:
+def refuse_leftovers(folder: Path) -> None:
+    """A node that was restarted by hand outlives an `up` that is killed."""
+    with suppress(OSError, msgspec.DecodeError):
+        listing = msgspec.json.decode((folder / "nodes.json").read_bytes(), type=Listing)
+        for process, node in find_running(listing.nodes).items():
+            raise RingserveError(
+                f"{node} is still running, as process {process.pid}; stop it first"
+            )
+
+
+def settle_folder(folder: Path, nodes: list[Node], memory: Memory) -> None:
     """Create the cluster, or point the one that is there at these loaders."""
     loaders = [node for node in nodes if node.role == "loader"]
     addresses = tuple(node.address for node in loaders)
@@ -58,12 +69,14 @@ def settle_folder(folder: Path, nodes: list[Node], store: str | None) -> None:
     else:
         state_dir = Path(loaders[0].state_dir)
         state_dir.mkdir(mode=0o700, exist_ok=True)
-        create_cluster(folder, store or state_dir, addresses)
+        create_cluster(folder, memory.store or state_dir, addresses)
+        memory.write(folder)
 
 
 async def load_or_resume(client: Client, memory: Memory, given: tuple[Plan, Pin] | None) -> None:
     """The journal wins over the plan that `up` loaded last time, since later loads replaced it."""
     live = (await client.ask(GetLoad("newest"), Fetched)).load
+    memory.write(client.cluster.folder)  # Only now, so that a mistyped --store is not remembered.
     digest = hashlib.sha256(msgspec.msgpack.encode(given, order="sorted")).hexdigest()
     if given is None or (live and digest == memory.plan):
         if live:
