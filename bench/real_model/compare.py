@@ -1,0 +1,100 @@
+"""Times SmolLM2-135M on ringserve, llama.cpp and transformers, on the same cores.
+
+Needs the `compare` extra and llama.cpp's `llama-server`. Every system gets the same prompts, as
+token ids that share no prefix, and answers greedily. Rounds alternate between the systems, so that
+a busy machine slows them alike. `same` counts the answers that equal the reference's.
+"""
+
+import argparse
+import functools
+import os
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+from random import Random
+from statistics import median
+
+from systems import SYSTEMS
+
+from ringserve.answer import Options
+from ringserve.backends.reference import Reference
+from ringserve.backends.registry import resolve_model
+
+DEFAULT_SYSTEMS = (
+    "ringserve:3 ringserve:1 ringserve:3:torch llama.cpp:f32 llama.cpp:bf16 "
+    "transformers:f32 transformers:bf16"
+)
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("systems", nargs="*", default=DEFAULT_SYSTEMS.split())
+    parser.add_argument("--cores", type=int, nargs="+", default=sorted(os.sched_getaffinity(0))[:8])
+    parser.add_argument("--streams", type=int, nargs="+", default=[1, 64])
+    parser.add_argument("--prompt-tokens", type=int, default=128)
+    parser.add_argument("--answer-tokens", type=int, default=128)
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--check", type=int, default=64, help="answers checked in each round")
+    parser.add_argument("--seed", type=int, default=int.from_bytes(os.urandom(2)))
+    parser.add_argument("--llama-server", default="llama-server")
+    parser.add_argument("--llama-options", default="")
+    args = parser.parse_args()
+    args.model = resolve_model("HuggingFaceTB/SmolLM2-135M-Instruct", Path(__file__).parent)
+    return args
+
+
+def figures(answers, tokens):
+    firsts, lasts, _ = zip(*answers, strict=True)
+    gaps = [(last - first) / (tokens - 1) for first, last, _ in answers]
+    return len(answers) * tokens / max(lasts), median(firsts) * 1e3, median(gaps) * 1e3
+
+
+def compare(args, systems, streams, reference, new_prompt):
+    options = Options(args.answer_tokens, ignore_eos=True, temperature=0)
+    results = {name: [] for name in systems}
+    same = dict.fromkeys(systems, 0)
+    for _ in range(args.rounds):
+        prompts = [new_prompt() for _ in range(streams)]
+        expected = [
+            b"".join(text for _, text, _ in reference.generate(prompt, options))
+            for prompt in prompts[: args.check]
+        ]
+        for name, answer in systems.items():
+            answers = answer(prompts, args.answer_tokens)
+            results[name].append(figures(answers, args.answer_tokens))
+            for (*_, text), wanted in zip(answers, expected, strict=False):
+                same[name] += text == wanted.decode(errors="replace")
+    for name, rounds in results.items():
+        rates, firsts, gaps = zip(*rounds, strict=True)
+        print(
+            f"| {name} | {streams} | {median(rates):.0f} ({min(rates):.0f}-{max(rates):.0f}) "
+            f"| {median(firsts):.0f} | {median(gaps):.1f} "
+            f"| {same[name]}/{args.rounds * min(streams, args.check)} |",
+            flush=True,
+        )
+
+
+def main():
+    args = parse_arguments()
+    # The client keeps off the systems' cores, if there are others.
+    os.sched_setaffinity(0, os.sched_getaffinity(0) - set(args.cores) or args.cores)
+    reference = Reference(args.model)
+    new_prompt = functools.partial(
+        Random(args.seed).choices, range(300, 20_000), k=args.prompt_tokens
+    )
+    print(f"seed {args.seed}, cores {args.cores}, load {os.getloadavg()[0]:.1f}")
+    print("| system | streams | tokens/s | first token, ms | gap, ms | same |")
+    with ExitStack() as stack:
+        systems = {}
+        for name in args.systems:
+            kind, *variant = name.split(":")
+            scratch = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+            systems[name] = stack.enter_context(SYSTEMS[kind](args, scratch, *variant))
+            systems[name]([new_prompt() for _ in range(4)], 8)
+        for streams in args.streams:
+            compare(args, systems, streams, reference, new_prompt)
+    print(f"load {os.getloadavg()[0]:.1f}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,150 @@
+"""The systems that are compared. Each is a context that gives `answer(prompts, tokens)`.
+
+`answer` starts all its prompts at once, and returns for each the times of its first and last
+token since the start, and its text. Whatever computes runs on `args.cores`.
+"""
+
+import asyncio
+import functools
+import json
+import multiprocessing
+import os
+import socket
+import subprocess
+import time
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import contextmanager, suppress
+
+import httpx
+from to_gguf import write_gguf
+
+from ringserve.proof.local import LocalCluster, wait_for
+from ringserve.proof.plans import ring
+
+
+@contextmanager
+def on(cores):
+    """Processes that start within this inherit the cores."""
+    before = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, before)
+
+
+@contextmanager
+def ringserve(args, scratch, stages="3", engine="native"):
+    os.environ["RINGSERVE_LLAMA_ENGINE"] = engine
+    cluster = LocalCluster(scratch)
+    layout = ring("r", "h1 h2 h3", [12, 12, 6]) if stages == "3" else ring("r", "h1", 30)
+    try:
+        with on(args.cores):
+            cluster.up(cluster.plan(layout, model=args.model, limits={"queue_s": 600}))
+        yield functools.partial(over_http, cluster.gateways[0])
+    finally:
+        cluster.down()
+
+
+@contextmanager
+def llama_cpp(args, scratch, precision):
+    write_gguf(args.model, scratch / "model.gguf", precision)
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    cache = "f32" if precision == "f32" else "f16"
+    slots, threads = max(args.streams), len(args.cores)
+    options = (
+        f"--offline --no-ui --host 127.0.0.1 --port {port} --threads {threads} --cache-ram 0 "
+        f"--parallel {slots} --ctx-size {slots * (args.prompt_tokens + args.answer_tokens + 256)} "
+        f"--cache-type-k {cache} --cache-type-v {cache} --threads-http {slots + 4} "
+        f"{args.llama_options}"
+    )
+    command = [args.llama_server, "--model", scratch / "model.gguf", *options.split()]
+    with on(args.cores), (scratch / "llama.log").open("w") as log:
+        server = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def healthy():
+        if server.poll() is not None:
+            raise SystemExit((scratch / "llama.log").read_text())
+        with suppress(httpx.TransportError):
+            return httpx.get(f"http://127.0.0.1:{port}/health", trust_env=False).is_success
+
+    try:
+        wait_for(healthy, "llama-server")
+        yield functools.partial(over_http, f"http://127.0.0.1:{port}")
+    finally:
+        server.kill()
+        server.wait()
+
+
+@contextmanager
+def transformers(args, scratch, precision):
+    """One static batch with no HTTP, which is its best case."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        with on(args.cores):
+            pool.submit(_load, args.model, precision).result()
+        yield lambda *work: pool.submit(_generate, args.model, precision, *work).result()
+
+
+@functools.cache
+def _model(folder, precision):
+    import torch
+    from transformers import AutoModelForCausalLM, AutoTokenizer
+
+    torch.set_num_threads(len(os.sched_getaffinity(0)))
+    dtype = {"f32": torch.float32, "bf16": torch.bfloat16}[precision]
+    model = AutoModelForCausalLM.from_pretrained(folder, dtype=dtype)
+    return model, AutoTokenizer.from_pretrained(folder)
+
+
+def _load(folder, precision):
+    _model(folder, precision)
+
+
+class _Stopwatch(list):
+    def put(self, _):
+        self.append(time.monotonic())
+
+    def end(self):
+        pass
+
+
+def _generate(folder, precision, prompts, tokens):
+    import torch
+
+    model, tokenizer = _model(folder, precision)
+    ids, times = torch.tensor(prompts), _Stopwatch()
+    lengths = {"min_new_tokens": tokens, "max_new_tokens": tokens}
+    output = model.generate(
+        ids, attention_mask=torch.ones_like(ids), do_sample=False, streamer=times, **lengths
+    )
+    texts = tokenizer.batch_decode(output[:, ids.shape[1] :], skip_special_tokens=True)
+    return [(times[1] - times[0], times[-1] - times[0], text) for text in texts]
+
+
+def over_http(url, prompts, tokens):
+    async def one(client, started, prompt):
+        body = {"model": "m", "prompt": prompt, "max_tokens": tokens, "temperature": 0}
+        body |= {"ignore_eos": True, "stream": True, "stream_options": {"include_usage": True}}
+        times, text, usage = [], "", None
+        async with client.stream("POST", f"{url}/v1/completions", json=body) as response:
+            response.raise_for_status()
+            async for line in response.aiter_lines():
+                if line.startswith("data: {"):
+                    chunk = json.loads(line[6:])
+                    times.append(time.monotonic() - started)
+                    text += "".join(choice["text"] for choice in chunk["choices"])
+                    usage = chunk.get("usage") or usage
+        if usage["completion_tokens"] != tokens:
+            raise SystemExit(f"an answer has {usage['completion_tokens']} tokens, not {tokens}")
+        return times[0], times[-1], text
+
+    async def together():
+        async with httpx.AsyncClient(timeout=900, trust_env=False) as client:
+            started = time.monotonic()
+            return await asyncio.gather(*(one(client, started, prompt) for prompt in prompts))
+
+    return asyncio.run(together())
+
+
+SYSTEMS = {"ringserve": ringserve, "llama.cpp": llama_cpp, "transformers": transformers}
