@@ -1,0 +1,182 @@
+"""The journal and the idempotency keys, on SQLite and on a real PostgreSQL server."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+from typing import get_args
+
+import msgspec
+import pytest
+
+from ringserve.errors import RingserveError
+from ringserve.loader import store
+from ringserve.loader.core import Commit
+from ringserve.loader.election import TAKEOVER_S, Lead, Standby
+from ringserve.loader.keys import BATCH, RETENTION_S, Keys
+from ringserve.loader.records import Entry, NodeJoined, Record
+from ringserve.loader.state import State
+from ringserve.loader.store import DeposedError, Store
+from ringserve.protocol.control import Bind, Bound
+from ringserve.sql import Database, StoreError
+from tests.postgres import postgres  # noqa: F401
+
+
+@pytest.fixture(params=["sqlite", "postgres"])
+def location(request, tmp_path):
+    return tmp_path if request.param == "sqlite" else request.getfixturevalue("postgres").database()
+
+
+@pytest.fixture
+def url(request):
+    url = request.getfixturevalue("postgres").database()
+    store.create(url, "c")
+    return url
+
+
+def joined(sequence):
+    return Entry(sequence, 0, NodeJoined("agent", f"h{sequence}", "h:1"))
+
+
+def lead(location, name="a"):
+    leader = Store(location, "c")
+    return leader, leader.claim(leader.lead(), name)
+
+
+def change(location, sql, *parameters):
+    with closing(Database(location, "journal")) as database, database.transaction():
+        database.execute(sql, parameters)
+
+
+def hosts(location):
+    with closing(Store(location, "c")) as reader:
+        state, replayed = reader.replay()
+    return [name for _, name in state.nodes], replayed
+
+
+def test_a_journal_is_made_only_on_purpose_and_only_once(location):
+    with closing(Store(location, "c")) as missing, pytest.raises(RingserveError, match="recover"):
+        missing.lead()
+    store.create(location, "c")
+    with pytest.raises(RingserveError, match="already holds"):
+        store.create(location, "c", lost=True)
+    with closing(Store(location, "x")) as other, pytest.raises(RingserveError, match="another"):
+        other.lead()
+    change(location, "UPDATE leader SET format = 99")
+    with closing(Store(location, "c")) as newer, pytest.raises(RingserveError, match="format 99"):
+        newer.lead()
+
+
+def test_replay_starts_from_a_snapshot_but_never_depends_on_one(location):
+    store.create(location, "c")
+    leader, term = lead(location)
+    state = State()
+    for sequence in (1, 2, 5000):
+        state.apply(joined(sequence))
+        leader.commit(Commit(term, term, (joined(sequence),), msgspec.msgpack.encode(state)))
+    leader.commit(Commit(term, term + 1000, (joined(5001),), None))
+    assert leader.lead().term == term + 1000
+    leader.close()
+    everyone = ["h1", "h2", "h5000", "h5001"]
+    assert hosts(location) == (everyone, 1)
+    change(location, "UPDATE snapshots SET state = ?", b"junk")
+    assert hosts(location) == (everyone, 4)
+    change(location, "UPDATE journal SET entry = ? WHERE sequence = 2", b"junk")
+    with pytest.raises(RingserveError, match="entry 2 is damaged"):
+        hosts(location)
+
+
+@pytest.mark.parametrize("entries", [(), (joined(1),)])
+def test_a_replaced_leader_can_neither_append_nor_confirm(location, entries):
+    store.create(location, "c")
+    old, term = lead(location)
+    old.close()
+    lead(location, "b")[0].close()
+    with pytest.raises(DeposedError):
+        old.commit(Commit(term, term, entries, None))
+    assert hosts(location) == ([], 0)
+
+
+def test_a_journal_in_the_first_format_still_replays():
+    entries = Path(__file__).with_name("journal-1.msgpack").read_bytes()
+    state, kinds = State(), set()
+    for entry in msgspec.msgpack.decode(entries, type=list[bytes]):
+        state.apply(decoded := store.ENTRY.decode(entry))
+        kinds.add(type(decoded.record))
+    assert kinds == set(get_args(Record))
+    assert [past.row.state for past in state.past.values()] == ["failed", "retired"]
+    assert [live.row().state for live in state.live.values()] == ["serving"]
+
+
+def test_a_sqlite_journal_has_one_loader_at_a_time(tmp_path):
+    store.create(tmp_path, "c")
+    with closing(lead(tmp_path)[0]), pytest.raises(StoreError, match="in use"):
+        Store(tmp_path, "c").lead()
+
+
+def test_a_standby_claims_only_a_lead_that_is_free_or_has_stood_still():
+    standby = Standby()
+    assert not any(standby.should_claim(beat, Lead(1, beat, "a")) for beat in range(10))
+    assert not standby.should_claim(9 + TAKEOVER_S - 0.1, Lead(1, 9, "a"))
+    assert standby.should_claim(9 + TAKEOVER_S, Lead(1, 9, "a"))
+    assert Standby().should_claim(0, Lead(1, 9, ""))
+
+
+def test_a_claim_loses_to_a_heartbeat_and_to_another_claim(url):
+    leader, term = lead(url)
+    with closing(leader), closing(Store(url, "c")) as standby:
+        seen = standby.lead()
+        leader.commit(Commit(term, term, (), None))
+        with pytest.raises(DeposedError):
+            standby.claim(seen, "b")
+        leader.resign(term)
+        seen = standby.lead()
+        assert (seen.holder, leader.claim(seen, "a")) == ("", term + 1)
+        with pytest.raises(DeposedError):
+            standby.claim(seen, "b")
+
+
+@pytest.mark.parametrize("holds_the_lock", [False, True])
+def test_a_leader_paused_inside_a_commit_does_not_block_its_successor(url, holds_the_lock):
+    lead(url)[0].close()
+    paused = Database(url, "journal")
+    with pytest.raises(StoreError), paused.transaction():
+        paused.execute(store.APPEND, (1, 1, msgspec.msgpack.encode(joined(7))))
+        if holds_the_lock:
+            paused.execute("UPDATE leader SET beat = beat + 1 WHERE term = 1")
+        successor, term = lead(url, "b")
+        successor.commit(Commit(term, term, (joined(1),), None))
+        successor.close()
+        if not paused.execute("UPDATE leader SET beat = beat + 1 WHERE term = 1 RETURNING 1"):
+            raise DeposedError
+    assert hosts(url) == (["h1"], 1)
+
+
+def test_a_bad_url_is_refused_without_its_password():
+    with pytest.raises(RingserveError) as refusal:
+        Store("postgres//user:secret@127.0.0.1/db", "c").lead()
+    assert "secret" not in str(refusal.value)
+
+
+def test_the_first_binding_of_a_key_stands_until_its_retention_ends(location):
+    def bind(at, *binds):
+        with closing(Keys(location)) as keys:
+            return keys.bind(binds, at)
+
+    first, second = Bind(1, b"k" * 16, b"one", 7), Bind(2, b"k" * 16, b"two", 8)
+    assert bind(0, first, second) == [Bound(1, b"one", 7), Bound(2, b"one", 7)]
+    assert bind(RETENTION_S, second) == [Bound(2, b"one", 7)]
+    assert bind(RETENTION_S + 1, second) == [Bound(2, b"two", 8)]
+
+
+def test_two_loaders_that_bind_the_same_keys_agree(url):
+    def bind(generation):
+        binds = [Bind(n, n.to_bytes(16), b"", generation) for n in range(BATCH)]
+        with closing(Keys(url)) as keys:
+            return keys.bind(binds, time.time())
+
+    with closing(Keys(url)) as keys:
+        keys.bind([Bind(0, b"first", b"", 1)], time.time())
+    with ThreadPoolExecutor() as pool:
+        first, second = pool.map(bind, (1, 2))
+    assert first == second
