@@ -106,6 +106,7 @@ class Database:
         self._connection = connection = psycopg.connect(
             self._url or "",
             autocommit=True,
+            client_encoding="utf8",  # Or a database in SQL_ASCII would give text as bytes.
             target_session_attrs="read-write",
             connect_timeout=CONNECT_S,
             tcp_user_timeout=DEAD_SERVER_MS,
