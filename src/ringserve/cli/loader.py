@@ -1,16 +1,24 @@
 """`ringserve loader`: run a loader, which leads or stands by."""
 
 import argparse
+import asyncio
+import logging
 import os
 from functools import partial
 from pathlib import Path
 
 from ringserve.cli import options
 from ringserve.cluster import Cluster
+from ringserve.errors import RingserveError
 from ringserve.loader.shell import LoaderNode
+from ringserve.monitor import tokens
+from ringserve.monitor.server import Monitor
 from ringserve.node import run_node
 from ringserve.protocol.handshake import Identity
-from ringserve.protocol.link import bind
+from ringserve.protocol.link import advertised, bind
+from ringserve.protocol.operator import Status
+
+log = logging.getLogger(__name__)
 
 
 def add_store(parser: argparse.ArgumentParser) -> None:
@@ -28,10 +36,42 @@ def location(args: argparse.Namespace) -> str | Path:
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_node(parser, listen="127.0.0.1:7400", default_name="loader")
     add_store(parser)
+    parser.add_argument(
+        "--monitor",
+        metavar="HOST:PORT",
+        default="127.0.0.1:0",
+        help="where to serve the live page and /metrics (default: any free port on loopback)",
+    )
+    parser.add_argument(
+        "--monitor-certificate",
+        type=Path,
+        metavar="FILE",
+        help="serve them over HTTPS, with this PEM key and chain; needed beyond loopback",
+    )
 
 
 def run(args: argparse.Namespace) -> None:
     identity = Identity(Cluster(args.cluster), "loader", args.name)
     identity.cluster.tls("loader", server=True)  # Without its credential it must not take the lead.
     node = LoaderNode(identity, location(args))
-    run_node(identity, partial(node.run, bind(args.listen)))
+    listener, page = bind(args.listen), bind(args.monitor)
+    state_dir = options.state_dir(args, "loader")
+
+    async def status() -> Status | None:
+        return node.status()
+
+    monitor = Monitor(page, partial(tokens.read, state_dir), status, args.monitor_certificate)
+
+    async def main(stop: asyncio.Event) -> None:
+        try:
+            tokens.ensure(state_dir)
+        except (OSError, RingserveError) as error:  # No reason for the cluster to lack a loader.
+            log.warning("no token opens the page and the metrics: %s", error)
+        log.info("the page and /metrics are on %s", advertised(page, None))
+        showing = asyncio.create_task(monitor.run())
+        try:
+            await node.run(listener, stop)
+        finally:
+            showing.cancel()
+
+    run_node(identity, main)

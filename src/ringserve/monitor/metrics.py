@@ -1,0 +1,97 @@
+"""Prometheus metrics for the loader, and for the agents and stages that report to it."""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from typing import TypeVar
+
+from prometheus_client import PROCESS_COLLECTOR, generate_latest
+from prometheus_client.core import GaugeMetricFamily, Metric
+
+from ringserve import __version__
+from ringserve.protocol.operator import LoadRow, NodeRow, RingRow, StageRow, Status
+
+T = TypeVar("T")
+Gauges = dict[str, tuple[str, Callable[[T], float]]]
+
+LOAD: Gauges[LoadRow] = {
+    "serving": ("1 while the generation serves.", lambda load: load.state == "serving"),
+    "placing": ("1 while it is being placed.", lambda load: load.state == "placing"),
+    "draining": ("1 while it finishes its answers.", lambda load: load.state == "draining"),
+    "held": ("1 while it is held as a canary.", lambda load: load.share is not None),
+    "saved_time_seconds": ("When it was journaled.", lambda load: load.saved_at),
+}
+RING: Gauges[RingRow] = {
+    "serving": ("1 from its first probe until it drains.", lambda ring: ring.state == "serving"),
+    "healthy": ("1 while the ring can answer.", lambda ring: ring.healthy),
+    "drained": ("1 while it is out for maintenance.", lambda ring: ring.drained),
+    "sessions_running": ("Sessions that are running.", lambda ring: ring.running),
+    "sessions_waiting": ("Sessions that have not started.", lambda ring: ring.waiting),
+    "wait_seconds": ("How long a new prompt would wait.", lambda ring: ring.wait_s),
+    "token_gap_seconds": ("The recent gap between tokens.", lambda ring: ring.lap_s),
+    "cache_used_ratio": ("The cache that running sessions hold.", lambda ring: ring.cache_used),
+}
+STAGE: Gauges[StageRow] = {
+    "ready": ("1 while it has its weights and a lease.", lambda stage: stage.state == "ready"),
+    "failed": ("1 if it failed or hangs.", lambda stage: stage.state in ("failed", "hung")),
+    "slow": ("1 while it is what slows its ring.", lambda stage: stage.slow),
+    "busy_ratio": ("The recent share of time spent on batches.", lambda stage: stage.busy),
+    "queued_rows": ("Rows that wait for the stage.", lambda stage: stage.queued_rows),
+}
+NODE: Gauges[NodeRow] = {
+    "connected": ("1 while the loader hears from the node.", lambda node: node.connected),
+    "drained": ("1 while it is out for maintenance.", lambda node: node.drained),
+}
+
+
+def render(status: Status | None) -> bytes:
+    """A loader that does not lead has no status, and reports only on itself."""
+    return generate_latest(_Page(status))
+
+
+class _Page:
+    def __init__(self, status: Status | None) -> None:
+        self._status = status
+
+    def collect(self) -> Iterable[Metric]:
+        status = self._status
+        yield _gauge("loader_leading", "1 for the loader that leads.", (), {(): bool(status)})
+        yield _gauge("loader_info", "The loader's version.", ("version",), {(__version__,): 1})
+        yield from PROCESS_COLLECTOR.collect()
+        if status:
+            yield from _cluster(status)
+
+
+def _cluster(status: Status) -> Iterator[Metric]:
+    yield _gauge("loader_term", "Rises with each change of leader.", (), {(): status.term})
+    kinds: Counter[tuple[object, ...]] = Counter((problem.kind,) for problem in status.problems)
+    yield _gauge("problems", "The problems that `status` lists.", ("kind",), dict(kinds))
+    live = [load for load in status.loads if load.state not in ("retired", "failed")]
+    loads = {(load.generation, load.name): load for load in live}
+    yield from _gauges("load", LOAD, ("generation", "model_name"), loads)
+    rings = {(ring.generation, ring.ring): ring for ring in status.rings}
+    yield from _gauges("ring", RING, ("generation", "ring"), rings)
+    stages = {(s.generation, s.ring, s.index, s.host): s for s in status.stages}
+    yield from _gauges("stage", STAGE, ("generation", "ring", "stage", "host"), stages)
+    nodes = {(node.role, node.name): node for node in status.nodes}
+    yield from _gauges("node", NODE, ("role", "node"), nodes)
+    versions = [(node.role, node.name, node.version) for node in status.nodes if node.connected]
+    labels = "role", "node", "version"
+    yield _gauge("node_info", "The node's version.", labels, dict.fromkeys(versions, 1))
+
+
+K = TypeVar("K", bound=tuple[object, ...])
+
+
+def _gauges(
+    subject: str, gauges: Gauges[T], labels: tuple[str, ...], rows: dict[K, T]
+) -> Iterator[Metric]:
+    for name, (text, read) in gauges.items():
+        values = {key: read(row) for key, row in rows.items()}
+        yield _gauge(f"{subject}_{name}", text, labels, values)
+
+
+def _gauge(name: str, text: str, labels: tuple[str, ...], values: dict[K, float]) -> Metric:
+    family = GaugeMetricFamily(f"ringserve_{name}", text, labels=labels)
+    for key, value in values.items():
+        family.add_metric([str(part) for part in key], value)
+    return family

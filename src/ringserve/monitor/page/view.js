@@ -1,0 +1,211 @@
+"use strict";
+// Turns a status into a description of the page. It touches no document.
+
+const FEW_STAGES = 60; // Up to this many, every ring is drawn in full.
+const MAX_UNFOLDED = 2; // Beyond it, only this many of the rings that need attention are.
+const MAX_PROBLEMS = 6;
+const MAX_NOTES = 8;
+const QUEUE_FULL_ROWS = 2048;
+const HUES = [221, 268, 178];
+const FAULTS = ["failed", "hung", "unknown"];
+
+function h(tag, properties, ...children) {
+  if (typeof properties === "string") properties = { class: properties };
+  return { tag, properties, children: children.flat().filter((child) => child) };
+}
+
+const number = new Intl.NumberFormat("en-US").format;
+const plural = (count, noun) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
+const percent = (share) => `${Math.round(share * 100)}%`;
+const duration = (s) => (s >= 1 ? `${s.toFixed(1)} s` : `${Math.round(s * 1000)} ms`);
+const sum = (rows, read) => rows.reduce((total, row) => total + read(row), 0);
+const keyOf = (row) => `${row.generation} ${row.ring}`;
+const hue = (generation) => HUES[(generation + HUES.length - 1) % HUES.length];
+const chip = (kind, text) => h("span", `chip ${kind}`, text);
+const isDown = (ring) => ["serving", "draining"].includes(ring.state) && !ring.healthy;
+const isAtFault = (stage) => FAULTS.includes(stage.state);
+
+function view(status, choices) {
+  const rings = new Map(status.rings.map((ring) => [keyOf(ring), { ...ring, stages: [] }]));
+  for (const stage of status.stages) rings.get(keyOf(stage))?.stages.push(stage);
+  const all = [...rings.values()];
+  return [problems(status), figures(status, all), loads(status, all), ringList(all, choices), nodes(status)];
+}
+
+function problems({ problems }) {
+  if (!problems.length) return h("section", { id: "problems", class: "fine" }, "No problems");
+  const items = problems.map((problem) => h("li", {}, problem.text));
+  const rest = items.slice(MAX_PROBLEMS);
+  return h(
+    "section",
+    { id: "problems", class: problems.every((p) => p.kind === "stage_slow") ? "mild" : "grave" },
+    h("h2", {}, plural(problems.length, "problem")),
+    h("ul", {}, items.slice(0, MAX_PROBLEMS)),
+    rest.length && h("details", {}, h("summary", {}, `${number(rest.length)} more`), h("ul", {}, rest)),
+  );
+}
+
+function figures(status, rings) {
+  const figure = (name, value, of) =>
+    h("div", {}, h("dt", {}, name), h("dd", {}, value, of !== undefined && h("small", {}, ` / ${number(of)}`)));
+  const share = (name, rows, test) => figure(name, number(rows.filter(test).length), rows.length);
+  const role = (name) => status.nodes.filter((node) => node.role === name);
+  const running = sum(rings, (ring) => ring.running);
+  return h(
+    "dl",
+    "figures card",
+    figure("Sessions running", number(running)),
+    figure("Waiting", number(sum(rings, (ring) => ring.waiting))),
+    figure("Token gap", running ? duration(sum(rings, (ring) => ring.lap_s * ring.running) / running) : "–"),
+    share("Rings healthy", rings, (ring) => ring.healthy),
+    share("Stages ready", rings.flatMap((ring) => ring.stages), (stage) => stage.state === "ready"),
+    share("Hosts", role("agent"), (node) => node.connected),
+    share("Gateways", role("gateway"), (node) => node.connected),
+  );
+}
+
+function loads(status, rings) {
+  const live = status.loads.filter((load) => !["retired", "failed"].includes(load.state));
+  const cards = live.map((load) => loadCard(load, rings.filter((r) => r.generation === load.generation)));
+  return h(
+    "section",
+    { id: "loads" },
+    h("h2", {}, "Generations", status.progress && h("span", "progress", status.progress)),
+    h("div", "loads", cards.length ? cards : h("p", "quiet", "Nothing is loaded. ", h("code", {}, "ringserve load PLAN"), " starts a model.")),
+  );
+}
+
+function loadCard(load, rings) {
+  const counts = ["serving", "draining", "placing", "waiting"]
+    .map((state) => [state, rings.filter((ring) => ring.state === state).length])
+    .filter(([, count]) => count);
+  const placing = rings.filter((ring) => ring.state === "placing").flatMap((ring) => ring.stages);
+  const loaded = placing.filter((stage) => ["ready", "suspended"].includes(stage.state)).length;
+  const words = counts.map(([state, count]) => `${plural(count, "ring")} ${state}`);
+  if (placing.length) words.push(`${number(loaded)} of ${plural(placing.length, "stage")} loaded`);
+  words.push(plural(sum(rings, (ring) => ring.running), "session"));
+  return h(
+    "article",
+    { class: "load card", "--hue": hue(load.generation) },
+    h(
+      "h3",
+      {},
+      h("b", {}, `Generation ${load.generation}`),
+      chip("own", load.state),
+      load.share !== null && chip("own", `canary at ${+(load.share * 100).toFixed(2)}%`),
+      h("span", { class: "quiet", title: load.model }, [load.name, load.reason].filter(Boolean).join(" · ")),
+    ),
+    h("div", "meter", counts.map(([state, count]) => h("i", { class: state, "--size": count, "--done": loaded / (placing.length || 1) }))),
+    h("p", "quiet", words.join(" · ")),
+  );
+}
+
+function urgency(ring) {
+  if (isDown(ring) || ring.stages.some(isAtFault)) return 2;
+  return ring.stages.some((stage) => stage.slow) ? 1 : 0;
+}
+
+function ringList(rings, { filter, opened }) {
+  const matches = (name) => name.toLowerCase().includes(filter);
+  const found = rings.filter((ring) => matches(ring.ring) || ring.stages.some((stage) => matches(stage.host)));
+  // A ring that waits for its turn has nothing to draw, and its generation's card counts it.
+  const drawn = found.filter((ring) => ring.stages.length);
+  const byName = new Intl.Collator("en", { numeric: true }).compare;
+  drawn.sort((a, b) => urgency(b) - urgency(a) || byName(a.ring, b.ring) || a.generation - b.generation);
+  const few = sum(drawn, (ring) => ring.stages.length) <= FEW_STAGES;
+  const cards = drawn.map((ring, index) => {
+    const urgent = urgency(ring) > 0 && index < MAX_UNFOLDED && ring.stages.length <= FEW_STAGES;
+    return ringCard(ring, opened.get(keyOf(ring)) ?? (few || urgent), filter);
+  });
+  const key = (kind, text) => h("span", {}, h("i", kind), text);
+  return h(
+    "section",
+    { id: "rings" },
+    h("h2", {}, "Rings", h("span", "legend", key("busy", "busy share"), key("queued", "queued rows"), key("slow", "slow"), key("fault", "failed or silent"))),
+    h("div", "rings", cards.length ? cards : h("p", "quiet", filter ? "No ring or host has that name." : "None.")),
+  );
+}
+
+function ringCard(ring, open, filter) {
+  const hosts = [];
+  for (const stage of ring.stages) {
+    if (hosts.at(-1)?.[0].host !== stage.host) hosts.push([]);
+    hosts.at(-1).push(stage);
+  }
+  const wide = open || ring.stages.length > 24;
+  const fact = (value, name) => h("span", {}, h("b", {}, value), ` ${name}`);
+  const noted = ring.stages.filter((stage) => stage.error || (wide && !open && (stage.slow || isAtFault(stage))));
+  return h(
+    "article",
+    {
+      class: `ring card ${open ? "open" : "folded"} ${wide ? "wide" : ""} urgency-${urgency(ring)} ${ring.state}`,
+      "--hue": hue(ring.generation),
+    },
+    h(
+      "button",
+      { "data-ring": keyOf(ring), "aria-expanded": String(open) },
+      h("b", { class: "name", title: ring.ring }, ring.ring),
+      chip("own", `${wide ? "generation" : "gen"} ${ring.generation}`),
+      isDown(ring) ? chip("fault", "down") : (wide || ring.state !== "serving") && chip("", ring.state),
+      ring.drained && chip("", "drained"),
+      !open && urgency(ring) === 1 && chip("slow", "slow"),
+      h(
+        "span",
+        "facts",
+        wide
+          ? [fact(number(ring.running), "running"), fact(number(ring.waiting), "waiting"), fact(duration(ring.lap_s), "token gap"), fact(percent(ring.cache_used), "cache")]
+          : h("span", { title: "Sessions running" }, number(ring.running)),
+      ),
+    ),
+    h("div", "loop", h("ol", "hosts", hosts.map((stages) => hostBox(stages, open, filter))), open && h("span", "back", "◂ next tokens")),
+    noted.length && h("ul", "notes", noted.slice(0, MAX_NOTES).map((stage) => h("li", {}, describe(stage)))),
+  );
+}
+
+function hostBox(stages, open, filter) {
+  const { host, index } = stages[0];
+  const marked = filter && host.toLowerCase().includes(filter);
+  return h(
+    "li",
+    { class: `host ${marked ? "marked" : ""}`, "--size": stages.length },
+    open && h("h4", { title: host }, h("span", {}, host), index === 0 && h("small", {}, "head")),
+    h("div", "stages", stages.map((stage) => stageCell(stage, open))),
+  );
+}
+
+function describe(stage) {
+  const state = stage.state === "unknown" ? "host silent" : stage.state + (stage.slow ? ", slow" : "");
+  const work = stage.state === "ready" ? `, ${percent(stage.busy)} busy, ${plural(stage.queued_rows, "row")} queued` : "";
+  return `Stage ${stage.index} on ${stage.host}, layers ${stage.layers}: ${state}${work}${stage.error && `. ${stage.error}`}`;
+}
+
+function stageCell(stage, open) {
+  const ready = stage.state === "ready";
+  const kind = isAtFault(stage) ? "fault" : stage.slow ? "slow" : stage.state;
+  const properties = {
+    class: `stage ${kind}`,
+    title: describe(stage),
+    "--busy": ready ? Math.min(stage.busy, 1).toFixed(2) : 0,
+    "--queued": Math.min(stage.queued_rows / QUEUE_FULL_ROWS, 1).toFixed(2),
+  };
+  if (!open) return h("div", properties);
+  return h(
+    "div",
+    properties,
+    h("span", "layers", h("span", {}, stage.layers.replace("-", "–")), h("small", {}, stage.slow ? "slow" : `#${stage.index}`)),
+    ready ? h("b", {}, percent(stage.busy)) : h("b", "word", stage.state === "unknown" ? "silent" : stage.state),
+    h("span", "queue", ready && `${number(stage.queued_rows)} queued`),
+  );
+}
+
+function nodes(status) {
+  const odd = status.nodes.filter((node) => !node.connected || node.drained || node.version !== status.version);
+  const words = (node) =>
+    [!node.connected && "silent", node.drained && "drained", node.connected && node.version !== status.version && `runs ${node.version}`];
+  return h(
+    "section",
+    { id: "nodes" },
+    odd.length && h("h2", {}, "Nodes that differ"),
+    odd.map((node) => chip(node.connected || node.drained ? "" : "fault", `${node.role} ${node.name}: ${words(node).filter(Boolean).join(", ")}`)),
+  );
+}

@@ -1,0 +1,174 @@
+"""Serves the live page, the status that it draws, and the metrics.
+
+Everything needs a token, on loopback too. The page is one file with no data in it. It keeps its
+token in the tab's own storage, and not in a cookie, which every other port of the host would get.
+"""
+
+import asyncio
+import base64
+import hashlib
+import socket
+import ssl
+from collections.abc import Awaitable, Callable
+from importlib.resources import files
+from ipaddress import ip_address
+from pathlib import Path
+from typing import NoReturn
+from urllib.parse import parse_qs
+
+import msgspec
+
+from ringserve import clock
+from ringserve.api.errors import ApiError
+from ringserve.errors import RingserveError
+from ringserve.gateway.http import HEAD_S, Connection, Exchange
+from ringserve.gateway.metrics import CONTENT_TYPE
+from ringserve.monitor import metrics, tokens
+from ringserve.protocol.operator import Status
+
+MAX_CONNECTIONS = 128
+FRESH_S = 0.5
+"""However many readers there are, each reply is made at most once in this time."""
+PAGE, STATUS, METRICS = b"/", b"/status.json", b"/metrics"
+ALWAYS = (
+    b"Cache-Control: no-store\r\nReferrer-Policy: no-referrer\r\n"
+    b"X-Content-Type-Options: nosniff\r\n"
+)
+CHALLENGE = b"WWW-Authenticate: Bearer\r\n"
+TEXT = b"Content-Type: text/plain; charset=utf-8\r\n"
+
+Reply = tuple[int, bytes, bytes]
+"""Status, headers and body."""
+
+
+class Monitor:
+    def __init__(
+        self,
+        listener: socket.socket,
+        accepted: Callable[[], list[str]],
+        status: Callable[[], Awaitable[Status | None]],
+        certificate: Path | None = None,
+    ) -> None:
+        """`accepted` gives the tokens, and `status` gives None while there is no leader here."""
+        self._listener, self._accepted, self._status = listener, accepted, status
+        self._tls = _secure(listener, certificate)
+        self._page_headers, self._page = _assemble_page()
+        self._connections: dict[Connection, None] = {}
+        self._replies: dict[bytes, tuple[float, asyncio.Task[Reply]]] = {}
+
+    async def run(self) -> NoReturn:
+        server = await asyncio.get_running_loop().create_server(
+            lambda: Connection(self),
+            sock=self._listener,
+            ssl=self._tls,
+            ssl_handshake_timeout=HEAD_S if self._tls else None,
+        )
+        try:
+            while True:
+                await asyncio.sleep(1)
+                for connection in list(self._connections):
+                    connection.check_deadlines(clock.now())
+        finally:
+            server.close()
+            for connection in list(self._connections):
+                connection.transport.abort()
+
+    def opened(self, connection: Connection) -> None:
+        self._connections[connection] = None
+        if len(self._connections) > MAX_CONNECTIONS:
+            oldest = next(iter(self._connections))
+            del self._connections[oldest]
+            oldest.transport.abort()
+
+    def closed(self, connection: Connection) -> None:
+        self._connections.pop(connection, None)
+
+    def admit(self, connection: Connection, exchange: Exchange) -> None:
+        if exchange.method not in (b"GET", b"HEAD"):
+            raise ApiError("method_not_allowed", "only GET is served here")
+
+    def charge(self, exchange: Exchange, size: int) -> None:
+        raise ApiError("malformed_request", "a request here has no body")
+
+    def forget(self, exchange: Exchange) -> None:
+        """Nothing is charged."""
+
+    def resumed(self, connection: Connection) -> None:
+        """Nothing is streamed."""
+
+    def handle(self, connection: Connection, exchange: Exchange) -> None:
+        def respond(status: int, headers: bytes, body: bytes) -> None:
+            if connection in self._connections:
+                connection.respond(status, ALWAYS + headers, body)
+
+        path, _, query = exchange.target.partition(b"?")
+        scheme, _, offered = exchange.headers.get(b"authorization", b"").partition(b" ")
+        if scheme.lower() != b"bearer":
+            offered = parse_qs(query.decode("latin-1")).get("token", [""])[0].encode()
+        known = tokens.opens(offered.strip(), self._accepted())
+        if exchange.error:
+            respond(exchange.error.status, TEXT, f"{exchange.error}\n".encode())
+        elif path == PAGE:
+            challenge = b"" if known else CHALLENGE
+            respond(200 if known else 401, challenge + self._page_headers, self._page)
+        elif not known:
+            why = (
+                f"Send `Authorization: Bearer TOKEN`, with a line of the loader's {tokens.FILE}.\n"
+            )
+            respond(401, CHALLENGE + TEXT, why.encode())
+        elif path in (STATUS, METRICS):
+            self._reply(path).add_done_callback(
+                lambda made: None if made.cancelled() else respond(*made.result())
+            )
+        else:
+            respond(404, TEXT, b"This serves /, /status.json and /metrics.\n")
+
+    def _reply(self, path: bytes) -> asyncio.Task[Reply]:
+        made_at, task = self._replies.get(path, (0, None))
+        if task is None or (task.done() and clock.now() - made_at > FRESH_S):
+            task = asyncio.create_task(self._make(path))
+            self._replies[path] = clock.now(), task
+        return task
+
+    async def _make(self, path: bytes) -> Reply:
+        status = await self._status()
+        if path == METRICS:  # A thousand stages take longer than the loader's loop should wait.
+            page = await asyncio.to_thread(metrics.render, status)
+            return 200, b"Content-Type: %b\r\n" % CONTENT_TYPE, page
+        if status is None:
+            return 503, TEXT, b"No leading loader answers here.\n"
+        return 200, b"Content-Type: application/json\r\n", msgspec.json.encode(status)
+
+
+def _secure(listener: socket.socket, certificate: Path | None) -> ssl.SSLContext | None:
+    if certificate is None:
+        if not ip_address(listener.getsockname()[0]).is_loopback:
+            raise RingserveError(
+                "beyond loopback, --monitor needs --monitor-certificate, or its token would "
+                "travel in the clear; `ringserve page` shows the page on any operator's machine"
+            )
+        return None
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(certificate, password="")
+    except OSError as error:
+        raise RingserveError(
+            f"{certificate} must hold an unencrypted key and its certificates, in PEM: {error}"
+        ) from error
+    return context
+
+
+def _assemble_page() -> tuple[bytes, bytes]:
+    """The policy lets the page run its own script and style, and reach nothing but this server."""
+    folder = files("ringserve.monitor") / "page"
+    page = (folder / "index.html").read_bytes()
+    policy = b"default-src 'none'; connect-src 'self'; img-src data:; frame-ancestors 'none'; "
+    policy += b"form-action 'none'; base-uri 'none'"
+    for tag, names in (b"style", ["page.css"]), (b"script", ["view.js", "live.js"]):
+        text = b"".join((folder / name).read_bytes() for name in names)
+        page = page.replace(b"<%b>" % tag, b"<%b>%b" % (tag, text), 1)
+        policy += b"; %b-src 'sha256-%b'" % (tag, base64.b64encode(hashlib.sha256(text).digest()))
+    return (
+        b"Content-Type: text/html; charset=utf-8\r\nContent-Security-Policy: %b\r\n" % policy,
+        page,
+    )

@@ -1,0 +1,56 @@
+"""Made-up statuses, for states and sizes that would be slow to reach on a real cluster."""
+
+import random
+
+from msgspec.structs import replace
+
+from ringserve.protocol.operator import LoadRow, NodeRow, Problem, RingRow, StageRow, Status
+
+
+def fleet(rings, depth, *, reloading=0, trouble=False):
+    """Two stages a host. The first `reloading` rings are being placed in a second generation."""
+    rng, layers = random.Random(1), max(96 // depth, 1)
+    ring_rows, stages, hosts, problems = [], [], {}, []
+    places = [(7, n, "serving") for n in range(rings)] + [
+        (8, n, "placing") for n in range(reloading)
+    ]
+    for generation, number, state in places:
+        name, serving, busy = f"r{number}", state == "serving", rng.uniform(0.45, 0.85)
+        work = (rng.randint(600, 800), rng.randint(0, 9), 0.2, 0.15, 0.4) if serving else ()
+        ring_rows.append(RingRow(generation, name, state, serving, False, *work))
+        for index in range(depth):
+            host = f"h{(number * depth + index) // 2 + 1}"
+            hosts[host] = NodeRow("agent", host, "", True, "1.0")
+            span = f"{index * layers}-{(index + 1) * layers - 1}"
+            row = StageRow(
+                generation, name, index, host, span, rng.choice(["starting", "suspended"])
+            )
+            if serving:
+                queued = rng.choice([0, 0, 0, 64, 256])
+                row = replace(
+                    row, state="ready", busy=busy + rng.uniform(-0.1, 0.1), queued_rows=queued
+                )
+            stages.append(row)
+    if trouble:
+        slow, lost = stages[depth // 2 + 1], stages[rings * depth - 3]
+        stages[stages.index(slow)] = replace(slow, slow=True, busy=1, queued_rows=2048)
+        stages = [replace(s, state="unknown") if s.host == lost.host else s for s in stages]
+        hosts[lost.host] = replace(hosts[lost.host], connected=False)
+        ring_rows[rings - 1] = replace(ring_rows[rings - 1], healthy=False)
+        problems = [
+            Problem("host_silent", f"no contact with host {lost.host}"),
+            Problem("stage_slow", f"ring {slow.ring} stage {slow.index} is slow"),
+        ]
+    loads = [LoadRow(7, "serving", "tessaly-140b"), LoadRow(8, "placing", "tessaly-140b")]
+    return Status(
+        tuple(problems),
+        tuple(loads[: 2 if reloading else 1]),
+        tuple(ring_rows),
+        tuple(stages),
+        (*hosts.values(), NodeRow("gateway", "gw1", "", True, "1.0")),
+        "loader",
+        "1.0",
+        1,
+        8,
+        f"generation 8: placing {reloading} rings" if reloading else "",
+    )
