@@ -34,3 +34,15 @@ def pytest_runtest_makereport():
     if report.failed:
         report.sections += [(f"logs in {each.root}", each.logs()) for each in _running]
     return report
+
+
+def pytest_terminal_summary(terminalreporter):
+    """Print the figures that tests measured against an aim. No test fails for missing one."""
+    figures = sorted(
+        f"{report.nodeid.rpartition('::')[2]}: {name} = {value}"
+        for report in terminalreporter.stats.get("passed", [])
+        for name, value in report.user_properties
+    )
+    if figures:
+        terminalreporter.section("measured")
+        terminalreporter.line("\n".join(figures))

@@ -181,8 +181,14 @@ def test_a_fault_excuses_only_its_own_victim(honest):
     assert rules(honest | own) == set()
 
 
-def test_a_report_that_says_it_may_lack_rows_may_lack_them(honest):
-    assert rules(honest | {"usage": report(52, new=(8, 0), complete=False)}) == set()
+def test_a_report_may_lack_rows_only_if_it_says_so_and_no_disk_in_reach_has_them(honest):
+    lacking = honest | {"usage": report(52, new=(8, 0), complete=False)}
+    wipes = {host: Fault(15, 16, "wipe", "agent", host) for host in ("h1", "h2")}
+    assert rules(lacking | {"one": wipes["h2"]}) == {(5, "rows missing")}
+    assert rules(lacking | wipes) == set()
+    assert rules(lacking | {"ledger": Fault(20, 21, "old-disk", "loader", "loader")}) == set()
+    assert rules(lacking | {"silent": Fault(51.5, 53, "pause", "agent", "h2")}) == set()
+    assert rules(honest | wipes | {"usage": report(52, new=(8, 0))}) == {(5, "rows missing")}
 
 
 def test_a_load_that_never_told_its_number_explains_only_one_set_of_weights(models):

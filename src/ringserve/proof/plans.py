@@ -7,6 +7,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
+from ringserve.plan.expand import ring_toml
 from ringserve.plan.schema import Ring, Stage
 
 
@@ -42,14 +43,7 @@ def write_plan(
     lines = [f"name = {_value(name)}", f"model = {_value(str(model))}"]
     for table, settings in tables.items():
         lines += [f"[{table}]", *(f"{key} = {_value(value)}" for key, value in settings.items())]
-    for each in rings:
-        lines += ["[[rings]]", f"name = {_value(each.name)}", "stages = ["]
-        for stage in each.stages:
-            device = f", device = {_value(stage.device)}" if stage.device else ""
-            lines.append(
-                f'  {{ host = {_value(stage.host)}, layers = "{stage.layers_text}"{device} }},'
-            )
-        lines.append("]")
+    lines += map(ring_toml, rings)
     path.write_text("\n".join(lines) + "\n", encoding="utf-8")
     return PlanFile(path, name, model, tuple(rings))
 

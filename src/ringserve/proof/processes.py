@@ -6,7 +6,7 @@ inherit it, and unlike ancestry it survives the death of a parent, so orphans ar
 
 import os
 import threading
-from collections.abc import Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -47,14 +47,7 @@ class Family:
 
         All of them were alive at one instant, so a stage and its successor never look like twins.
         """
-        found = []
-        for process in self.members():
-            words = title(process).split()
-            if words[:2] == ["ringserve", "stage"] and len(words) == 5:
-                host = self._host(process, agents)
-                found.append(
-                    StageProcess(int(words[2]), words[3], int(words[4]), host, process.pid)
-                )
+        found = _stages(self.members(), lambda process: self._host(process, agents))
         return sorted(stage for stage in found if self._lives_here(stage.pid))
 
     def _host(self, process: psutil.Process, agents: Mapping[int, str]) -> str:
@@ -64,6 +57,25 @@ class Family:
                     if parent.pid in agents:
                         self._hosts[process] = agents[parent.pid]
         return self._hosts.get(process, "")
+
+
+def stages_on_this_machine(host: str) -> list[StageProcess]:
+    """For a machine that is one host of a real cluster."""
+    found = _stages(psutil.process_iter(), lambda process: host)
+    return sorted(stage for stage in found if os.path.exists(f"/proc/{stage.pid}/cwd"))
+
+
+def _stages(
+    processes: Iterable[psutil.Process], host: Callable[[psutil.Process], str]
+) -> list[StageProcess]:
+    found = []
+    for process in processes:
+        match title(process).split():
+            case "ringserve", "stage", generation, ring, index if (generation + index).isdecimal():
+                found.append(
+                    StageProcess(int(generation), ring, int(index), host(process), process.pid)
+                )
+    return found
 
 
 def title(process: psutil.Process) -> str:

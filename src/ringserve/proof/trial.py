@@ -5,11 +5,14 @@ from collections.abc import Sequence
 from random import Random
 
 from ringserve.proof.check import Verdict, check
-from ringserve.proof.local import LocalCluster
+from ringserve.proof.history import now
+from ringserve.proof.local import LocalCluster, wait_for
 from ringserve.proof.plans import PlanFile
+from ringserve.proof.processes import alive
 from ringserve.proof.traffic import Traffic
 from ringserve.proof.watch import Watch, settle, usage
 
+TRACEBACK = b"Traceback (most recent call last)"
 REQUESTS_ASKED = 4
 """How many single requests' usage is asked for, beside the totals."""
 
@@ -32,10 +35,21 @@ class Trial:
             path.write_text("".join(f"{t} = {json.dumps(k)}\n" for t, k in self.api_keys.items()))
             options = (*options, "--api-keys", path)
         cluster.up(plan, *options)
-        self._watch = Watch(cluster)
+        self._watch = Watch(cluster.stages, cluster.history)
         self.traffic = Traffic(
             cluster.gateways, plan.name, cluster.history, seed=seed, api_keys=self.api_keys
         )
+
+    def answers(self, count: int = 20, generation: int | None = None) -> None:
+        """Wait until this many requests that are sent from now on have been answered."""
+        since, exchanges = now(), self.traffic.exchanges
+        first = len(exchanges)
+
+        def enough() -> bool:
+            fresh = [e for e in exchanges[first:] if e.at > since and e.outcome == "complete"]
+            return sum(generation in (None, each.generation) for each in fresh) >= count
+
+        wait_for(enough, f"{count} answers from generation {generation or 'any'}")
 
     def conclude(self) -> Verdict:
         """With every fault healed: end the traffic, wait for rest, ask for usage, and judge."""
@@ -50,6 +64,15 @@ class Trial:
         for exchange in slowest + others:
             usage(self.cluster, exchange.completion)
         return check(self.cluster.events())
+
+    def crashes(self) -> list[str]:
+        """Nodes that died with no fault to blame, and logs that hold a traceback."""
+        cluster = self.cluster
+        dead = [node for node in cluster.nodes if not node.faults and not alive(node.process)]
+        logs = [log for log in sorted(cluster.root.rglob("*.log")) if TRACEBACK in log.read_bytes()]
+        return [f"{node.role} {node.name} died by itself" for node in dead] + [
+            f"{log} holds a traceback" for log in logs
+        ]
 
     def close(self) -> None:
         self.traffic.close()

@@ -2,6 +2,7 @@
 
 import threading
 from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
@@ -9,7 +10,16 @@ import msgspec
 import psutil
 
 from ringserve.errors import RingserveError
-from ringserve.proof.history import Processes, Resources, Settled, StageUsage, UsageReport, now
+from ringserve.proof.history import (
+    Event,
+    Processes,
+    Resources,
+    Settled,
+    StageProcess,
+    StageUsage,
+    UsageReport,
+    now,
+)
 from ringserve.proof.local import HANG_S, LocalCluster, wait_for
 
 LOOK_S = 0.05
@@ -18,8 +28,13 @@ LOOK_S = 0.05
 class Watch:
     """Lists the stages on a thread: at every change that it sees, and once a second."""
 
-    def __init__(self, cluster: LocalCluster) -> None:
-        self._cluster = cluster
+    def __init__(
+        self,
+        stages: Callable[[], list[StageProcess]],
+        history: list[Event],
+        hosts: tuple[str, ...] | None = None,
+    ) -> None:
+        self._stages, self._history, self._hosts = stages, history, hosts
         self._stop = threading.Event()
         self._thread = threading.Thread(target=self._run, daemon=True)
         self._thread.start()
@@ -31,9 +46,9 @@ class Watch:
     def _run(self) -> None:
         last = Processes(0, ())
         while not self._stop.wait(LOOK_S):
-            listing = Processes(now(), tuple(self._cluster.stages()))
+            listing = Processes(now(), tuple(self._stages()), self._hosts)
             if listing.stages != last.stages or listing.at > last.at + 1:
-                self._cluster.history.append(last := listing)
+                self._history.append(last := listing)
 
 
 def resources(cluster: LocalCluster) -> Resources:

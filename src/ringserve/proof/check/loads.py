@@ -50,12 +50,13 @@ def _unloads(facts: Facts, verdict: Verdict) -> None:
             verdict.convict(3, "unload failed", repr(unload.error[-300:]), unload)
             continue
         after = unload.ended_at + facts.slack.skew_s
-        listing = next((each for each in facts.lists if each.at > after), None)
-        for stage in listing.stages if listing else ():
-            confirmed = stage.host not in unload.unconfirmed_hosts
-            if listing and stage.generation == unload.generation and confirmed:
-                why = f"{stage} is left on a host that was not named as unconfirmed"
-                verdict.convict(3, "stage left by unload", why, unload, listing)
+        next_lists = {each.hosts: each for each in facts.lists[::-1] if each.at > after}
+        for listing in next_lists.values():
+            for stage in listing.stages:
+                confirmed = stage.host and stage.host not in unload.unconfirmed_hosts
+                if stage.generation == unload.generation and confirmed:
+                    why = f"{stage} is left on a host that was not named as unconfirmed"
+                    verdict.convict(3, "stage left by unload", why, unload, listing)
         for first, *_ in facts.requests if not unload.unconfirmed_hosts else ():
             if first.generation == unload.generation and first.at > after and first.chunks:
                 why = f"generation {unload.generation} answered a request sent after its unload"

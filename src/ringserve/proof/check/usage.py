@@ -10,8 +10,12 @@ from itertools import pairwise
 
 from ringserve.proof.check.facts import Facts
 from ringserve.proof.check.verdict import Verdict
-from ringserve.proof.history import Exchange, UsageReport
+from ringserve.proof.history import Exchange, Settled, UsageReport
 from ringserve.proof.oracle import max_tokens
+
+DISK_LOSSES = ("wipe", "old-disk", "power-loss")
+REPORTED_S = 60
+"""A request's rows are taken to be in the ledger this long after its end."""
 
 
 @dataclass(frozen=True)
@@ -62,7 +66,9 @@ def _check_report(
         shares = [s for s in shares if any(e.completion == report.completion for e in s.request)]
     shares = [share for share in shares if share.request[0].at < report.ended_at + skew_s]
     ended = [s for s in shares if max(e.ended_at for e in s.request) + skew_s < report.at]
-    least = sum(share.least for share in ended) if report.complete else 0
+    if not report.complete:
+        ended = _on_some_disk(facts, generation, ended) if _at_rest(facts, report) else []
+    least = sum(share.least for share in ended)
     repeats = any(each.repeated_rows for each in report.stages if each.generation == generation)
     most = sum(share.most if repeats else share.most_in_one_attempt for share in shares)
     rows = rows_by_layer(report, generation)
@@ -80,6 +86,33 @@ def _check_report(
             rule = "rows missing" if counted < least else "rows counted twice"
             verdict.convict(5, rule, why, *requests, report)
             return
+
+
+def _at_rest(facts: Facts, report: UsageReport) -> bool:
+    """Whether every host could be asked."""
+    settled = [each.at for each in facts.all(Settled) if each.at <= report.at]
+    return bool(settled) and not any(
+        fault.at < report.ended_at and fault.ended_at > settled[-1] for fault in facts.faults
+    )
+
+
+def _on_some_disk(facts: Facts, generation: int, shares: list[_Share]) -> list[_Share]:
+    """The requests whose rows even a report that may lack some must have.
+
+    Every host of a ring records a delivered token's rows, so only the loss of all their disks, or
+    of the ledger's, can lose them.
+    """
+    load = facts.first_load.get(generation)
+    losses = [fault for fault in facts.faults if fault.kind in DISK_LOSSES]
+    ledger_lost_at = max((f.ended_at for f in losses if f.role in ("loader", "store")), default=0)
+
+    def kept(share: _Share) -> bool:
+        start, end = share.request[0].at, share.request[-1].ended_at + REPORTED_S
+        lost = {fault.name for fault in losses if fault.at < end and fault.ended_at > start}
+        rings = load.rings if load else ()
+        return start > ledger_lost_at and not any(lost.issuperset(ring.hosts) for ring in rings)
+
+    return [share for share in shares if kept(share)]
 
 
 def _shares(facts: Facts, generation: int) -> list[_Share]:

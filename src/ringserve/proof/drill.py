@@ -1,0 +1,178 @@
+"""Random faults against a throw-away cluster that is built from an operator's plan."""
+
+import signal
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from random import Random
+
+import msgspec
+
+from ringserve.backends.interface import Pin
+from ringserve.backends.registry import backend_named
+from ringserve.backends.stand_in.weights import MODEL_TYPE
+from ringserve.plan.schema import Plan, Ring
+from ringserve.proof.history import Fault, now
+from ringserve.proof.local import HANG_S, LocalCluster
+from ringserve.proof.mix import Mix
+from ringserve.proof.plans import PlanFile
+from ringserve.proof.schedule import Strike, draw
+from ringserve.proof.trial import Trial
+from ringserve.proof.watch import resources, settle
+
+SPARE = "drill-spare"
+MODELS = 3
+"""A stand-in's reloads go round this many sets of weights. Other models reload their own."""
+RESOURCES_S = 2.0
+TENANTS = ("north", "south", "west")
+
+
+class Drill:
+    def __init__(
+        self, cluster: LocalCluster, plan: Plan, pin: Pin, seed: int, options: Sequence[object]
+    ) -> None:
+        """Bring the cluster up, with these options for `ringserve up`."""
+        self.cluster, self._plan, self._pin, self._seed = cluster, plan, pin, seed
+        self.reached: Counter[str] = Counter()
+        """The faults that were injected while requests were in flight, by kind."""
+        self._models = [Path(plan.model)]
+        if pin.backend == MODEL_TYPE:
+            self._models += [cluster.model(1000 + n, pin.layers) for n in range(1, MODELS)]
+        self._first = self._write(plan.rings, self._models[0], plan.reload.strategy)
+        self._load_s = HANG_S + len(plan.rings) * (plan.reload.drain_s + 2 * pin.load_s)
+        self.trial = Trial(
+            cluster, self._first, "--spare-hosts", SPARE, *options, tenants=TENANTS, seed=seed
+        )
+        self._disks = {node.name: cluster.copy_disk(node) for node in cluster.nodes}
+        self._slowed: set[str] = set()
+        self._stop = threading.Event()
+
+    def run(
+        self,
+        seconds: float,
+        gap_s: float,
+        kinds: Sequence[str],
+        clients: int,
+        tell: Callable[[float, Strike], None],
+    ) -> None:
+        """Strike for that long, heal everything, and wait for the cluster to converge by itself."""
+        cluster = self.cluster
+        victims = {
+            role: [node.name for node in cluster.role(role)]
+            for role in ("agent", "gateway", "loader")
+        }
+        victims["agent"] += [stage.host for ring in self._plan.rings for stage in ring.stages]
+        victims["place"] = [
+            f"{ring.name}/{index}" for ring in self._plan.rings for index in range(len(ring.stages))
+        ]
+        kinds = [kind for kind in kinds if kind != "slow" or self._pin.can_slow]
+        waiting = draw(self._seed, seconds, gap_s, kinds, victims)[::-1]
+        self.trial.traffic.start_clients(clients, Mix())
+        began_at, sampled_at = now(), 0.0
+        running: list[tuple[Strike, Future[None]]] = []
+        pool = ThreadPoolExecutor(64)
+        try:
+            while waiting or running or now() < began_at + seconds:
+                for ended in [each for each in running if each[1].done()]:
+                    running.remove(ended)
+                    ended[1].result()
+                due = waiting[-1] if waiting and now() >= began_at + waiting[-1].at_s else None
+                if due and not any(due.victim == each.victim != "" for each, _ in running):
+                    tell(now() - began_at, due)
+                    running.append((due, pool.submit(self._strike, waiting.pop())))
+                if now() > sampled_at + RESOURCES_S:
+                    cluster.history.append(sample := resources(cluster))
+                    sampled_at = sample.at
+                time.sleep(0.02)
+        finally:
+            self._stop.set()
+            pool.shutdown(wait=False, cancel_futures=True)
+        for place in sorted(self._slowed):  # A loader with an old disk may have brought one back.
+            self._slow(place, 1)
+        settle(cluster, self._load_s)
+        # Whatever the faults left, the operator's own plan must load and answer.
+        cluster.load(self._first, within_s=self._load_s)
+        self.trial.answers(clients)
+
+    def _write(self, rings: Sequence[Ring], model: Path, strategy: str) -> PlanFile:
+        plan = self._plan
+        tables = {
+            "reload": msgspec.structs.asdict(plan.reload) | {"strategy": strategy},
+            "limits": msgspec.structs.asdict(plan.limits),
+            backend_named(self._pin.backend).settings_table: plan.settings,
+        }
+        return self.cluster.plan(*rings, model=model, name=plan.name, **tables)
+
+    def _strike(self, strike: Strike) -> None:
+        cluster, victim = self.cluster, strike.victim
+        what, _, whom = strike.kind.rpartition("-")
+        under_load = bool(self.trial.traffic.calls)
+        if whom == "stage":
+            stages = [stage for stage in cluster.stages() if stage.host == victim]
+            if not stages:
+                return
+            stage = stages[strike.choice % len(stages)]
+            cluster.signal_stage(stage, signal.SIGKILL if what == "kill" else signal.SIGSTOP)
+            self._stop.wait(strike.lasts_s)
+            if what == "pause":
+                cluster.signal_stage(stage, signal.SIGCONT)
+        elif what == "pause":
+            with cluster.paused(victim):
+                self._stop.wait(strike.lasts_s)
+        elif victim and what:
+            self._restart(strike, what, whole_host=whom == "host")
+        elif strike.kind == "slow":
+            at = now()
+            self._slow(victim, 5)
+            self._stop.wait(strike.lasts_s)
+            self._slow(victim, 1)
+            cluster.history.append(Fault(at, now(), "slow", "stage", victim))
+        else:
+            self._reload(strike)
+        self.reached[strike.kind] += under_load
+
+    def _restart(self, strike: Strike, what: str, *, whole_host: bool) -> None:
+        cluster, victim = self.cluster, strike.victim
+        cluster.kill(victim, whole_host=whole_host)
+        old_disk = self._disks[victim]
+        if strike.choice % 2:
+            self._disks[victim] = cluster.copy_disk(victim)
+        if what != "kill":
+            cluster.wipe(victim, old_disk if what == "old-disk" else None)
+        if not self._stop.wait(strike.lasts_s):
+            cluster.restart(victim)
+
+    def _slow(self, place: str, factor: float) -> None:
+        ring, _, index = place.rpartition("/")
+        self._slowed.add(place)
+        # It is refused while no load holds the place.
+        self.cluster.run("slow", "--ring", ring, "--stage", index, "--factor", factor, check=False)
+
+    def _reload(self, strike: Strike) -> None:
+        """Load other weights, at times by the other strategy, or with one host replaced."""
+        cluster, random = self.cluster, Random(strike.choice)
+        if strike.kind == "unload":
+            loads = cluster.json("status")["loads"]
+            live = [each["generation"] for each in loads if each["state"] != "retired"]
+            cluster.unload(random.choice(live[-2:] or [loads[-1]["generation"]]))
+            self._stop.wait(min(strike.lasts_s, 2))
+        rings = self._plan.rings
+        if random.random() < 0.4:
+            rings = _moved(rings, random.choice([host for ring in rings for host in ring.hosts]))
+        own = self._plan.reload.strategy
+        plan = self._write(
+            rings, random.choice(self._models), random.choice([own, own, "overlap", "swap"])
+        )
+        if not self._stop.is_set():
+            cluster.load(plan, "--force", check=False, within_s=self._load_s)
+
+
+def _moved(rings: Sequence[Ring], host: str) -> tuple[Ring, ...]:
+    replace = msgspec.structs.replace
+    return tuple(
+        Ring(ring.name, tuple(replace(s, host=SPARE) if s.host == host else s for s in ring.stages))
+        for ring in rings
+    )

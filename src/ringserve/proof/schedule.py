@@ -1,0 +1,62 @@
+"""A drill's faults, drawn from a seed before it starts."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from random import Random
+
+KINDS = {
+    "kill-stage": ("agent", 2),
+    "pause-stage": ("agent", 1),
+    "kill-agent": ("agent", 1),
+    "kill-host": ("agent", 1),
+    "pause-host": ("agent", 3),
+    "wipe-host": ("agent", 1),
+    "old-disk-host": ("agent", 1),
+    "slow": ("place", 1),
+    "kill-gateway": ("gateway", 1),
+    "pause-gateway": ("gateway", 1),
+    "wipe-gateway": ("gateway", 1),
+    "kill-loader": ("loader", 2),
+    "pause-loader": ("loader", 1),
+    "old-disk-loader": ("loader", 1),
+    "reload": ("", 4),
+    "unload": ("", 1),
+}
+"""Each kind's victim, and how often it comes up in one round of all kinds."""
+AT_ONCE = 3
+LENGTHS_S = (0.2, 1, 2, 3, 5, 8, 20)
+"""How long a fault may last: on both sides of the lease, and of the loader's patience."""
+
+
+@dataclass(frozen=True)
+class Strike:
+    at_s: float
+    lasts_s: float
+    kind: str
+    victim: str
+    choice: int
+    """Decides whatever depends on the cluster's state, such as which of a host's stages."""
+
+
+def draw(
+    seed: int, seconds: float, gap_s: float, kinds: Sequence[str], victims: Mapping[str, list[str]]
+) -> list[Strike]:
+    """Kinds are dealt like cards, so even a short drill meets many. No victim has two at once."""
+    random = Random(seed)
+    strikes: list[Strike] = []
+    deck: list[str] = []
+    at_s = gap_s
+    while at_s < seconds:
+        if not deck:
+            deck = [kind for kind in kinds for _ in range(KINDS[kind][1])]
+            random.shuffle(deck)
+        role = KINDS[deck[-1]][0]
+        busy = [each.victim for each in strikes if each.victim and each.at_s + each.lasts_s >= at_s]
+        free = [name for name in victims[role] if name not in busy] if role else [""]
+        if free and len(busy) < AT_ONCE:
+            lasts_s = min(random.choice(LENGTHS_S), seconds - at_s)
+            lasts_s *= deck[-1] != "kill-stage"
+            victim = random.choice(free)
+            strikes.append(Strike(at_s, lasts_s, deck.pop(), victim, random.getrandbits(32)))
+        at_s += random.expovariate(1 / gap_s)
+    return strikes
