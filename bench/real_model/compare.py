@@ -6,11 +6,11 @@ a busy machine slows them alike. `same` counts the answers that equal the refere
 """
 
 import argparse
-import functools
 import os
 import tempfile
 from contextlib import ExitStack
 from pathlib import Path
+from pydoc_data.topics import topics
 from random import Random
 from statistics import median
 
@@ -41,6 +41,14 @@ def parse_arguments():
     args = parser.parse_args()
     args.model = resolve_model("HuggingFaceTB/SmolLM2-135M-Instruct", Path(__file__).parent)
     return args
+
+
+def prompts_from(tokenizer, random, length):
+    """Passages of Python's manual, each after a random token that defeats prefix caches."""
+    manual = tokenizer.text(" ".join(" ".join(topics.values()).split())).tolist()
+    for first in random.sample(range(300, 20_000), 10_000):
+        start = random.randrange(len(manual) - length)
+        yield [first, *manual[start : start + length - 1]]
 
 
 def figures(answers, tokens):
@@ -79,9 +87,7 @@ def main():
     # The client keeps off the systems' cores, if there are others.
     os.sched_setaffinity(0, os.sched_getaffinity(0) - set(args.cores) or args.cores)
     reference = Reference(args.model)
-    new_prompt = functools.partial(
-        Random(args.seed).choices, range(300, 20_000), k=args.prompt_tokens
-    )
+    new_prompt = prompts_from(reference.tokenizer, Random(args.seed), args.prompt_tokens).__next__
     print(f"seed {args.seed}, cores {args.cores}, load {os.getloadavg()[0]:.1f}")
     print("| system | streams | tokens/s | first token, ms | gap, ms | same |")
     with ExitStack() as stack:

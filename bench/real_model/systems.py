@@ -128,7 +128,8 @@ def over_http(url, prompts, tokens):
         body |= {"ignore_eos": True, "stream": True, "stream_options": {"include_usage": True}}
         times, text, usage = [], "", None
         async with client.stream("POST", f"{url}/v1/completions", json=body) as response:
-            response.raise_for_status()
+            if response.is_error:
+                raise SystemExit(f"{response.headers.get('server')}: {await response.aread()}")
             async for line in response.aiter_lines():
                 if line.startswith("data: {"):
                     chunk = json.loads(line[6:])
