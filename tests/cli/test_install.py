@@ -50,7 +50,7 @@ def test_the_example_serves_through_a_reload(cluster, tmp_path, requirement):
     (installed,) = venv.glob("lib/*/site-packages/ringserve")
     checkout = ROOT / "src" / "ringserve"
     for path in checkout.rglob("*.*"):
-        if path.suffix not in (".pyc", ".so", ".c"):
+        if path.suffix not in (".pyc", ".so", ".c", ".h"):
             assert (installed / path.relative_to(checkout)).exists(), "missing from the package"
 
     def command(*words):

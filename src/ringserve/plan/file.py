@@ -40,11 +40,17 @@ def read_file(path: Path) -> str:
 
 def read_plan(path: Path) -> tuple[Plan, Pin]:
     with naming(path):
-        written = parse_plan(parse_toml(read_file(path)))
+        document = parse_toml(read_file(path))
+        written = parse_plan(document)
         folder = resolve_model(written.model, path.absolute().parent)
         backend = backend_for(folder)
         settings = own_settings(written.settings, backend.settings_table)
         plan = replace(written, model=str(folder), settings=settings)
         pin = backend.pin(folder, settings)
         check_depth(plan, pin.layers)
+    if pin.cache_rows and "cache_rows" not in document.get("limits", {}):
+        # The default suits the stand-in. With a real model's rows it would outgrow a host's memory.
+        longest = min(plan.limits.context_tokens, pin.context_tokens or plan.limits.context_tokens)
+        rows = max(longest, min(plan.limits.cache_rows, pin.cache_rows))
+        plan = replace(plan, limits=replace(plan.limits, cache_rows=rows))
     return plan, pin
