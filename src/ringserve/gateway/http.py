@@ -17,6 +17,7 @@ import httptools
 from ringserve import clock
 from ringserve.api.errors import ApiError
 from ringserve.api.request import MAX_BODY_BYTES
+from ringserve.gateway.output import Flusher, Output
 
 MAX_HEAD_BYTES = 32 << 10
 MAX_HEADERS = 128
@@ -63,8 +64,8 @@ class Site(Protocol):
 class Connection(asyncio.Protocol):
     transport: asyncio.Transport
 
-    def __init__(self, site: Site) -> None:
-        self._site = site
+    def __init__(self, site: Site, flusher: Flusher) -> None:
+        self._site, self._flusher = site, flusher
         self._parser = httptools.HttpRequestParser(self)
         self._reading: Exchange | None = None
         self._queue: deque[Exchange] = deque()
@@ -83,7 +84,7 @@ class Connection(asyncio.Protocol):
 
     @property
     def unsent(self) -> bool:
-        return self.transport.get_write_buffer_size() > 0
+        return bool(self._output.data or self.transport.get_write_buffer_size())
 
     def check_deadlines(self, now: float) -> None:
         if now > self._write_by:
@@ -116,8 +117,9 @@ class Connection(asyncio.Protocol):
         self._write(self._head(200, headers))
 
     def stream(self, data: bytes) -> None:
-        if not self.transport.is_closing():
-            self.transport.write(b"%x\r\n%b\r\n" % (len(data), data) if self._chunked else data)
+        if self._chunked:
+            data = b"%x\r\n%b\r\n" % (len(data), data)
+        self._flusher.stream(self._output, data)
 
     def end_stream(self, data: bytes) -> None:
         if self._chunked:
@@ -137,8 +139,7 @@ class Connection(asyncio.Protocol):
         return b"%b%b\r\n" % (_STATUS_LINES[status], headers)
 
     def _write(self, data: bytes) -> None:
-        if not self.transport.is_closing():
-            self.transport.write(data)
+        self._flusher.write(self._output, data)
 
     def _reset_on_close(self, reset: bool) -> None:
         if not self.transport.is_closing():
@@ -150,6 +151,7 @@ class Connection(asyncio.Protocol):
         self._site.forget(exchange)
         self._answering = False
         if self.last_response:
+            self._output.flush()
             unread = self._deaf or not self.idle
             self._drop_requests()
             if unread:
@@ -166,6 +168,7 @@ class Connection(asyncio.Protocol):
 
     def _close(self) -> None:
         self._read_by, self._write_by = NEVER, min(self._write_by, clock.now() + UNREAD_S)
+        self._output.flush()
         self.transport.close()
 
     def _advance(self) -> None:
@@ -191,6 +194,7 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        self._output = Output(self.transport)
         self.transport.set_write_buffer_limits(UNSENT_BYTES)
         self._read_by = clock.now() + IDLE_S
         self._site.opened(self)

@@ -10,6 +10,7 @@ from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -35,6 +36,7 @@ from ringserve.gateway.instructions import (
     Tokenize,
     ToLoader,
 )
+from ringserve.gateway.output import Flusher
 from ringserve.gateway.site import Site
 from ringserve.gateway.tenants import ApiKeys
 from ringserve.node import raise_file_limit
@@ -93,7 +95,7 @@ class Shell:
         tune(settings.listener)
         settings.listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
         server = await loop.create_server(
-            lambda: Connection(self._site),
+            partial(Connection, self._site, Flusher()),
             sock=settings.listener,
             backlog=4096,
             ssl=settings.tls,

@@ -1,0 +1,69 @@
+"""Decides when bytes for a client reach its socket.
+
+A send costs more than all else that is done for a token, so sends are what a busy gateway saves.
+Output goes at the end of the event loop's turn: a gateway that has fallen behind reads several of a
+stream's tokens in one turn, and gets cheaper just when it must catch up. Past `BUSY_EVENTS_PER_S`,
+a stream is also sent to only once in `HOLD_S`. Its first and last tokens never wait.
+"""
+
+import asyncio
+
+from ringserve import clock
+
+BUSY_EVENTS_PER_S = 10_000
+HOLD_S = 0.05
+RATE_WINDOW_S = 0.5
+
+
+class Output:
+    __slots__ = ("data", "sent_at", "transport")
+
+    def __init__(self, transport: asyncio.Transport) -> None:
+        self.transport, self.data, self.sent_at = transport, b"", 0.0
+
+    def flush(self) -> None:
+        data, self.data = self.data, b""
+        if data and not self.transport.is_closing():
+            self.transport.write(data)
+
+
+class Flusher:
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._soon: list[Output] = []
+        self._later: list[Output] = []
+        self._events, self._counted_from = 0, clock.now()
+        self._busy = False
+
+    def write(self, output: Output, data: bytes) -> None:
+        output.data += data
+        self._send_soon(output)
+
+    def stream(self, output: Output, data: bytes) -> None:
+        """Write something that may wait a moment."""
+        self._events += 1
+        if output.data:
+            output.data += data
+            return
+        output.data = data
+        if self._busy and clock.now() - output.sent_at < HOLD_S:
+            if not self._later:
+                self._loop.call_later(HOLD_S, self._flush, self._later)
+            self._later.append(output)
+        else:
+            self._send_soon(output)
+
+    def _send_soon(self, output: Output) -> None:
+        if not self._soon:
+            self._loop.call_soon(self._flush, self._soon)
+        self._soon.append(output)
+
+    def _flush(self, outputs: list[Output]) -> None:
+        now = clock.now()
+        for output in outputs:
+            output.sent_at = now
+            output.flush()
+        outputs.clear()
+        if (elapsed_s := now - self._counted_from) >= RATE_WINDOW_S:
+            self._busy = self._events > BUSY_EVENTS_PER_S * elapsed_s
+            self._events, self._counted_from = 0, now
