@@ -38,6 +38,8 @@ def prepare(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes)
             tokens = tokenizer.ids(ask.prompt)
     except PromptError as error:
         raise ApiError("invalid_value", str(error), param=field) from None
+    except Exception as error:  # One prompt that trips a library must not stop every stream.
+        raise ApiError("internal_error", f"the tokenizer failed: {type(error).__name__}") from None
     if not len(tokens):
         raise ApiError("invalid_value", f"`{field}` has no tokens", param=field)
     max_tokens = ask.max_tokens or max(1, ask.min_tokens, context_tokens - len(tokens))

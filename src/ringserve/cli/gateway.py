@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import socket
 import ssl
 from ipaddress import ip_address
 from pathlib import Path
@@ -12,7 +13,7 @@ from ringserve.errors import RingserveError
 from ringserve.gateway.shell import Settings, Shell
 from ringserve.gateway.tenants import ApiKeys
 from ringserve.node import run_node
-from ringserve.protocol.handshake import Identity
+from ringserve.protocol.handshake import Identity, split_address
 from ringserve.protocol.link import advertised, bind
 
 
@@ -45,9 +46,9 @@ def run(args: argparse.Namespace) -> None:
     identity.cluster.tls("gateway", server=False)  # A missing credential is an error now.
     keys = ApiKeys(args.api_keys) if args.api_keys else None
     tls = _https(args.tls_cert, args.tls_key)
+    if keys is None and not _is_loopback(args.listen):
+        raise RingserveError(f"{args.listen} is beyond loopback, so it needs --api-keys FILE")
     with bind(args.listen) as listener:
-        if keys is None and not ip_address(listener.getsockname()[0]).is_loopback:
-            raise RingserveError(f"{args.listen} is beyond loopback, so it needs --api-keys FILE")
         address = f"{'https' if tls else 'http'}://{advertised(listener, args.advertise)}"
         settings = Settings(listener, address, keys, tls, args.model_root, args.grace_s)
 
@@ -55,6 +56,14 @@ def run(args: argparse.Namespace) -> None:
             await Shell(identity, settings).run(stop)
 
         run_node(identity, main)
+
+
+def _is_loopback(address: str) -> bool:
+    try:
+        found = socket.getaddrinfo(*split_address(address))
+    except (OSError, UnicodeError) as error:
+        raise RingserveError(f"cannot listen on {address}: {error}") from error
+    return all(ip_address(each[4][0]).is_loopback for each in found)
 
 
 def _https(certificate: Path | None, key: Path | None) -> ssl.SSLContext | None:

@@ -89,12 +89,14 @@ class Answers:
     def tokenized(self, now: float, client: int, load_id: int, result: Prompt | ApiError) -> None:
         if request := self.requests.get(client):
             request.tokenizing = False
-            if isinstance(result, ApiError):
-                self.fail(request, result)
-                return
-            request.prompts[load_id] = result
-            if client in self.waiting:
+            if isinstance(result, Prompt):
+                request.prompts[load_id] = result
+            if client not in self.waiting or (request.ring and request.ring.healthy):
+                return  # Its own ring has come back meanwhile.
+            if isinstance(result, Prompt):
                 self._place(now, request)
+            else:
+                self.fail(request, result)
 
     def tokens(self, now: float, message: Tokens) -> None:
         sessions, tally, ring_id = self._sessions, self._tally, message.ring

@@ -26,7 +26,7 @@ HEAD_S = 10.0
 BODY_S = 30.0
 IDLE_S = 75.0
 """Longer than a load balancer's usual 60 s, so that it is the one to close an idle connection."""
-UNREAD_S = 30.0
+UNREAD_S = 60.0
 """How long a client may read nothing once its buffers are full."""
 LINGER_S = 5.0
 """Closing on a client that is still sending would reset the connection and lose the response."""
@@ -41,6 +41,7 @@ class Exchange:
     method: bytes = b""
     target: bytes = b""
     headers: dict[bytes, bytes] = field(default_factory=dict)
+    head_bytes: int = 0
     body: bytearray = field(default_factory=bytearray)
     keep_alive: bool = False
     http_1_0: bool = False
@@ -71,7 +72,7 @@ class Connection(asyncio.Protocol):
         self._queue: deque[Exchange] = deque()
         """Requests that are read. The first is being answered, if `_answering`."""
         self._answering = self._in_head = self._deaf = self._upgrading = self._chunked = False
-        self._head_bytes = self._unparsed_bytes = 0
+        self._unparsed_bytes = 0
         self._read_by = self._write_by = NEVER
         self.last_response = False
         """Close after the response in progress, or else the next."""
@@ -187,6 +188,7 @@ class Connection(asyncio.Protocol):
         if not self._deaf:
             exchange, self._reading, self._deaf = self._reading or Exchange(), None, True
             exchange.error, exchange.keep_alive = error, False
+            self._parser = httptools.HttpRequestParser(self)  # Frees what the old one gathered.
             self._queue.append(exchange)
             self._advance()
 
@@ -217,19 +219,28 @@ class Connection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         if self._deaf:
             return
-        # The parser gathers an unfinished header with no limit of its own.
-        self._unparsed_bytes += len(data)
         try:
-            self._feed(data)
+            # In pieces, since the parser gathers an unfinished header with no limit of its own.
+            for start in range(0, len(data), MAX_HEAD_BYTES):
+                piece = data[start : start + MAX_HEAD_BYTES]
+                self._unparsed_bytes += len(piece)
+                self._feed(piece)
+                if self._unparsed_bytes > MAX_HEAD_BYTES:
+                    raise _head_too_large()
+                if self._in_head and self._reading:
+                    self._site.charge(self._reading, len(piece))
+        except ApiError as error:
+            self.refuse(error.with_traceback(None))
         except httptools.HttpParserCallbackError as error:
             if not isinstance(error.__context__, ApiError):
                 raise
             self.refuse(error.__context__.with_traceback(None))
         except httptools.HttpParserError as error:
             self.refuse(ApiError("malformed_request", f"this is not valid HTTP: {error}"))
-        if self._unparsed_bytes > MAX_HEAD_BYTES:
-            self.refuse(_head_too_large())
         self._advance()
+
+    def eof_received(self) -> None:
+        self._output.flush()
 
     def _feed(self, data: bytes) -> None:
         while True:
@@ -251,26 +262,21 @@ class Connection(asyncio.Protocol):
 
     def on_message_begin(self) -> None:
         if not self._upgrading:
-            self._reading, self._in_head, self._head_bytes = Exchange(), True, 0
+            self._reading, self._in_head = Exchange(), True
             self._unparsed_bytes, self._read_by = 0, clock.now() + HEAD_S
 
     def on_url(self, url: bytes) -> None:
         if self._in_head and self._reading:
             self._reading.target += url
-            self._count_head(len(url))
+            _count_head(self._reading, len(url))
 
     def on_header(self, name: bytes, value: bytes) -> None:
         if self._in_head and self._reading:
-            self._count_head(len(name) + len(value) + 4)
+            _count_head(self._reading, len(name) + len(value) + 4)
             headers, name = self._reading.headers, name.lower()
             headers[name] = b"%b, %b" % (headers[name], value) if name in headers else value
             if len(headers) > MAX_HEADERS:
                 raise _head_too_large()
-
-    def _count_head(self, size: int) -> None:
-        self._head_bytes += size
-        if self._head_bytes > MAX_HEAD_BYTES:
-            raise _head_too_large()
 
     def on_headers_complete(self) -> None:
         exchange, parser = self._reading, self._parser
@@ -283,7 +289,7 @@ class Connection(asyncio.Protocol):
         if len(self._queue) >= MAX_PIPELINED:
             raise ApiError("overloaded", f"over {MAX_PIPELINED} requests wait on one connection")
         self._site.admit(self, exchange)
-        if int(exchange.headers.get(b"content-length", 0)) > MAX_BODY_BYTES:
+        if float(exchange.headers.get(b"content-length", 0)) > MAX_BODY_BYTES:
             raise _body_too_large()
         expects = exchange.headers.get(b"expect", b"").lower() == b"100-continue"
         if expects and not exchange.http_1_0 and not self._queue:
@@ -294,13 +300,19 @@ class Connection(asyncio.Protocol):
             self._unparsed_bytes = 0
             if len(exchange.body) + len(body) > MAX_BODY_BYTES:
                 raise _body_too_large()
-            self._site.charge(exchange, len(body))
+            self._site.charge(exchange, 2 * len(body))  # It is held as text and as token ids.
             exchange.body += body
 
     def on_message_complete(self) -> None:
         if self._reading and not self._upgrading:
             self._queue.append(self._reading)
             self._reading, self._unparsed_bytes = None, 0
+
+
+def _count_head(exchange: Exchange, size: int) -> None:
+    exchange.head_bytes += size
+    if exchange.head_bytes > MAX_HEAD_BYTES:
+        raise _head_too_large()
 
 
 def _head_too_large() -> ApiError:

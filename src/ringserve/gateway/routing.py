@@ -63,11 +63,13 @@ class Router:
     def __init__(self, rings: Rings) -> None:
         self._rings = rings
         self._pools: dict[tuple[int | None, str | None], Pool] = {}
+        self._names: list[str] | None = None
         self._memory: OrderedDict[int, tuple[RingId, int]] = OrderedDict()
 
     def reset(self) -> None:
         """Call whenever a ring's state or health has changed."""
         self._pools.clear()
+        self._names = None
 
     @property
     def can_answer(self) -> bool:
@@ -136,13 +138,14 @@ class Router:
                 pool = self._generation_pool(generation)
                 if pool.rings:
                     return pool
-        if (None, model) not in self._pools and self._rings.assignment:
-            # Checked before a pool is made, so that wrong names cannot fill memory.
-            names = self._rings.models
-            if not names:
-                raise ApiError("no_ring", "no model is loaded", retry_after_s=5)
-            if model is not None and model not in names:
-                raise _no_such_model(model, list(names))
+        if self._rings.assignment is None:
+            return Pool([])
+        if self._names is None:
+            self._names = list(self._rings.models)
+        if not self._names:
+            raise ApiError("no_ring", "no model is loaded", retry_after_s=5)
+        if model is not None and model not in self._names:
+            raise _no_such_model(model, self._names)
         return self._main_pool(model)
 
     def _main_pool(self, model: str | None) -> Pool:
@@ -168,10 +171,9 @@ class Router:
     def _pool(
         self, key: tuple[int | None, str | None], rings: Callable[[], list[RingView]]
     ) -> Pool:
-        pool = self._pools.get(key) or Pool(rings())
-        if pool.rings:
-            self._pools[key] = pool
-        return pool
+        if key not in self._pools:
+            self._pools[key] = Pool(rings())
+        return self._pools[key]
 
     def _pick(self, request: Request, pool: Pool) -> RingView:
         conversation = request.conversation

@@ -118,13 +118,17 @@ class Shell:
 
         def ended(task: asyncio.Task[None]) -> None:
             del self._tasks[task]
-            if not task.cancelled() and (error := task.exception()) and not self._crashed.done():
-                self._crashed.set_exception(error)
+            if not task.cancelled() and (error := task.exception()):
+                self._crash(error)
 
         task = asyncio.create_task(work)
         self._tasks[task] = None
         task.add_done_callback(ended)
         return task
+
+    def _crash(self, error: BaseException) -> None:
+        if not self._crashed.done():
+            self._crashed.set_exception(error)
 
     async def _serve_until(self, stop: asyncio.Event, server: asyncio.Server) -> None:
         await stop.wait()
@@ -180,6 +184,9 @@ class Shell:
                     text(instruction)
                 else:
                     self._carry_out(instruction)
+        except Exception as error:
+            # Instructions are lost, so clients would hang. A dead gateway they can work around.
+            self._crash(error)
         finally:
             out.clear()
             self._acting = False

@@ -23,6 +23,8 @@ from ringserve.gateway.tenants import ANYONE, REQUEST_BYTES, ApiKeys, Budget
 from ringserve.protocol.control import Load
 
 MAX_KEY_BYTES = 255
+FREE_HEAD_BYTES = 1024
+"""A small request for a page costs no budget, so probes are answered under any load."""
 ERROR_LOG_S = 1.0
 """Each error code is logged at most this often, so that a flood cannot fill the disk."""
 CHAT, COMPLETIONS, MODELS = b"/v1/chat/completions", b"/v1/completions", b"/v1/models"
@@ -64,7 +66,7 @@ class Site:
         self.connections[connection] = None
         if len(self.connections) > self._max_connections:
             # The longest idle makes room, so that silent connections cannot lock others out.
-            oldest = next(each for each in self.connections if each.idle)
+            oldest = next(each for each in self.connections if each.idle and not each.unsent)
             if oldest is connection:
                 connection.refuse(ApiError("too_many_connections", "the gateway is full"))
                 connection.transport.close()
@@ -79,6 +81,7 @@ class Site:
             self._act()
 
     def admit(self, connection: Connection, exchange: Exchange) -> None:
+        self.forget(exchange)
         exchange.target = path = exchange.target.partition(b"?")[0].rstrip(b"/")
         if self._keys is None:
             _check_origin(exchange.headers.get(b"origin"))
@@ -86,14 +89,13 @@ class Site:
         elif path not in (HEALTH, LIVE) and not (path == METRICS and _is_local(connection)):
             exchange.tenant = self._keys.tenant(exchange.headers.get(b"authorization", b""))
         if path in (CHAT, COMPLETIONS):
-            self.charge(exchange, REQUEST_BYTES // 2)
+            self.charge(exchange, REQUEST_BYTES + exchange.head_bytes)
+        elif exchange.head_bytes > FREE_HEAD_BYTES:
+            self.charge(exchange, exchange.head_bytes)
 
     def charge(self, exchange: Exchange, size: int) -> None:
-        if exchange.target not in (CHAT, COMPLETIONS):
-            self._check_route(exchange)
-            raise ApiError("malformed_request", "this endpoint takes no body")
-        self._budget.take(exchange.tenant, 2 * size)
-        exchange.charged_bytes += 2 * size
+        self._budget.take(exchange.tenant, size)
+        exchange.charged_bytes += size
 
     def forget(self, exchange: Exchange) -> None:
         self._budget.give_back(exchange.tenant, exchange.charged_bytes)

@@ -14,7 +14,7 @@ ANYONE = "default"
 """The tenant of every request when there are no API keys."""
 BUDGET_BYTES = 512 << 20
 REQUEST_BYTES = 8 << 10
-"""What a request is charged before its body, which counts twice: as text and as token ids."""
+"""What a request is charged besides its own bytes."""
 GREED = 4
 """A tenant may hold this many times what is free. So one alone leaves a fifth for the others."""
 

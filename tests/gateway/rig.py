@@ -1,0 +1,161 @@
+"""A gateway's core with scripted surroundings: the test plays the clients, heads and loader."""
+
+import json
+from collections import defaultdict
+from dataclasses import dataclass, field
+from itertools import count
+from random import Random
+
+from ringserve.api.request import parse
+from ringserve.backends.interface import Pin
+from ringserve.backends.stand_in.tokens import StandInTokenizer
+from ringserve.gateway.core import TICK_S, Gateway
+from ringserve.gateway.instructions import Begin, Dial, Fail, LoadTokenizer, Text, ToHead, ToLoader
+from ringserve.gateway.requests import Arrival
+from ringserve.plan.schema import Limits, Plan, Reload, Ring, Stage
+from ringserve.protocol.control import (
+    AssignedLoad,
+    Assignment,
+    Current,
+    GatewayStatus,
+    Load,
+    RingState,
+)
+from ringserve.protocol.fence import RingId, Tombstones
+from ringserve.protocol.sessions import Open, RingReport, Tokens
+
+WAITING, PLACING, SERVING, DRAINING = (RingState(number) for number in range(4))
+LIMITS = Limits()
+
+
+def ring_id(generation, name):
+    return RingId(generation, 1000 + generation, name)
+
+
+def load(generation, *, share=None, resting=(), name="m", drain_s=180, **states):
+    """A load whose ring `a` has its head on host `a`, and so on."""
+    rings = tuple(Ring(ring, (Stage(ring, 0, 0),)) for ring in states)
+    plan = Plan(name, "/model", rings, Reload(drain_s=drain_s))
+    pin = Pin("stand-in", "1", 1, 16384, {})
+    described = Load(generation, 1000 + generation, plan, pin, share=share)
+    return AssignedLoad(described, states, tuple(states), frozenset(resting))
+
+
+@dataclass
+class Client:
+    number: int
+    heading: object = None
+    text: str = ""
+    finish: int = 0
+    error: object = None
+    counts: list = field(default_factory=list)
+
+    @property
+    def code(self):
+        return self.error and self.error.code
+
+
+class Rig:
+    def __init__(self, *loads, seed=0):
+        self.now = 100.0
+        self.core = Gateway(self.now, Random(seed))
+        self.clients, self.reports = {}, {}
+        self.sent = defaultdict(list)
+        """Every instruction or message but the clients', by type."""
+        self.tokenizer = StandInTokenizer()
+        self._numbers, self._sequence = count(1), count(1)
+        if loads:
+            self.assign(*loads)
+
+    def call(self, event, *arguments):
+        getattr(self.core, event)(self.now, *arguments)
+        self.drain()
+
+    def drain(self):
+        while self.core.out:
+            instruction = self.core.out.pop(0)
+            if isinstance(instruction, Begin | Text | Fail):
+                self._tell(self.clients[instruction.client], instruction)
+            elif isinstance(instruction, ToHead | ToLoader):
+                self.sent[type(instruction.message)].append(instruction.message)
+            else:
+                self.sent[type(instruction)].append(instruction)
+                if isinstance(instruction, LoadTokenizer) and self.tokenizer:
+                    self.core.tokenizer_loaded(self.now, instruction.load, self.tokenizer)
+                elif isinstance(instruction, Dial) and instruction.address:
+                    self.core.head_linked(self.now, instruction.host)
+
+    def _tell(self, client, instruction):
+        assert not client.finish and not client.error, "a request ended twice"
+        if isinstance(instruction, Begin):
+            assert client.heading is None
+            client.heading = instruction.heading
+        elif isinstance(instruction, Text):
+            assert client.heading
+            client.text += instruction.text
+            client.finish = instruction.finish
+            client.counts.append(instruction.tokens)
+        else:
+            client.error = instruction.error
+
+    def assign(self, *loads, retired=(), addresses=None):
+        """Send an assignment, and have each new ring with stages report that it is healthy."""
+        hosts = {ring: f"{ring}:1" for each in loads for ring in each.states}
+        highest = max([*retired, *(each.load.generation for each in loads)], default=0)
+        tombstones = Tombstones(tuple((number, number) for number in retired))
+        self.call("from_loader", Current(self.now))
+        self.call(
+            "from_loader",
+            Assignment(1, next(self._sequence), highest, loads, tombstones, addresses or hosts),
+        )
+        self.reports = {at: v for at, v in self.reports.items() if at.generation not in retired}
+        for each in loads:
+            for name, state in each.states.items():
+                if state.has_stages and each.load.ring_id(name) not in self.reports:
+                    self.report(each.load.generation, name)
+
+    def report(self, generation, name, healthy=True, **figures):
+        """Report now, and the same at every tick."""
+        ring = ring_id(generation, name)
+        self.reports[ring] = RingReport(ring, self.now, healthy, **{"rows_per_s": 1e4, **figures})
+        self.hear(self.reports[ring])
+
+    def silence(self, generation, name):
+        self.reports[ring_id(generation, name)] = None
+
+    def hear(self, message):
+        self.call("from_head", message.ring.ring, message)
+
+    def wait(self, seconds):
+        for _ in range(round(seconds / TICK_S)):
+            self.now += TICK_S
+            for report in filter(None, self.reports.values()):
+                self.hear(report)
+            self.call("tick")
+
+    def ask(self, *turns, tenant="t", key=None, generation=None, **options):
+        """Send a chat whose turns alternate between the user and the assistant."""
+        number = next(self._numbers)
+        roles = ("user", "assistant")
+        turns = turns or (f"question {number}",)
+        messages = [{"role": roles[at % 2], "content": text} for at, text in enumerate(turns)]
+        body = {"model": "m", "messages": messages, "stream": True, "max_tokens": 50, **options}
+        ask = parse(json.dumps(body).encode(), chat=True)
+        client = self.clients[number] = Client(number)
+        self.call("arrived", Arrival(number, tenant, ask, 0.0, key, generation))
+        return client
+
+    @property
+    def opens(self):
+        return self.sent[Open]
+
+    @property
+    def status(self):
+        return self.sent[GatewayStatus][-1]
+
+    def give(self, opened, index, text=None, finish=0, cached=0, ring=None):
+        """Have a session's head send one token."""
+        text = b" t%d" % index if text is None else text
+        token = opened.session, index, 500 + index, text, finish
+        first = {opened.session: cached} if index == opened.generated else {}
+        self.hear(Tokens(ring or opened.ring, [token], first))

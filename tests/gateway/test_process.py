@@ -1,0 +1,152 @@
+"""How a gateway process starts, is secured, and stops."""
+
+import ipaddress
+import json
+import signal
+import socket
+import ssl
+from contextlib import ExitStack
+from datetime import UTC, datetime, timedelta
+
+import httpx
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from ringserve.proof.local import HANG_S, wait_for
+from ringserve.proof.plans import ring
+from tests.gateway.wire import ANSWER, HELLO, connect, content, events, post, receive, streamed
+
+ENDLESS = {**HELLO, "max_tokens": 30_000, "stream": True}
+
+
+@pytest.fixture(scope="module")
+def served(module_cluster):
+    module_cluster.up(module_cluster.plan(ring("east", "h1", 12), stand_in={"batch_ms": 1}))
+    return module_cluster
+
+
+@pytest.fixture
+def start(served, tmp_path):
+    """Starts one more gateway, and returns it with its URL once it is healthy."""
+    processes = []
+
+    def start(*options, verify=True, prefix=()):
+        path, name = tmp_path / "gateway.log", f"g-{tmp_path.name[-20:]}"
+        argv = served.argv("gateway", "--name", name, "--listen", "127.0.0.1:0", *options)
+        with path.open("wb") as log:
+            processes.append(served.spawn([*prefix, *argv], log))
+        wait_for(lambda: "listening on" in path.read_text(), "the gateway to listen")
+        url = path.read_text().split("listening on ")[1].split('"')[0]
+        wait_for(lambda: httpx.get(f"{url}/health", verify=verify).is_success, "its health")
+        return processes[-1], url
+
+    yield start
+    for process in processes:
+        process.terminate()
+        process.wait(HANG_S)
+    assert not processes or "Traceback" not in (tmp_path / "gateway.log").read_text()
+
+
+def test_sigterm_finishes_streams_refuses_the_rest_and_leaves(served, start):
+    process, url = start()
+    with connect(url) as running, connect(url) as idle:
+        running.sendall(post({**ENDLESS, "max_tokens": 400}))
+        response = receive(running)
+        process.terminate()
+
+        def refused():
+            with socket.socket() as sock:
+                return sock.connect_ex(running.getpeername())
+
+        wait_for(refused, "the port to close")
+        idle.sendall(post())
+        assert receive(idle).status == 503
+        assert len(streamed(response.read()).split()) == 400
+    assert process.wait(HANG_S) == 0
+    wait_for(lambda: url not in json.dumps(served.json("status")), "the loader to forget it")
+
+
+@pytest.mark.parametrize("grace_s", [1, 600])
+def test_a_stream_that_outlasts_the_grace_or_a_second_signal_ends_in_an_error(start, grace_s):
+    process, url = start("--grace-s", grace_s)
+    with connect(url) as sock:
+        sock.sendall(post(ENDLESS))
+        response = receive(sock)
+        process.terminate()
+        if grace_s > 1:
+            response.read(10_000)
+            process.send_signal(signal.SIGINT)
+        data = response.read()
+    assert b"event: error\n" in data and b"[DONE]" not in data
+    assert (
+        json.loads(events(data[data.index(b"event:") :])[0])["error"]["code"] == "gateway_stopping"
+    )
+
+
+def test_a_killed_gateway_s_http_1_0_stream_does_not_look_complete(start):
+    process, url = start()
+    with connect(url) as sock:
+        sock.sendall(post(ENDLESS, version=b"1.0"))
+        response = receive(sock)
+        process.kill()
+        with pytest.raises(ConnectionResetError):
+            response.read()
+
+
+def test_keys_guard_the_api_rotate_and_stay_out_of_the_log(start, tmp_path):
+    keys = tmp_path / "keys.toml"
+    keys.write_text('ann = "first-secret"')
+    _, url = start("--api-keys", keys)
+
+    def status(key, body=HELLO):
+        headers = {"Authorization": f"Bearer {key}"}
+        path = f"{url}/v1/chat/completions"
+        return httpx.post(path, json=body, headers=headers, timeout=HANG_S).status_code
+
+    assert (status("first-secret"), status("second-secret")) == (200, 401)
+    assert httpx.get(f"{url}/v1/models").status_code == 401
+    keys.write_text('ann = "second-secret"')
+    wait_for(lambda: status("second-secret") == 200, "the new key")
+    assert status("first-secret") == 401
+    assert status("second-secret", {**HELLO, "model": "Hello, ring."}) == 404
+    log = (tmp_path / "gateway.log").read_text()
+    assert "ann" in log and "-secret" not in log and "Hello" not in log
+
+
+def test_it_will_not_listen_beyond_loopback_without_keys(served):
+    done = served.run("gateway", "--name", "open", "--listen", "0.0.0.0:0", check=False)
+    assert done.returncode and "--api-keys" in done.stderr
+
+
+def test_silent_connections_cannot_lock_others_out(start):
+    _, url = start(prefix=("prlimit", "--nofile=128"))
+    with ExitStack() as stack:
+        for _ in range(200):
+            stack.enter_context(connect(url))
+
+        def answer():
+            with connect(url) as sock:
+                sock.sendall(post())
+                return content(receive(sock))
+
+        assert answer() == ANSWER
+
+
+def test_https(start, tmp_path):
+    key, name = ec.generate_private_key(ec.SECP256R1()), x509.Name.from_rfc4514_string("CN=test")
+    here = x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address("127.0.0.1"))])
+    times = datetime.now(UTC) - timedelta(1), datetime.now(UTC) + timedelta(1)
+    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, *times)
+    pem, path = serialization.Encoding.PEM, tmp_path / "https.pem"
+    path.write_bytes(
+        builder.add_extension(here, critical=False).sign(key, hashes.SHA256()).public_bytes(pem)
+        + key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    )
+    trust = ssl.create_default_context(cafile=path)
+    _, url = start("--tls-cert", path, verify=trust)
+    with httpx.Client(base_url=url, verify=trust, timeout=HANG_S) as client:
+        response = client.post("/v1/chat/completions", json={**HELLO, "stream": True})
+        assert url.startswith("https:") and streamed(response.content) == ANSWER
+        assert client.post("/v1/completions", content=bytes(5 << 20)).status_code == 413

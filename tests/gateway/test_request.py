@@ -1,0 +1,159 @@
+"""Reading request bodies."""
+
+import json
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from ringserve.api.errors import ApiError
+from ringserve.api.ids import CompletionId, parse_completion_id
+from ringserve.api.prompt import prepare
+from ringserve.api.request import NEUTRAL, parse
+from ringserve.backends.stand_in.tokens import StandInTokenizer
+
+HELLO = [{"role": "user", "content": "Hello, ring."}]
+OPTIONS = [
+    *("model", "max_tokens", "max_completion_tokens", "min_tokens", "ignore_eos", "stop"),
+    *("seed", "temperature", "top_p", "stream", "stream_options"),
+]
+
+
+def read(**body):
+    return parse(json.dumps(body).encode(), chat=None)
+
+
+def refusal(data):
+    with pytest.raises(ApiError) as caught:
+        ask = parse(data if isinstance(data, bytes) else json.dumps(data).encode(), chat=None)
+        prepare(ask, StandInTokenizer(), 100, bytes(16))
+    assert caught.value.status == 400
+    return caught.value
+
+
+def test_every_spelling_of_a_request_is_the_same_request():
+    parts = [{"type": "text", "text": "Hello"}, {"type": "text", "text": ", ring."}]
+    plain = read(messages=HELLO, max_tokens=5)
+    nulls = dict.fromkeys([*OPTIONS, *NEUTRAL])
+    neutral = {name: values[-1] for name, values in NEUTRAL.items() if values}
+    saved = b"\xef\xbb\xbf" + json.dumps({"messages": HELLO, "max_tokens": 5}, indent=1).encode()
+    assert plain == read(messages=[{"role": "user", "content": parts}], max_completion_tokens=5)
+    assert plain == read(messages=HELLO, **{**nulls, "max_tokens": 5})
+    assert plain == read(messages=HELLO, max_tokens=5, stop="", user="me", novel=[{}], **neutral)
+    assert plain == parse(saved.replace(b"\n", b"\r\n"), chat=True)
+    assert read(prompt="hi") == read(prompt=["hi"]) and read(prompt=[1]) == read(prompt=[[1]])
+
+
+def test_the_hash_covers_what_shapes_the_answer_and_nothing_else():
+    base = read(messages=HELLO).input_hash("t")
+    changes = {"max_tokens": 3, "min_tokens": 2, "ignore_eos": True, "stop": "x", "seed": 0}
+    changes |= {"temperature": 0, "top_p": 0.5}
+    hashes = {read(messages=HELLO, **{name: to}).input_hash("t") for name, to in changes.items()}
+    hashes |= {base, read(messages=HELLO).input_hash("u"), read(prompt="Hello").input_hash("t")}
+    streamed = read(messages=HELLO, stream=True, stream_options={"include_usage": True})
+    assert len(hashes) == len(changes) + 3 and streamed.input_hash("t") == base
+
+
+def test_the_hash_stays_as_released():
+    """Clients hold ids across upgrades."""
+    assert read(messages=HELLO, max_tokens=6, ignore_eos=True).input_hash("default").hex() == (
+        "ce9ef073a6f1078c34bee342ad3fef6a"
+    )
+
+
+@pytest.mark.parametrize(
+    ("body", "param"),
+    [
+        ({"n": 2}, "n"),
+        ({"tools": [{"type": "function"}]}, "tools"),
+        ({"response_format": {"type": "json_object"}}, "response_format"),
+        ({"logprobs": True}, "logprobs"),
+        ({"frequency_penalty": 0.5}, "frequency_penalty"),
+        ({"max_tokens": 0}, "max_tokens"),
+        ({"max_tokens": "5"}, "max_tokens"),
+        ({"max_tokens": 2, "min_tokens": 3}, "min_tokens"),
+        ({"max_tokens": 97}, "messages"),
+        ({"temperature": -1}, "temperature"),
+        ({"stop": ["x" * 300]}, "stop"),
+        ({"stop": ["x"] * 100}, "stop"),
+        ({"messages": []}, "messages"),
+        ({"messages": [{"content": "x"}]}, "messages[0]"),
+        ({"messages": [{"role": "assistant", "tool_calls": [{}]}]}, "messages[0].tool_calls"),
+        (
+            {"messages": [{"role": "user", "content": [{"type": "image_url", "image_url": {}}]}]},
+            "messages[0].content[0]",
+        ),
+        ({"prompt": ["one", "two"]}, "prompt"),
+        ({"prompt": [-1]}, "prompt"),
+        ({"prompt": ""}, "prompt"),
+        ({"prompt": "x" * 10_000}, "prompt"),
+    ],
+)
+def test_a_refusal_names_the_field(body, param):
+    error = refusal({"messages": HELLO, **body})
+    assert json.loads(error.body())["error"]["param"] == param
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        b"",
+        b"[]",
+        b'{"prompt": "\xff"}',
+        b'{"prompt": "\\ud800"}',
+        b'{"prompt": "x", "seed": ' + b"9" * 5000 + b"}",
+        b'{"prompt": "x", "temperature": 1e999}',
+        b'{"prompt": "x", "n": 1e999}',
+        b'{"prompt": "x", "other": ' + b"[" * 1_000_000,
+        b'{"prompt": "x", "tools": ' + b"[" * 100_000 + b"]" * 100_000 + b"}",
+        '{"prompt": "x"}'.encode("utf-16"),
+    ],
+    ids=lambda data: repr(data[:30]),
+)
+def test_malformed_bodies_are_refused(data):
+    assert json.loads(refusal(data).body())["error"]["message"]
+
+
+def survives(data):
+    try:
+        ask = parse(data, chat=None)
+        prompt = prepare(ask, StandInTokenizer(), 64, bytes(16))
+    except ApiError as error:
+        assert error.status == 400 and json.loads(error.body())
+    else:
+        options = prompt.options
+        assert len(ask.input_hash("t")) == 16 and 0 <= options.seed < 1 << 64 and all(options.stop)
+        assert 0 < len(prompt.tokens) <= 64 - options.max_tokens
+        assert options.min_tokens <= options.max_tokens
+
+
+NAMES = st.sampled_from([*OPTIONS, "messages", "prompt", "n", "role", "content", "type", "text"])
+VALUES = st.recursive(
+    st.none() | st.booleans() | st.integers() | st.floats() | st.text() | st.just("text"),
+    lambda inner: st.lists(inner, max_size=3) | st.dictionaries(NAMES, inner, max_size=3),
+    max_leaves=8,
+)
+
+
+@settings(max_examples=500, deadline=None)
+@given(st.dictionaries(NAMES, VALUES, max_size=3))
+def test_any_values_give_a_sound_request_or_a_400(fields):
+    survives(json.dumps({"messages": HELLO, **fields}).encode())
+
+
+@settings(max_examples=500, deadline=None)
+@given(
+    st.lists(st.tuples(st.integers(0, 130), st.integers(0, 3), st.binary(max_size=3)), max_size=3)
+)
+def test_any_damage_gives_a_sound_request_or_a_400(edits):
+    body = {"messages": HELLO, "max_tokens": 12, "stop": ["é"], "seed": -7, "tool_choice": "none"}
+    data = bytearray(json.dumps(body).encode())
+    for at, length, replacement in edits:
+        data[at : at + length] = replacement
+    survives(data)
+
+
+@given(st.booleans(), st.integers(0, 10**17), st.binary(min_size=32, max_size=32))
+def test_a_completion_id_reads_back(chat, generation, parts):
+    name = CompletionId(chat, generation, parts[:16], parts[16:])
+    assert parse_completion_id(str(name)) == name and not parse_completion_id(f"{name}0")

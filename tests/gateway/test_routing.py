@@ -1,0 +1,171 @@
+"""Which ring a request goes to."""
+
+from collections import Counter
+
+from ringserve.answer import Finish
+from tests.gateway.rig import DRAINING, PLACING, SERVING, Rig, load, ring_id
+
+FOUR = dict.fromkeys("abcd", SERVING)
+LONG = "word " * 2000
+
+
+def route(rig, *turns, end=True, **options):
+    before = len(rig.opens)
+    rig.ask(*turns, **options)
+    [opened] = rig.opens[before:]
+    if end:
+        rig.give(opened, 0, finish=Finish.LENGTH)
+        rig.hear(rig.reports[opened.ring])
+    return opened.ring
+
+
+def spread(rig, requests=400, **options):
+    return Counter(route(rig, **options) for _ in range(requests))
+
+
+def test_gateways_agree_on_a_conversation_s_ring_with_no_shared_state():
+    one, other = Rig(load(1, **FOUR), seed=1), Rig(load(1, **FOUR), seed=2)
+    firsts = [route(one, f"topic {number}") for number in range(400)]
+    assert firsts == [route(other, f"topic {number}", "answer", "more") for number in range(400)]
+    assert min(Counter(firsts).values()) > 70 and len(set(firsts)) == 4
+
+
+def test_losing_a_ring_moves_only_its_own_conversations():
+    whole, short = Rig(load(1, **FOUR)), Rig(load(1, **FOUR))
+    short.report(1, "d", healthy=False)
+    pairs = [(route(whole, f"topic {n}"), route(short, f"topic {n}")) for n in range(200)]
+    assert all(before == after for before, after in pairs if before.ring != "d")
+    assert {after.ring for before, after in pairs if before.ring == "d"} == set("abc")
+
+
+def test_a_long_shared_prefix_has_one_home_for_each_tenant():
+    rig = Rig(load(1, **FOUR))
+    assert len({route(rig, f"{LONG} question {number}") for number in range(20)}) == 1
+    assert len({route(rig, LONG, tenant=f"t{number}") for number in range(20)}) > 1
+
+
+def test_a_burst_of_one_prompt_spills_over_every_ring():
+    rig = Rig(load(1, **FOUR))
+    counts = Counter(route(rig, "the same", end=False) for _ in range(400))
+    assert len(counts) == 4 and max(counts.values()) < 130
+
+
+def test_a_conversation_leaves_a_busy_home_and_then_stays_where_its_cache_is():
+    rig = Rig(load(1, a=SERVING, b=SERVING))
+    home = route(rig, "topic")
+    rig.report(1, home.ring, wait_s=0.3, running=5)
+    assert route(rig, "topic", "answer", "more") == home
+    rig.report(1, home.ring, wait_s=3)
+    away = route(rig, "topic", "answer", "more")
+    rig.report(1, home.ring)
+    assert away != home and route(rig, "topic", "answer", "more", "answer", "again") == away
+
+
+def test_a_slow_ring_takes_only_what_the_others_cannot():
+    rig = Rig(load(1, a=SERVING, b=SERVING))
+    rig.report(1, "a", slow_stages=(3,))
+    assert spread(rig, 50) == {ring_id(1, "b"): 50}
+    rig.report(1, "b", wait_s=5)
+    assert spread(rig, 50) == {ring_id(1, "a"): 50}
+
+
+def test_a_broken_ring_s_sessions_spread_over_all_the_others():
+    rig = Rig(load(1, **FOUR))
+    for _ in range(400):
+        route(rig, end=False)
+        rig.give(rig.opens[-1], 0)
+    rig.wait(0.25)
+    rig.report(1, "a", healthy=False)
+    replays = Counter(each.ring.ring for each in rig.opens[400:])
+    assert set(replays) == set("bcd") and max(replays.values()) - min(replays.values()) <= 2
+
+
+def test_a_resting_ring_is_reported_once_empty_and_comes_back():
+    rig = Rig(load(1, a=SERVING, b=SERVING))
+    ring = route(rig, end=False)
+    rig.assign(load(1, a=SERVING, b=SERVING, resting=[ring.ring]))
+    assert ring not in spread(rig, 30) and not rig.status.drained
+    rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
+    assert rig.status.drained == (ring,)
+    rig.assign(load(1, a=SERVING, b=SERVING))
+    assert not rig.status.drained and ring in spread(rig, 30)
+
+
+def test_a_rollout_that_is_part_way_uses_old_and_new_rings():
+    rig = Rig(load(1, a=DRAINING, b=SERVING, c=SERVING), load(2, a=SERVING, b=PLACING, c=PLACING))
+    assert set(spread(rig)) == {ring_id(2, "a"), ring_id(1, "b"), ring_id(1, "c")}
+    assert rig.status.drained == (ring_id(1, "a"),)
+
+
+def reloading():
+    rig = Rig(load(1, a=SERVING))
+    route(rig, "a long stream", end=False)
+    for topic in "wxyz":
+        route(rig, topic + LONG)
+    rig.assign(load(1, a=DRAINING), load(2, a=SERVING))
+    return rig
+
+
+def test_a_conversation_stays_on_a_draining_ring_only_while_the_new_one_is_busy():
+    rig = reloading()
+    assert route(rig, "w" + LONG, "answer", "more").generation == 2
+    rig.report(2, "a", wait_s=1.5)
+    assert route(rig, "x" + LONG, "answer", "more").generation == 1
+    assert route(rig, "w" + LONG, "answer", "more", "answer", "again").generation == 2
+    assert route(rig, "a new conversation").generation == 2
+
+
+def test_a_conversation_leaves_a_draining_ring_in_time_to_finish():
+    rig = reloading()
+    rig.report(2, "a", wait_s=1.5)
+    assert route(rig, "w" + LONG, "answer", "more", max_tokens=1000).generation == 2
+    assert route(rig, "x" + LONG, "answer", "more", max_tokens=None).generation == 2
+    for index in range(140):
+        rig.give(rig.opens[0], index)
+        rig.wait(1)
+    assert route(rig, "y" + LONG, "answer", "more").generation == 2
+
+
+def test_a_drained_ring_is_never_used_again():
+    rig = reloading()
+    rig.report(2, "a", wait_s=1.5)
+    rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
+    assert rig.status.drained == (ring_id(1, "a"),)
+    assert route(rig, "x" + LONG, "answer", "more").generation == 2
+
+
+def test_a_held_load_gets_its_share_of_whole_conversations_and_what_asks_for_it():
+    rig = Rig(load(1, a=SERVING), load(2, share=0.25, b=SERVING))
+    firsts = [route(rig, f"topic {number}") for number in range(800)]
+    assert 160 < firsts.count(ring_id(2, "b")) < 240
+    assert firsts == [route(rig, f"topic {number}", "answer", "more") for number in range(800)]
+    rig.assign(load(1, a=SERVING), load(2, share=0.0, b=SERVING))
+    assert spread(rig, 50) == {ring_id(1, "a"): 50}
+    assert route(rig, generation=2) == ring_id(2, "b")
+
+
+def test_a_broken_canary_s_share_goes_back():
+    rig = Rig(load(1, a=SERVING), load(2, share=1.0, b=SERVING))
+    rig.report(2, "b", healthy=False)
+    assert spread(rig, 20) == {ring_id(1, "a"): 20}
+
+
+def test_a_generation_that_is_not_served_is_refused_by_name():
+    rig = Rig()
+    rig.assign(load(2, a=SERVING), retired=[1])
+    gone, unknown = rig.ask(generation=1), rig.ask(generation=9)
+    rig.wait(11)
+    assert (gone.code, unknown.code) == ("generation_retired", "generation_not_found")
+
+
+def test_the_model_s_name_is_honoured_while_two_are_served():
+    rig = Rig(load(1, a=SERVING), load(2, name="next", a=PLACING, b=SERVING))
+    assert spread(rig, 20, model="m") == {ring_id(1, "a"): 20}
+    assert spread(rig, 20, model="next") == {ring_id(2, "b"): 20}
+    assert rig.ask(model="nothing").code == "model_not_found"
+
+
+def test_with_nothing_loaded_a_request_is_refused_at_once():
+    rig = Rig()
+    rig.assign(retired=[1])
+    assert rig.ask().code == "no_ring"
