@@ -199,6 +199,14 @@ def test_a_load_that_never_told_its_number_explains_only_one_set_of_weights(mode
     assert rules(events) == {(1, "wrong answer")}
 
 
+def test_an_amendment_changes_what_is_planned(honest, models):
+    west = (StageProcess(2, "west", 0, "h3", 30),)
+    honest["amend"] = LoadCommand(20, 21, models[2], (ring("west", "h3", 4),), 2, True, amends=True)
+    assert rules(honest | {"late list": Processes(50, west)}) == set()
+    assert rules(honest | {"late list": Processes(50, NEW + west)}) == {(3, "stranded stage")}
+    assert (3, "missing stage") in rules(honest)
+
+
 def test_histories_saved_apart_merge_to_the_same_verdict(honest, tmp_path):
     events = list(honest.values())
     history.save(events[::2], tmp_path / "a")

@@ -174,11 +174,11 @@ def _drill(args: argparse.Namespace) -> None:
             problems += drill.trial.crashes()
     finally:
         problems += [f"a process outlived the cluster: {each}" for each in cluster.down()]
-        history.save(cluster.history, out / "history.jsonl")
+        history.save(cluster.events(), out / "history.jsonl")
     if not problems and not verdict.violations:
         for folder in [*cluster.root.glob("disk-*"), *cluster.root.glob("lost-*")]:
             shutil.rmtree(folder)
-    events = sorted(cluster.history, key=lambda event: event.at)
+    events = sorted(cluster.events(), key=lambda event: event.at)
     _report(args, out, events, verdict, problems, {kind: drill.reached[kind] for kind in kinds})
 
 

@@ -102,6 +102,8 @@ class LoadCommand(Struct, frozen=True, tag=True):
     complete: bool
     """It reported that the load serves and that all older generations are retired."""
     error: str = ""
+    amends: bool = False
+    """It changes the rings of a generation that is already live."""
 
 
 class UnloadCommand(Struct, frozen=True, tag=True):

@@ -81,7 +81,8 @@ class LocalCluster:
         """Their URLs, in the order of `role("gateway")`."""
         self.family = Family(self.root / ".home")
         self.launcher: subprocess.Popen[str] | None = None
-        self._started: list[subprocess.Popen[str]] = []
+        self._started: set[subprocess.Popen[str]] = set()
+        self._stopped_at: dict[StageProcess, float] = {}
         self._numbers = count(1)
 
     def model(self, seed: int = 1, layers: int = 12) -> Path:
@@ -111,7 +112,8 @@ class LocalCluster:
             text=True,
             start_new_session=True,
         )
-        self._started = [*(old for old in self._started if old.poll() is None), process]
+        self._started.add(process)
+        self._started -= {old for old in list(self._started) if old.poll() is not None}
         return process
 
     def argv(self, *words: object) -> list[object]:
@@ -158,8 +160,9 @@ class LocalCluster:
         said = json.loads(done.stdout or "{}")
         error = (done.stderr or "failed") if done.returncode else ""
         complete = not error and not {"--no-wait", "--hold"} & set(options)
+        generation, amends = said.get("generation"), "--amend" in options
         command = LoadCommand(
-            at, now(), str(plan.model), plan.rings, said.get("generation"), complete, error
+            at, now(), str(plan.model), plan.rings, generation, complete, error, amends
         )
         self.history.append(command)
         if check and error:
@@ -186,10 +189,13 @@ class LocalCluster:
         return self.family.stages({node.process.pid: node.name for node in self.role("agent")})
 
     def signal_stage(self, stage: StageProcess, number: int = signal.SIGKILL) -> None:
-        at = now()
+        at = self._stopped_at.pop(stage, now())
         send_signal([each for each in self.family.members() if each.pid == stage.pid], number)
-        kind = "kill" if number == signal.SIGKILL else "pause"
-        self.history.append(Fault(at, now(), kind, "stage", stage.host))
+        if number == signal.SIGSTOP:
+            self._stopped_at[stage] = at
+        else:
+            kind = "pause" if number == signal.SIGCONT else "kill"
+            self.history.append(Fault(at, now(), kind, "stage", stage.host))
 
     def kill(self, which: Node | str, *, whole_host: bool = False) -> None:
         """SIGKILL a node, and with `whole_host` its stages at the same moment."""
@@ -209,7 +215,7 @@ class LocalCluster:
         """SIGCONT, stages first: they must hold back with no help from their agent."""
         node = self.node(which)
         send_signal(node.family()[::-1], signal.SIGCONT)
-        self._healed(node)
+        self._healed(node, "pause")
 
     def restart(self, which: Node | str) -> None:
         """Run a node's `argv` again, after killing it if it lives. This does not wait for it."""
@@ -246,9 +252,11 @@ class LocalCluster:
         finally:
             self.resume(which)
 
-    def _healed(self, node: Node) -> None:
-        self.history += self._faults(node)
-        node.faults.clear()
+    def _healed(self, node: Node, only: str | None = None) -> None:
+        for fault in self._faults(node):
+            if only in (None, fault.kind):
+                self.history.append(fault)
+                del node.faults[fault.kind]
 
     def _faults(self, node: Node) -> list[Fault]:
         name = node.name
@@ -258,7 +266,12 @@ class LocalCluster:
 
     def events(self) -> list[Event]:
         """The history so far, with the faults that are still in force."""
-        return [*self.history, *(fault for node in self.nodes for fault in self._faults(node))]
+        stopped = self._stopped_at.items()
+        return [
+            *self.history,
+            *(fault for node in self.nodes for fault in self._faults(node)),
+            *(Fault(at, now(), "pause", "stage", stage.host) for stage, at in stopped),
+        ]
 
     def logs(self, lines: int = 40) -> str:
         """The end of every log."""
@@ -273,14 +286,14 @@ class LocalCluster:
         send_signal(self.family.members(thorough=True), signal.SIGCONT)
         for node in self.nodes:
             self._healed(node)
-        for process in self._started:
+        for process in list(self._started):
             process.send_signal(signal.SIGINT)
         with suppress(RingserveError):
             wait_for(lambda: not self.family.members(thorough=True), "the cluster to stop", 60)
         left = self.family.members(thorough=True)
         leaked = [f"{process.pid} {title(process)}" for process in left]
         send_signal(left, signal.SIGKILL)
-        for process in self._started:
+        for process in list(self._started):
             process.wait()
         return leaked
 

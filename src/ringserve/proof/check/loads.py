@@ -30,7 +30,13 @@ def _places(load: LoadCommand) -> set[Place]:
 def _numbers(facts: Facts, verdict: Verdict) -> None:
     told = [(load.generation, load) for load in facts.loads if load.generation is not None]
     for (number, earlier), (later_number, later) in combinations(told, 2):
-        if number == later_number and (earlier.model, earlier.rings) != (later.model, later.rings):
+        if later_number > number:
+            continue
+        amended = any(each.amends and each.at <= later.at for n, each in told if n == number)
+        differ = earlier.model != later.model or (
+            earlier.rings not in ((), later.rings) and not amended
+        )
+        if number == later_number and differ:
             why = f"generation {number} names two different loads"
             verdict.convict(3, "generation reused", why, earlier, later)
         elif later_number < number and earlier.ended_at + facts.slack.skew_s < later.at:
@@ -64,7 +70,10 @@ def _unloads(facts: Facts, verdict: Verdict) -> None:
 
 
 def _placement(facts: Facts, verdict: Verdict) -> None:
-    planned = {number: _places(load) for number, load in facts.first_load.items() if load.rings}
+    planned: dict[int | None, set[Place]] = {}
+    for load in facts.loads:
+        if load.rings and load.generation is not None:
+            planned.setdefault(load.generation, set()).update(_places(load))
     seen: set[StageProcess] = set()
     doubled: set[tuple[int, str, int]] = set()
     for listing in facts.lists:
@@ -103,7 +112,7 @@ def _converged(facts: Facts, verdict: Verdict, settled: Settled) -> None:
         if stage.generation not in settled.serving:
             verdict.convict(3, "stranded stage", f"{stage} is of no live load", listing, settled)
     for number in settled.serving:
-        if load := facts.first_load.get(number):
+        if load := _latest_plan(facts, number, settled):
             found = {(s.ring, s.index, s.host) for s in stages if s.generation == number}
             # A rollout that stopped part of the way leaves some rings, but no part of a ring.
             rings = {ring for ring, _, _ in found}
@@ -111,15 +120,26 @@ def _converged(facts: Facts, verdict: Verdict, settled: Settled) -> None:
             if missing := sorted(wanted - found):
                 why = f"generation {number} lacks {missing}"
                 verdict.convict(3, "missing stage", why, load, listing, settled)
+            if load.amends and (removed := sorted(found - _places(load))):
+                why = f"generation {number} still has {removed}"
+                verdict.convict(3, "stranded stage", why, load, listing, settled)
+
+
+def _latest_plan(facts: Facts, number: int, settled: Settled) -> LoadCommand | None:
+    amendments = [
+        load
+        for load in facts.loads
+        if load.amends and load.generation == number and load.at < settled.at
+    ]
+    return amendments[-1] if amendments else facts.first_load.get(number)
 
 
 def _must_be_whole(facts: Facts, settled: Settled) -> LoadCommand | None:
     """The newest complete load, unless another command may have taken some of it away."""
     loads = [load for load in facts.loads if load.at < settled.at]
     number = max((load.generation or 0 for load in loads if load.complete), default=0)
-    if not number:
+    if not (whole := _latest_plan(facts, number, settled)):
         return None
-    whole = facts.first_load[number]
     unloaded = any(each.generation == number and each.at < settled.at for each in facts.unloads)
     rivals = any(
         load.ended_at > whole.at if load.generation is None else load.generation > number

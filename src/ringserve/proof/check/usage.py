@@ -5,6 +5,7 @@ request ran more than its whole prompt and answer, in any generation that it cou
 The two bounds meet for a request with nothing cached, and for one that had a single attempt.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import pairwise
 
@@ -119,7 +120,7 @@ def _shares(facts: Facts, generation: int) -> list[_Share]:
     load = facts.first_load.get(generation)
     born_at = load.at - facts.slack.skew_s if load else 0
     shares = []
-    for request in facts.requests:
+    for request in _by_body(facts.requests):
         own = [each for each in request if each.generation == generation and each.chunks]
         start, end = request[0].at, max(each.ended_at for each in request)
         # A paused gateway may pass a request on long after its client has left.
@@ -135,6 +136,13 @@ def _shares(facts: Facts, generation: int) -> list[_Share]:
         calm = whole and len(request) == 1 and not facts.faults_during(start, end)
         shares.append(_Share(request, least, most, least if calm else most))
     return shares
+
+
+def _by_body(requests: list[list[Exchange]]) -> Iterator[list[Exchange]]:
+    """Another body under a used key is refused, but may have run first, as a request of its own."""
+    for request in requests:
+        yield [each for each in request if each.body == request[0].body]
+        yield from ([each] for each in request if each.body != request[0].body)
 
 
 def _rows_shown(exchange: Exchange) -> int:
