@@ -193,3 +193,10 @@ def test_a_second_process_takes_a_name_only_once_the_first_is_silent(world):
     world["h1"].up = False
     world.run(3.1)
     assert world.core.objection(world.now, rival) is None
+
+
+def test_a_node_whose_memory_makes_no_sense_is_turned_away(world):
+    world["h1"].known = msgspec.structs.replace(world["h1"].known, sequence=2**64 - 1)
+    world.restart()
+    assert "no contact with host h1" in [problem.text for problem in world.status().problems]
+    assert world.term == 2

@@ -63,6 +63,7 @@ def test_an_added_ring_that_fails_harms_nothing_and_can_be_taken_out(world):
         (op.Save(9, plan("b"), PIN, at_least=2**62), "over the limit"),
         (op.Save(9, plan("b"), PIN, reason="x" * 1001), "1000 characters"),
         (op.Unload(1, if_generation=5), "nothing was changed"),
+        (op.Save(9, replace(plan("b"), rings=()), PIN), "a plan needs rings"),
         (op.Unload(0), "a number from 1"),
         (op.Abort(1), "is not held"),
         (op.Share(1, 0.5), "is not held"),
@@ -203,3 +204,11 @@ def test_history_says_who_and_why(world):
     assert [row.outcome for row in history.loads] == ["replaced by generation 2", "unloaded"]
     said = [(event.action, event.by, event.reason) for event in history.events[1:]]
     assert said == [("load", "ada", "new weights"), ("unload", "bo", "")]
+
+
+def test_changes_that_cancel_out_leave_no_one_waiting(world):
+    draining = world.begin(op.Drain(rings=("east",)))
+    undraining = world.begin(op.Undrain(rings=("east",)))
+    slowing = [world.begin(op.Slow("east", 0, factor)) for factor in (2, 1)]
+    assert [world.answer(link, 1) for link in (undraining, *slowing)] == [op.Done()] * 3
+    assert "undrained it meanwhile" in world.answer(draining, 1).message

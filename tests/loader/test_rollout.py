@@ -232,3 +232,16 @@ def test_an_agent_hears_only_of_its_own_rings_and_only_when_they_change(world):
     world["h3"].slow_models.clear()
     assert world.ask(Wait(2)) == Settled(2)
     assert world["h1"].known is east
+
+
+def test_a_failed_swap_still_fills_the_room_that_it_has_made():
+    world = six_rings()
+    world["h1"].slow_models.add("b")
+    world["h5"].bad_models.add("b")
+    waiting = world.begin(
+        Wait(world.save(plan("b", SIX, strategy="swap", rings_at_a_time=2)).generation)
+    )
+    assert world.answer(waiting, 10) is None
+    world["h1"].slow_models.clear()
+    assert "ring r2 on host h5: bad bytes" in world.answer(waiting).message
+    assert world.routes() == {(2, "r0"), (2, "r1"), (1, "r2"), (1, "r3"), (1, "r4"), (1, "r5")}

@@ -35,6 +35,8 @@ class Node:
     up: bool = True
     incarnation: int = 1
     said: tuple = ()
+    unread: list = field(default_factory=list)
+    """What reached its socket while it was paused."""
     said_at: float = 0
     bad_models: set = field(default_factory=set)
     crashing_models: set = field(default_factory=set)
@@ -71,7 +73,7 @@ class World:
         self.crashes = 0
         self.observers = []
         self.progress = []
-        self._numbers, self._requests, self._answers = count(1), {}, {}
+        self._numbers, self.requests, self._answers = count(1), {}, {}
         self.restart()
 
     def __getitem__(self, name):
@@ -89,7 +91,7 @@ class World:
         self._commit = None
         for node in self.nodes.values():
             node.link = None
-        for link, request in self._requests.items():
+        for link, request in self.requests.items():
             self.core.operator_asked(self.now, link, request)
 
     def lose_journal(self):
@@ -143,11 +145,13 @@ class World:
                     node.link = None
                 elif node.up:
                     self._hear(node, order.message)
+                else:
+                    node.unread.append(order.message)
             elif isinstance(order, Close):
                 continue
             elif isinstance(order.message, operator.Progress):
                 self.progress.append(order.message.text)
-            elif self._requests.pop(order.link, None):
+            elif self.requests.pop(order.link, None):
                 self._answers[order.link] = order.message
 
     def _hear(self, node, message):
@@ -162,6 +166,9 @@ class World:
             self.core.node_said(self.now, node.link, control.Verified(message.question, error))
 
     def _speak(self, node):
+        unread, node.unread = node.unread, []
+        for message in unread if node.link else ():
+            self._hear(node, message)
         if node.link is None:
             if self.core.objection(self.now, self.hello(node)):
                 return
@@ -205,7 +212,7 @@ class World:
 
     def begin(self, request):
         link = next(self._numbers)
-        self._requests[link] = request
+        self.requests[link] = request
         self.core.operator_asked(self.now, link, request)
         return link
 

@@ -58,7 +58,7 @@ class Assignments:
             if own := [ring for ring in rings if ring.id.generation == generation]:
                 resting = (ring.id.ring for ring in own if show_resting and state.rests(ring))
                 loads.append(_assigned(live, own, frozenset(resting)))
-        addresses = {host: at for host in hosts if (at := state.nodes.get(("agent", host)))}
+        addresses = {host: at for host in hosts if (at := state.agents.get(host))}
         numbers = self._term, state.sequence, state.highest_generation
         return Assignment(*numbers, tuple(loads), tombstones, addresses)
 

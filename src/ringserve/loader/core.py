@@ -19,7 +19,7 @@ from ringserve.loader import loads, maintenance, records, retirement, rollout, s
 from ringserve.loader.assignments import Assignments, differs
 from ringserve.loader.fleet import Fleet, Node
 from ringserve.loader.journal import Journal
-from ringserve.loader.merge import merge
+from ringserve.loader.merge import merge, well_formed
 from ringserve.loader.records import Entry
 from ringserve.loader.review import Review
 from ringserve.loader.state import State
@@ -69,6 +69,8 @@ class Close:
 class _Request:
     message: OperatorToLoader
     told_at: float
+    begun: bool = False
+    """Its change is made once. Two open requests could otherwise undo each other for ever."""
     answered: bool = False
 
 
@@ -163,6 +165,8 @@ class Loader:
 
     def _join(self, now: float, node: Node, join: control.Join) -> None:
         journal, key = self._journal, (node.role, node.hello.name)
+        if join.known and not well_formed(join.known):
+            return self._close(now, node.link)
         earlier = self._fleet.nodes[node.role].get(node.hello.name)
         if earlier is not node:
             if self.objection(now, node.hello):
@@ -176,16 +180,17 @@ class Loader:
         self._fleet.heard[key] = self._fleet.heard.get(key, False) or join.known is not None
         if join.known:
             merge(journal, join.known, term_is_ours=self._told_term.get(key) == journal.term)
-        if journal.state.nodes.get(key) != join.address:
+        if journal.state.roster(node.role).get(node.hello.name) != join.address:
             journal.write(records.NodeJoined(*key, join.address))
         return None
 
     def _listen(self, now: float) -> None:
         state = self._journal.state
-        self._expected = list(state.nodes)
+        self._expected = state.nodes()
         self._listening = True
-        self._listen_until = now + (LISTEN_S if state.nodes or state.lost else QUIET_S)
-        self._listen_limit = now + (MAX_LISTEN_S if state.nodes or state.lost else QUIET_S)
+        has_a_past = self._expected or state.lost
+        self._listen_until = now + (LISTEN_S if has_a_past else QUIET_S)
+        self._listen_limit = now + (MAX_LISTEN_S if has_a_past else QUIET_S)
 
     def _decide(self, now: float) -> None:
         # Time in which this loader or its store stood still is not held against anyone.
@@ -222,9 +227,10 @@ class Loader:
         retirement.end_drains(review)
         for link, request in self._requests.items():
             try:
-                reply = self._handle(link, request.message)
+                reply = self._handle(link, request.message, request.begun)
             except RingserveError as error:
                 reply = Failure(str(error))
+            request.begun = True
             self._tell(link, request, reply)
         nodes = self._fleet.joined()
         fresh = review.state.sequence != self._assigned
@@ -241,6 +247,7 @@ class Loader:
         due = []
         for node in nodes:
             assignment = assignments.of(node.role, node.hello.name)
+            node.compared_at = state.sequence
             if differs(node.sent, assignment):
                 node.sent, node.first_sent = assignment, node.first_sent or state.sequence
                 self._told_term[node.role, node.hello.name] = term
@@ -263,7 +270,7 @@ class Loader:
                 request.told_at = now
                 self.out.append(Send(link, Progress("the loader is waiting for its store")))
 
-    def _handle(self, link: int, request: OperatorToLoader) -> LoaderToOperator:
+    def _handle(self, link: int, request: OperatorToLoader, begun: bool) -> LoaderToOperator:
         review = self._review
         match request:
             case operator.Save():
@@ -273,7 +280,7 @@ class Loader:
             case operator.Wait():
                 return self._wait(request.generation)
             case operator.Share():
-                return loads.share(review, request)
+                return loads.share(review, request, begun)
             case operator.Promote():
                 return loads.promote(review, request)
             case operator.Abort():
@@ -283,13 +290,13 @@ class Loader:
             case operator.GetLoad():
                 return loads.fetch(review.state, request)
             case operator.Drain():
-                return maintenance.drain(review, request, link)
+                return maintenance.drain(review, request, link, begun)
             case operator.Undrain():
-                return maintenance.undrain(review, request)
+                return maintenance.undrain(review, request, begun)
             case operator.Forget():
                 return maintenance.forget(review, request)
             case operator.Slow():
-                return maintenance.slow(review, request)
+                return maintenance.slow(review, request, begun)
             case operator.CheckHosts():
                 return maintenance.check_hosts(review, request, link)
             case operator.GetStatus():

@@ -19,8 +19,10 @@ class Node:
     heard_at: float
     joined: bool = False
     sent: Assignment | None = None
-    first_sent: int | None = None
+    first_sent: int = 0
     """The first sequence sent on this link. A lower one might come from another journal."""
+    compared_at: int = 0
+    """Up to this entry, nothing has changed for the node since `sent`."""
     sequence: int = 0
     asked_at: float | None = None
     """The newest status that has no `Current` yet."""
@@ -35,7 +37,11 @@ class Node:
 
     def has(self, sequence: int) -> bool:
         """Whether an assignment at least as new as that entry is in force."""
-        return self.first_sent is not None and self.sequence >= max(sequence, self.first_sent)
+        if self.sent is None:
+            return False
+        if sequence <= self.compared_at:
+            sequence = min(sequence, self.sent.sequence)
+        return self.sequence >= max(sequence, self.first_sent)
 
     def hear(self, status: AgentStatus | GatewayStatus) -> bool:
         """Take in a status, and say whether it could change a decision."""

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from ringserve.errors import RingserveError
 from ringserve.loader import records
-from ringserve.loader.merge import MARGIN
+from ringserve.loader.merge import LARGEST, MARGIN, placeable
 from ringserve.loader.review import Review, listed
 from ringserve.loader.state import LiveLoad, State
 from ringserve.plan.schema import Plan
@@ -16,11 +16,11 @@ from ringserve.protocol import operator
 from ringserve.protocol.control import Load, RingState
 from ringserve.protocol.operator import Change, Event, Progress, Saved, Unloaded
 
-MAX_GENERATION = 2**53
-"""Numbers stay exact in any JSON reader."""
 MAX_LIVE_LOADS = 16
 MAX_NOTE_CHARACTERS = 1000
 UNLOAD_WAIT_S = 4.0
+LATECOMERS_S = 8.0
+"""For so long after its start, a loader would rather wait for a node than jump its numbers."""
 
 
 def guard(state: State, change: Change) -> None:
@@ -39,7 +39,7 @@ def note(
     review.journal.write(records.Noted(event))
 
 
-def save(review: Review, request: operator.Save) -> Saved:
+def save(review: Review, request: operator.Save) -> Saved | Progress:
     state = review.state
     ids = {live.load.load_id: generation for generation, live in state.live.items()}
     ids |= {past.load_id: generation for generation, past in state.past.items()}
@@ -63,7 +63,11 @@ def save(review: Review, request: operator.Save) -> Saved:
             raise RingserveError("no load is serving, so there is none to hold this one beside")
     if len(state.live) >= MAX_LIVE_LOADS:
         raise RingserveError(f"{MAX_LIVE_LOADS} generations are live already; unload one first")
-    generation = _number(review, request.at_least)
+    names = _names(request.plan)
+    unheard = [name for role, name in state.nodes() if (role, name) not in review.fleet.heard]
+    if unheard and review.now - review.started_at < LATECOMERS_S:
+        return Progress(f"the loader has just started, and waits for {listed('node', unheard)}")
+    generation = _number(review, request.at_least, all_heard=not unheard)
     for live in list(state.live.values()):
         if not live.complete and not live.outcome and (live.held or request.share is None):
             _supersede(review, live, generation)
@@ -71,26 +75,25 @@ def save(review: Review, request: operator.Save) -> Saved:
         generation, request.load_id, request.plan, request.pin, share=request.share,
         saved_at=review.journal.unix_time, by=request.by, reason=request.reason,
     )  # fmt: skip
-    review.journal.write(records.LoadSaved(load, _names(request.plan)))
+    review.journal.write(records.LoadSaved(load, names))
     note(review, request, "load", generation, request.plan.model)
     return Saved(generation)
 
 
-def _number(review: Review, at_least: int) -> int:
+def _number(review: Review, at_least: int, *, all_heard: bool) -> int:
     """Choose a generation that no node can have seen, even if this journal is an old copy."""
     state, heard = review.state, review.fleet.heard
     generation = max(state.next_generation, at_least)
-    agents = [node for node in state.nodes if node[0] == "agent"]
-    if not review.numbered and any(node not in heard for node in state.nodes):
+    if not review.numbered and not all_heard:
         generation = max(generation, state.highest_generation + MARGIN)
-    amnesia = state.highest_generation > 0 and agents and not any(heard.values())
+    amnesia = state.highest_generation > 0 and state.agents and not any(heard.values())
     if state.lost or (amnesia and not review.numbered):
         generation = max(generation + MARGIN, int(review.journal.unix_time))
     for first, last in state.tombstones.generations:
         if first <= generation <= last:
             generation = last + 1
-    if generation > MAX_GENERATION:
-        raise RingserveError(f"generation {generation} is over the limit of {MAX_GENERATION}")
+    if generation > LARGEST:
+        raise RingserveError(f"generation {generation} is over the limit of {LARGEST}")
     if state.lost:
         review.journal.write(records.NumbersRaised(state.highest_generation, generation))
     review.numbered = True
@@ -119,6 +122,8 @@ def _checked(share: float | None) -> float | None:
 
 
 def _names(plan: Plan) -> tuple[str, ...]:
+    if not placeable(plan):
+        raise RingserveError("a plan needs rings, each with stages and a name of its own")
     return tuple(ring.name for ring in plan.rings)
 
 
@@ -189,14 +194,15 @@ def ending(state: State, generation: int) -> str:
     return f"generation {generation} was {row.outcome or 'retired, wholly or in part'}"
 
 
-def share(review: Review, request: operator.Share) -> Saved | Progress:
-    guard(review.state, request)
+def share(review: Review, request: operator.Share, begun: bool) -> Saved | Progress:
     live = _live(review.state, request.generation)
-    if not live.held:
-        raise RingserveError(f"generation {live.generation} is not held, so it has no share")
-    if live.load.share != _checked(request.share):
-        _revise(review, live, replace(live.load, share=request.share))
-        note(review, request, "share", live.generation, f"{request.share:g}")
+    if not begun:
+        guard(review.state, request)
+        if not live.held:
+            raise RingserveError(f"generation {live.generation} is not held, so it has no share")
+        if live.load.share != _checked(request.share):
+            _revise(review, live, replace(live.load, share=request.share))
+            note(review, request, "share", live.generation, f"{request.share * 100:g}%")
     return review.routed(live.sequence) or Saved(live.generation)
 
 
@@ -231,8 +237,8 @@ def abort(review: Review, request: operator.Abort) -> Unloaded | Progress:
 def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
     """A number that the journal does not know is retired too: an absent node may be running it."""
     state, generation = review.state, request.generation
-    if not 1 <= generation <= MAX_GENERATION:
-        raise RingserveError(f"a generation is a number from 1 to {MAX_GENERATION}")
+    if not 1 <= generation <= LARGEST:
+        raise RingserveError(f"a generation is a number from 1 to {LARGEST}")
     if not state.tombstones.covers_generation(generation):
         guard(state, request)
         live = state.live.get(generation)

@@ -16,7 +16,7 @@ MAX_SLOWDOWN = 1000
 def _check_names(review: Review, request: operator.Drain | operator.Undrain) -> str:
     state = review.state
     guard(state, request)
-    hosts = {name for role, name in state.nodes if role == "agent"} | state.resting_hosts
+    hosts = {*state.agents, *state.resting_hosts}
     hosts.update(host for ring in state.rings() for host in ring.hosts)
     rings = {ring.id.ring for ring in state.rings()} | state.resting_rings
     named = []
@@ -29,12 +29,14 @@ def _check_names(review: Review, request: operator.Drain | operator.Undrain) -> 
     return " and ".join(named)
 
 
-def drain(review: Review, request: operator.Drain, link: int) -> Done | Progress:
-    state, named = review.state, _check_names(review, request)
+def drain(review: Review, request: operator.Drain, link: int, begun: bool) -> Done | Progress:
+    state, named = review.state, "" if begun else _check_names(review, request)
     hosts = set(request.hosts)
     rings = [r for r in state.rings() if r.id.ring in request.rings or hosts.intersection(r.hosts)]
     resting = state.resting_hosts | hosts, state.resting_rings.union(request.rings)
     if resting != (state.resting_hosts, state.resting_rings):
+        if begun:
+            raise RingserveError("another operator has undrained it meanwhile")
         answering = {
             ring.id
             for live in state.live.values()
@@ -61,11 +63,11 @@ def drain(review: Review, request: operator.Drain, link: int) -> Done | Progress
     return Progress(f"waiting for the answers on {listed('ring', busy)} to finish")
 
 
-def undrain(review: Review, request: operator.Undrain) -> Done | Progress:
-    state, named = review.state, _check_names(review, request)
+def undrain(review: Review, request: operator.Undrain, begun: bool) -> Done | Progress:
+    state, named = review.state, "" if begun else _check_names(review, request)
     hosts = state.resting_hosts.difference(request.hosts)
     rings = state.resting_rings.difference(request.rings)
-    if (hosts, rings) != (state.resting_hosts, state.resting_rings):
+    if not begun and (hosts, rings) != (state.resting_hosts, state.resting_rings):
         review.journal.write(records.RestingSet(hosts, rings))
         note(review, request, "undrain", None, named)
     still = {
@@ -81,7 +83,7 @@ def undrain(review: Review, request: operator.Undrain) -> Done | Progress:
 def forget(review: Review, request: operator.Forget) -> Done:
     state, role, name = review.state, request.role, request.name
     guard(state, request)
-    if (role, name) not in state.nodes:
+    if name not in state.roster(role):
         return Done(f"no {role} named {name} is known")
     if name in review.fleet.nodes[role]:
         raise RingserveError(f"{role} {name} is connected; stop it first")
@@ -94,25 +96,24 @@ def forget(review: Review, request: operator.Forget) -> Done:
     return Done()
 
 
-def slow(review: Review, request: operator.Slow) -> Done | Progress:
+def slow(review: Review, request: operator.Slow, begun: bool) -> Done | Progress:
     state, place = review.state, (request.ring, request.stage)
     if not 1 <= request.factor <= MAX_SLOWDOWN:
         raise RingserveError(f"a factor must be from 1 to {MAX_SLOWDOWN}")
     found = [(ring, host) for ring in state.rings() if (host := runs_place(ring, *place))]
-    if not (request.factor == 1 and place in state.slowdowns):
+    if not begun and not (request.factor == 1 and place in state.slowdowns):
         if not found:
             raise RingserveError(f"no live load has a ring {place[0]} with a stage {place[1]}")
         pins = [state.live[ring.id.generation].load.pin for ring, _ in found]
         if not any(pin.can_slow for pin in pins):
             raise RingserveError(f"the {pins[-1].backend} back end cannot be slowed")
-    if state.slowdowns.get(place, 1) != request.factor:
+    if not begun and state.slowdowns.get(place, 1) != request.factor:
         review.journal.write(records.Slowed(*place, request.factor))
         detail = f"ring {request.ring} stage {request.stage} by {request.factor:g}"
         note(review, operator.Change(), "slow", None, detail)
-        return Progress("")
     hosts = list(dict.fromkeys(host for _, host in found))
     agents = [review.fleet.agents[host] for host in hosts if host in review.fleet.agents]
-    if not all(agent.sent and agent.has(agent.sent.sequence) for agent in agents):
+    if not all(agent.has(state.sequence) for agent in agents):
         return Progress("")
     silent = review.fleet.silent(hosts)
     return Done(f"no contact with {listed('host', silent)} yet" if silent else "")
@@ -126,7 +127,7 @@ def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> Host
             rings.setdefault(host, []).append(ring)
     verdicts = {host: review.verify(link, host, plan, own, pin) for host, own in rings.items()}
     for host in review.fleet.silent(rings):
-        known = ("agent", host) in review.state.nodes
+        known = host in review.state.agents
         verdicts[host] = (
             "no contact with its agent" if known else "no agent has joined by this name"
         )

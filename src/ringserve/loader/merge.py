@@ -9,10 +9,30 @@ from msgspec.structs import replace
 
 from ringserve.loader import records
 from ringserve.loader.journal import Journal
+from ringserve.plan.schema import Plan
 from ringserve.protocol.control import AssignedLoad, Assignment, RingState
 
+LARGEST = 2**53
+"""The limit of generations, terms and sequences. They stay exact in any JSON reader."""
 MARGIN = 1000
 """How far numbers jump past a node that is ahead, since an absent node may be further still."""
+
+
+def placeable(plan: Plan) -> bool:
+    """The least that the fold relies on. A record that broke it would fail every replay."""
+    names = {ring.name for ring in plan.rings}
+    return 0 < len(names) == len(plan.rings) and all(ring.stages for ring in plan.rings)
+
+
+def well_formed(known: Assignment) -> bool:
+    numbers = [known.term, known.sequence, known.highest_generation]
+    numbers += (last for _, last in known.tombstones.generations)
+    return all(0 <= number <= LARGEST for number in numbers) and all(
+        0 < assigned.load.generation <= known.highest_generation
+        and placeable(assigned.load.plan)
+        and assigned.states.keys() == {ring.name for ring in assigned.load.plan.rings}
+        for assigned in known.loads
+    )
 
 
 def merge(journal: Journal, known: Assignment, *, term_is_ours: bool) -> None:

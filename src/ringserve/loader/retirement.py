@@ -29,10 +29,7 @@ def end_drains(review: Review) -> None:
                 ended.append(ring)
     journal.move(ended, RingState.RETIRED)
     for generation, live in list(state.live.items()):
-        if not live.within(RingState.WAITING, RingState.DRAINING):
-            if not live.outcome and generation < max(state.live):
-                outcome = f"replaced by generation {max(state.live)}"
-                journal.write(records.LoadStopped(generation, outcome))
+        if not live.within(RingState.WAITING, RingState.DRAINING) and not state.undescribed(live):
             journal.retire_generations(generation, generation)
 
 
@@ -51,11 +48,8 @@ def confirm(review: Review) -> None:
 
 def unfenced_gateways(review: Review, sequence: int) -> list[str]:
     gateways = review.fleet.gateways
-    return [
-        name
-        for role, name in review.state.nodes
-        if role == "gateway" and not (name in gateways and gateways[name].has(sequence))
-    ]
+    fenced = {name for name, gateway in gateways.items() if gateway.has(sequence)}
+    return [name for name in review.state.gateways if name not in fenced]
 
 
 def _silenced(review: Review, ring: LiveRing) -> bool:

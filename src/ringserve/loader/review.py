@@ -18,7 +18,7 @@ NAMES_SHOWN = 5
 class Review:
     def __init__(self, journal: Journal, fleet: Fleet, now: float) -> None:
         self.journal, self.state, self.fleet = journal, journal.state, fleet
-        self.now = now
+        self.now = self.started_at = now
         self.messages: list[tuple[int, object]] = []
         """For each link, what to send once this review's entries are durable."""
         self.numbered = False
@@ -65,7 +65,7 @@ class Review:
         gateways = self.fleet.gateways
         if not all(node.has(sequence) and ring.id in node.drained for node in gateways.values()):
             return False
-        if all(name in gateways for role, name in self.state.nodes if role == "gateway"):
+        if all(name in gateways for name in self.state.gateways):
             return True
         # A silent gateway may still be streaming, and only the head can tell.
         report = self.fleet.report(ring)

@@ -6,6 +6,7 @@ Each review starts again from the journal and the nodes' reports, so a new loade
 - overlap: an old ring drains only when its successor serves. If all rings move at once, they all
   start to serve at once too, so that a load which fails has answered nothing.
 - swap: old rings that share a host with a new one drain first, once its hosts have been verified.
+  After a failure no more are drained, but rings that have had room made for them still start.
 - A ring whose host is silent holds the rollout up until its deadline, unless it is drained for
   maintenance or `dead_rings` excuses it.
 - Rings that an amendment removed count as old rings.
@@ -18,6 +19,7 @@ from ringserve.loader.retirement import unfenced_gateways
 from ringserve.loader.review import Review, listed, place, placement_s, trouble
 from ringserve.loader.state import LiveLoad, LiveRing
 from ringserve.protocol.control import RingState
+from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Settled
 
 DEAD_S = 5.0
@@ -62,21 +64,35 @@ class _Rollout:
             if ring.id.generation < live.generation
             or (ring.id.generation == live.generation and ring.id.ring not in self.names)
         ]
+        self.old_by_host: dict[str, list[LiveRing]] = {}
+        self.old_by_name: dict[str, list[LiveRing]] = {}
+        for old in self.old:
+            self.old_by_name.setdefault(old.id.ring, []).append(old)
+            for host in old.hosts:
+                self.old_by_host.setdefault(host, []).append(old)
         self.swap = self.reload.strategy == "swap"
         self.width = self.reload.rings_at_a_time or (1 if self.swap else len(self.rings))
         self.together = not self.swap and self.width >= len(self.rings)
         self.dead = {ring.id.ring for ring in self.rings if self._is_dead(ring)}
         self.waits: list[str] = []
-        self.error = ""
+        self.errors: dict[RingId | None, str] = {}
+        """By the ring at fault, if it is one ring."""
+
+    @property
+    def error(self) -> str:
+        return next(iter(self.errors.values()), "")
 
     def advance(self) -> Outlook:
         removed = (ring for ring in self.old if ring.id.generation == self.live.generation)
         self.journal.move([r for r in removed if r.state < RingState.SERVING], RingState.RETIRED)
         needed = self._needed()
         moving = self._moving(needed)
+        ready = [ring for ring in moving if ring.state == RingState.PLACING and self._ready(ring)]
         self._place([ring for ring in moving if ring.state == RingState.WAITING])
-        self._serve(moving)
+        self._serve(moving, ready)
         if self.error and not self.live.complete:
+            if under_way := [ring.id.ring for ring in moving if self._must_finish(ring)]:
+                return Outlook(f"stopping after {listed('ring', under_way)}: {self.error}")
             self.journal.write(records.LoadStopped(self.live.generation, self.error, failed=True))
             return Outlook(error=self.error)
         self._replace(needed, moving)
@@ -99,11 +115,11 @@ class _Rollout:
     def _good(self, ring: LiveRing) -> bool:
         return ring.state == RingState.SERVING and self.fleet.healthy(ring)
 
-    def _wait(self, why: str, *key: object) -> None:
+    def _wait(self, why: str, step: str, ring: RingId | None = None) -> None:
         """Note what holds the load up, which becomes an error at the placement deadline."""
-        self.waits.append(why)
-        if self.review.waited(self.live.generation, *key) >= self.limit_s:
-            self.error = self.error or f"gave up after {self.limit_s:g} s: {why}"
+        self.waits.append(why := f"{ring}: {why}" if ring else why)
+        if self.review.waited(self.live.generation, step, ring) >= self.limit_s:
+            self.errors.setdefault(ring, f"gave up after {self.limit_s:g} s: {why}")
 
     def _needed(self) -> list[LiveRing]:
         """The rings that the rollout cannot go on without."""
@@ -116,12 +132,19 @@ class _Rollout:
         return [ring for ring in self.rings if ring.id.ring not in names] or self.rings
 
     def _in_the_way(self, ring: LiveRing) -> list[LiveRing]:
-        hosts = set(ring.hosts)
-        return [old for old in self.old if old.state.has_stages and not hosts.isdisjoint(old.hosts)]
+        found = {old.id: old for host in ring.hosts for old in self.old_by_host.get(host, ())}
+        return [old for old in found.values() if old.state.has_stages]
 
     def _predecessors(self, ring: LiveRing) -> list[LiveRing]:
-        namesakes = [old for old in self.old if old.id.ring == ring.id.ring]
+        namesakes = self.old_by_name.get(ring.id.ring)
         return namesakes or [r for r in self._in_the_way(ring) if r.id.ring not in self.names]
+
+    def _must_finish(self, ring: LiveRing) -> bool:
+        """Whether giving up now would leave a gap where a swap has taken an old ring away."""
+        if not self.swap or ring.state == RingState.SERVING or {None, ring.id} & self.errors.keys():
+            return False
+        displaced = self._in_the_way(ring) + self._predecessors(ring)
+        return all(old.state != RingState.SERVING for old in displaced)
 
     def _moving(self, needed: list[LiveRing]) -> list[LiveRing]:
         """The rings whose turn it is. With nothing left to replace, it is everyone's."""
@@ -135,33 +158,33 @@ class _Rollout:
         ]
         waiting = [ring for ring in needed if ring.state == RingState.WAITING]
         if self.swap:  # First use the room that has been made already.
-            waiting.sort(
-                key=lambda r: any(o.state == RingState.SERVING for o in self._in_the_way(r))
-            )
+            waiting.sort(key=lambda ring: bool(self._occupants(ring)))
         return moving + waiting[: max(0, self.width - len(moving))]
 
     def _place(self, waiting: list[LiveRing]) -> None:
+        if self.swap:
+            verified = [ring for ring in waiting if self._occupants(ring) and self._verified(ring)]
+            if not self.error:
+                occupants = [old for ring in verified for old in self._occupants(ring)]
+                self.journal.move(occupants, RingState.DRAINING)
+            waiting = [ring for ring in waiting if self._has_room(ring)]
         cleared = []
         for ring in waiting:
-            if self.swap and not self._make_room(ring):
-                continue
-            if absent := [host for host in ring.hosts if ("agent", host) not in self.state.nodes]:
-                self._wait(f"{ring.id}: no agent has joined as {listed('host', absent)}", ring.id)
-            else:
+            if absent := [host for host in ring.hosts if host not in self.state.agents]:
+                self._wait(f"no agent has joined as {listed('host', absent)}", "join", ring.id)
+            elif not self.error or self.live.complete or self._must_finish(ring):
                 cleared.append(ring)
         self.journal.move(cleared, RingState.PLACING)
 
-    def _make_room(self, ring: LiveRing) -> bool:
-        in_the_way = self._in_the_way(ring)
-        if any(old.state != RingState.DRAINING for old in in_the_way):
-            if self._verified(ring) and not self.error:
-                self.journal.move(in_the_way, RingState.DRAINING)
-                self.waits.append(f"making room for {ring.id}")
-        elif in_the_way:
-            self.waits.append(f"{in_the_way[0].id} is draining")
+    def _occupants(self, ring: LiveRing) -> list[LiveRing]:
+        return [old for old in self._in_the_way(ring) if old.state < RingState.DRAINING]
+
+    def _has_room(self, ring: LiveRing) -> bool:
+        if in_the_way := self._in_the_way(ring):
+            self.waits.append(f"{in_the_way[0].id} is making room")
         elif crowded := [host for host in ring.hosts if host in self.state.leftovers]:
-            why = f"{ring.id}: waiting for {listed('host', crowded)} to stop the old stages"
-            self._wait(why, ring.id, "room")
+            why = f"waiting for {listed('host', crowded)} to stop the old stages"
+            self._wait(why, "room", ring.id)
         else:
             return True
         return False
@@ -172,14 +195,13 @@ class _Rollout:
         for host in ring.hosts:
             verdict = self.review.verify(ring.id, host, load.plan, [ring.ring], load.pin)
             if verdict:
-                self.error = self.error or f"{ring.id} on host {host}: {verdict}"
+                self.errors.setdefault(ring.id, f"{ring.id} on host {host}: {verdict}")
             if verdict != "":
                 unanswered.append(host)
         if silent := self.fleet.silent(ring.hosts):
-            self._wait(f"{ring.id}: no contact with {listed('host', silent)}", ring.id, "verify")
+            self._wait(f"no contact with {listed('host', silent)}", "verify", ring.id)
         elif unanswered:
-            why = f"{ring.id}: verifying the weights on {listed('host', unanswered)}"
-            self._wait(why, ring.id, "verify")
+            self._wait(f"verifying the weights on {listed('host', unanswered)}", "verify", ring.id)
         return not unanswered and self._gateways_ready()
 
     def _gateways_ready(self) -> bool:
@@ -187,34 +209,34 @@ class _Rollout:
         for name, gateway in self.fleet.gateways.items():
             error = gateway.unready.get(self.live.generation)
             if error:
-                self.error = self.error or f"gateway {name} cannot load the tokenizer: {error}"
+                self.errors.setdefault(None, f"gateway {name} cannot load the tokenizer: {error}")
             if error is not None and name not in unready:
                 unready.append(name)
         if unready:
             self._wait(f"waiting for the tokenizer on {listed('gateway', unready)}", "tokenizer")
         return not unready
 
-    def _serve(self, moving: list[LiveRing]) -> None:
-        ready = []
-        for ring in moving:
-            if ring.state != RingState.PLACING:
-                continue
-            for index, stage in enumerate(self.fleet.stages(ring)):
-                if stage and (stage.bad_model or stage.failures >= FAILED_STARTS):
-                    self.error = self.error or f"{place(ring, index)} failed: {stage.error}"
-            if self.fleet.healthy(ring):
-                ready.append(ring)
-            else:
-                self._wait(f"{ring.id}: {trouble(self.fleet, ring)}", ring.id, "start")
+    def _ready(self, ring: LiveRing) -> bool:
+        if self.fleet.healthy(ring):
+            return True
+        for index, stage in enumerate(self.fleet.stages(ring)):
+            if stage and (stage.bad_model or stage.failures >= FAILED_STARTS):
+                self.errors.setdefault(ring.id, f"{place(ring, index)} failed: {stage.error}")
+        self._wait(trouble(self.fleet, ring), "start", ring.id)
+        return False
+
+    def _serve(self, moving: list[LiveRing], ready: list[LiveRing]) -> None:
         unplaced = [ring for ring in moving if ring.state < RingState.SERVING]
-        if not unplaced or not self._gateways_ready() or (self.error and not self.live.complete):
+        if not unplaced or not self._gateways_ready():
             return
+        if self.error and not self.live.complete:
+            ready = [ring for ring in ready if self._must_finish(ring)]
         replacing = any(self._good(old) for old in self.old) and not self.live.complete
         if not (self.together and replacing) or len(ready) == len(unplaced):
             self.journal.move(ready, RingState.SERVING)
 
     def _replace(self, needed: list[LiveRing], moving: list[LiveRing]) -> None:
-        unknown = len(self.live.ring_names) - len(self.rings)
+        unknown = len(self.state.undescribed(self.live))
         if all(self._good(ring) for ring in needed) and unknown <= self.reload.dead_rings:
             going = self.old
         elif self.together:
@@ -236,8 +258,7 @@ class _Rollout:
     def _finish(self) -> None:
         """Complete the load once nothing older can answer, or is left on a host within reach."""
         generation = self.live.generation
-        if self.waits or any(older < generation for older in self.state.live):
-            self.waits.append("retiring older generations")
+        if self.waits:
             return
         # Whatever an absent node remembers from before this load must not come back with it.
         self.journal.retire_generations(1, generation - 1)
@@ -261,7 +282,7 @@ class _Rollout:
         alive = [ring for ring in awaited if ring.id.ring not in self.dead] or awaited
         for ring in alive:
             if ring.state == RingState.SERVING and not self.fleet.healthy(ring):
-                self._wait(f"{ring.id}: {trouble(self.fleet, ring)}", ring.id, "health")
+                self._wait(trouble(self.fleet, ring), "health", ring.id)
         if any(ring.state != RingState.SERVING for ring in awaited):
             self.waits.append("placing the next rings")
         newest = max(self.live.sequence, *(ring.sequence for ring in self.rings), 0)

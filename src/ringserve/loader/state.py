@@ -1,7 +1,7 @@
 """The loader's state: a fold over the journal, the same in replay as in normal running."""
 
 from collections.abc import Iterator
-from typing import assert_never
+from typing import assert_never, get_args
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -97,8 +97,9 @@ class State(Struct):
     """Retired rings that might still answer."""
     leftovers: dict[str, dict[int, int]] = {}
     """For each host and generation that may have retired stages: the entry that retired them."""
-    nodes: dict[tuple[NodeRole, str], str] = {}
-    """Every node's address."""
+    agents: dict[str, str] = {}
+    gateways: dict[str, str] = {}
+    """The address of every node that has joined, and not left."""
     slowdowns: dict[tuple[str, int], float] = {}
     resting_hosts: frozenset[str] = frozenset()
     resting_rings: frozenset[str] = frozenset()
@@ -109,6 +110,17 @@ class State(Struct):
     @property
     def newest(self) -> LiveLoad | None:
         return next(reversed(self.live.values()), None)
+
+    def roster(self, role: NodeRole) -> dict[str, str]:
+        return self.agents if role == "agent" else self.gateways
+
+    def nodes(self) -> list[tuple[NodeRole, str]]:
+        return [(role, name) for role in get_args(NodeRole) for name in self.roster(role)]
+
+    def undescribed(self, live: LiveLoad) -> list[str]:
+        """Rings that may be running, which no node has described since the journal was lost."""
+        missing = (name for name in live.ring_names if name not in live.rings)
+        return [name for name in missing if (live.generation, name) not in self.tombstones.rings]
 
     def rings(self) -> Iterator[LiveRing]:
         """Every ring that is not retired."""
@@ -162,9 +174,9 @@ class State(Struct):
                     if not self.leftovers[host]:
                         del self.leftovers[host]
             case records.NodeJoined():
-                self.nodes[record.role, record.name] = record.address
+                self.roster(record.role)[record.name] = record.address
             case records.NodeLeft():
-                del self.nodes[record.role, record.name]
+                del self.roster(record.role)[record.name]
                 if record.role == "agent":
                     self.leftovers.pop(record.name, None)
             case records.Slowed():
@@ -215,6 +227,8 @@ class State(Struct):
             ring.state, ring.sequence = RingState.RETIRED, self.sequence
         for generation, live in list(self.live.items()):
             if self.tombstones.covers_generation(generation):
+                if not live.outcome and generation < max(self.live):
+                    live.outcome = f"replaced by generation {max(self.live)}"
                 del self.live[generation]
                 self.past[generation] = PastLoad(live.row(), live.load.load_id)
                 self.recent[generation] = live

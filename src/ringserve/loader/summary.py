@@ -20,6 +20,8 @@ from ringserve.protocol.operator import (
 )
 
 PAST_LOADS_SHOWN = 20
+FAILURE_SHOWN_S = 3600
+"""For how long the latest load counts as a problem if it failed and left nothing."""
 
 
 def history(state: State) -> History:
@@ -89,7 +91,8 @@ def _lingering(state: State, fleet: Fleet) -> Iterator[StageRow]:
 
 
 def _nodes(state: State, fleet: Fleet) -> Iterator[NodeRow]:
-    for (role, name), address in sorted(state.nodes.items()):
+    for role, name in sorted(state.nodes()):
+        address = state.roster(role)[name]
         drained = role == "agent" and name in state.resting_hosts
         if node := fleet.nodes[role].get(name):
             yield NodeRow(role, name, address, True, node.hello.software, drained, node.requests)
@@ -103,15 +106,16 @@ def _load_problems(review: Review) -> Iterator[Problem]:
     rings = [ring for live in serving for ring in live.within(RingState.SERVING)]
     if state.live and not any(review.fleet.healthy(r) and not state.rests(r) for r in rings):
         yield Problem("no_ring", "no ring can answer")
-    latest = max(state.live.keys() | state.past.keys(), default=0)
-    for row in _loads(state, [latest] if latest in state.past else []):
-        if row.state == "failed":
-            live = state.live.get(row.generation)
-            names = [ring.id.ring for ring in live.within(RingState.SERVING)] if live else []
+    latest = state.recent.get(state.highest_generation)
+    fresh = latest and review.journal.unix_time - latest.load.saved_at < FAILURE_SHOWN_S
+    for live in [*state.live.values(), *([latest] if latest and fresh else [])]:
+        if live.failed:
+            names = [ring.id.ring for ring in live.within(RingState.SERVING)]
             left = f"; still serving: {listed('ring', names)}" if names else ""
-            yield Problem("load_failed", f"generation {row.generation} failed: {row.outcome}{left}")
+            text = f"generation {live.generation} failed: {live.outcome}{left}"
+            yield Problem("load_failed", text)
     for live in state.live.values():
-        if unknown := [name for name in live.ring_names if name not in live.rings]:
+        if unknown := state.undescribed(live):
             text = f"no node has yet described {listed('ring', unknown)}"
             yield Problem("ring_unknown", f"generation {live.generation}: {text}")
 
@@ -122,13 +126,13 @@ def _node_problems(review: Review) -> Iterator[Problem]:
     for host in fleet.silent(used | dict.fromkeys(state.leftovers)):
         if host in state.resting_hosts:
             continue
-        known = ("agent", host) in state.nodes
+        known = host in state.agents
         text = f"no contact with host {host}" if known else f"no agent has joined as host {host}"
         if left := [str(generation) for generation in state.leftovers.get(host, ())]:
             text += f", which may still have stages of retired {listed('generation', left)}"
         yield Problem("host_silent", text)
-    for role, name in state.nodes:
-        if role == "gateway" and name not in fleet.gateways:
+    for name in state.gateways:
+        if name not in fleet.gateways:
             yield Problem("gateway_silent", f"no contact with gateway {name}; if gone, forget it")
     for (role, name), at in fleet.rivals.items():
         if review.now - at < SILENT_S:

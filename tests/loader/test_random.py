@@ -1,0 +1,91 @@
+"""Random operators and faults on the core alone. Whatever happened, a last load must converge."""
+
+from random import Random
+
+import pytest
+
+from ringserve.protocol import operator as op
+from tests.loader.world import PIN, World, placement, plan
+
+HOSTS = ["h1", "h2", "h3", "h4", "h5"]
+
+
+def any_plan(random):
+    names = random.sample(["east", "west", "north"], random.randint(1, 3))
+    shapes = {"east": "h1 h2", "west": "h3 h4", "north": "h5"}
+    if random.random() < 0.4:
+        shapes = {name: " ".join(random.choices(HOSTS, k=2)) for name in names}
+    return plan(
+        random.choice("aab"),
+        {name: shapes[name] for name in names},
+        strategy=random.choice(["overlap", "swap"]),
+        rings_at_a_time=random.randrange(3),
+        dead_rings=random.randrange(2),
+        drain_s=2,
+        place_s=7,
+    )
+
+
+def any_request(random, newest):
+    share = random.choice([None, None, 0.1])
+    return random.choice(
+        [
+            *[op.Save(random.getrandbits(62), any_plan(random), PIN, share=share)] * 4,
+            *[op.Amend(any_plan(random), PIN)] * 2,
+            op.Promote(newest),
+            op.Abort(newest),
+            op.Share(newest, random.random()),
+            op.Unload(max(1, newest - random.randrange(2))),
+            op.Wait(newest),
+            op.Drain(hosts=(random.choice(HOSTS),)),
+            op.Undrain(hosts=(random.choice(HOSTS),)),
+            op.Forget("agent", random.choice(HOSTS)),
+            op.Slow("east", 0, random.choice([1, 2])),
+            op.CheckHosts(any_plan(random), PIN),
+            op.GetStatus(),
+        ]
+    )
+
+
+def disturb(random, world, copies):
+    node = random.choice(list(world.nodes.values()))
+    match random.randrange(9):
+        case 0 | 1:
+            node.up = not node.up
+        case 2:
+            node.bad_models ^= {"b"}
+        case 3:
+            node.busy = not node.busy
+        case 4:
+            world.crash_at = random.randint(1, 4), random.random() < 0.5
+        case 5:
+            node.known, node.link = None, None
+            node.incarnation += 1
+        case 6:
+            copies.append((world.term, list(world.disk)))
+        case 7 if copies and random.random() < 0.5:
+            term, disk = random.choice(copies)
+            world.term, world.disk = term, list(disk)
+            world.restart()
+        case 8 if random.random() < 0.2:
+            world.lose_journal()
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_a_last_load_converges_and_every_request_is_answered(seed):
+    random, world, copies, links = Random(seed), World(" ".join(HOSTS), "g1 g2"), [], []
+    for _ in range(60):
+        if random.random() < 0.5:
+            links.append(world.begin(any_request(random, world.core.state.highest_generation)))
+        else:
+            disturb(random, world, copies)
+        world.run(random.choice([0.02, 0.06, 0.3, 1, 4]))
+    for node in world.nodes.values():
+        node.up, node.busy, node.bad_models = True, False, set()
+    assert [world.requests[link] for link in links if not world.answer(link, 60)] == []
+    last = any_plan(random)
+    settled = world.load(last, force=True)
+    assert settled == op.Settled(world.core.state.highest_generation)
+    world.run(1)
+    assert world.placed() == placement(settled.generation, last)
+    assert world.replayed() == world.core.state
