@@ -39,7 +39,7 @@ class Scenario(NamedTuple):
 SCENARIOS = {
     "latency": Scenario(12, 0, 0, 1, 16, 256, 1, 3),
     "single": Scenario(96, 1, 5, 1, 16, 32, 2, 15),
-    "saturate": Scenario(12, 0, 0, 800, 256, 64, 3, 5),
+    "saturate": Scenario(12, 0, 0, 800, 256, 64, 5, 10),
     "streams": Scenario(96, 1, 5, 800, 512, 128, 20, 20),
     "kill": Scenario(96, 1, 5, 800, 512, 128, 2, 2),
 }
