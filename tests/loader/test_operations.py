@@ -41,9 +41,9 @@ def answers(trial, count=40):
     return Counter(each.generation for each in later())
 
 
-def conclude(trial, promises=(1, 2, 3, 4, 5)):
+def conclude(trial):
     verdict = trial.conclude()
-    assert not [each for each in verdict.violations if each.promise in promises], str(verdict)
+    assert not verdict.violations, str(verdict)
     assert [each for each in trial.traffic.exchanges if each.outcome != "complete"] == []
 
 
@@ -99,7 +99,7 @@ def test_an_amendment_replaces_a_ring_and_leaves_the_other_untouched(cluster, tr
     refused = cluster.run("load", plan(cluster, 2, EAST, NORTH), "--amend", check=False)
     assert "cannot change the weights" in refused.stderr
     answers(trial)
-    conclude(trial, promises=(1, 2, 4, 5))  # The checker takes an amendment for a reused number.
+    conclude(trial)
 
 
 @pytest.mark.parametrize("strategy", ["overlap", "swap"])
