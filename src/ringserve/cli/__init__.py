@@ -33,6 +33,7 @@ COMMANDS = {
     "undrain": "put hosts or rings back into service",
     "forget": "stop waiting for a node that is gone for good",
     "status": "show loads, stages and what is wrong",
+    "page": "open the live page on this machine",
     "history": "list every load",
     "usage": "report the rows that stages have run",
     "slow": "slow one place down, to rehearse a fault",

@@ -23,6 +23,7 @@ from ringserve.cli.terminal import count, say, show_result
 from ringserve.errors import RingserveError
 from ringserve.files import write_durably
 from ringserve.gateway.tenants import ApiKeys
+from ringserve.monitor import tokens
 from ringserve.node import raise_file_limit
 from ringserve.plan.file import read_plan
 from ringserve.plan.schema import Plan
@@ -143,8 +144,7 @@ async def _supervise(
         roles = [node.role for node in nodes]
         counts = ", ".join(count(roles.count(role), role) for role in dict.fromkeys(roles))
         say(f"starting {counts}; their logs are under {folder}")
-        for node in nodes:
-            processes.start(node)
+        processes.start(nodes)
         await stop.wait()
     finally:
         coming_up.cancel()
@@ -176,8 +176,18 @@ def _announce(
         listing,
         f"Generation {serving[-1].generation} of {serving[-1].name} is serving at "
         f"{', '.join(urls)}. Ctrl-C stops everything.",
+        *_page(nodes, status),
         f"Try it, with a KEY from {memory.api_keys}:" if key else "Try it:",
         "",
         f"curl {urls[0]}/v1/chat/completions{key} -H 'Content-Type: application/json' "
         f"-d {shlex.quote(json.dumps(body))}",
     )
+
+
+def _page(nodes: list[Node], status: Status) -> list[str]:
+    return [
+        f"Live page: {tokens.link(node.monitor.removeprefix('http://'), token)}"
+        for node in nodes
+        if (node.role, node.name) == ("loader", status.loader)
+        for token in tokens.read(Path(node.state_dir))[:1]
+    ]

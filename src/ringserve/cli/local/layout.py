@@ -41,22 +41,48 @@ class Memory(msgspec.Struct):
         write_durably(folder / "up.json", msgspec.json.encode(self))
 
 
+Names = dict[str, list[str]]
+"""By role. Each loader's page counts as a role of its own, `monitor`, since it needs a port."""
+
+
 def lay_out(
     args: argparse.Namespace, folder: Path, memory: Memory, hosts: Iterable[str]
 ) -> tuple[list[Node], list[socket.socket]]:
     """Return the nodes and their ports' reservations, and note the ports in `memory`."""
-    before = {role: memory.ports.get(role, {}) for role in ("loader", "agent", "gateway")}
-    loaders = args.loaders or len(before["loader"]) or 1
-    gateways = [f"gw{number + 1}" for number in range(args.gateways or len(before["gateway"]) or 1)]
-    if loaders > 1 and not memory.store:
-        raise RingserveError("standby loaders need PostgreSQL: give --store URL with --loaders")
-    names = [
-        *(("loader", f"loader{number + 1}" if number else "loader") for number in range(loaders)),
-        *(("agent", host) for host in dict.fromkeys([*hosts, *args.spare_hosts, *before["agent"]])),
-        *(("gateway", name) for name in gateways),
+    names = _names(args, memory, hosts)
+    held = _reserve_all(names, args.port, memory)
+    memory.ports = {
+        role: {name: held[role, name].getsockname()[1] for name in names[role]} for role in names
+    }
+    nodes = [
+        _node(folder, role, name, memory)
+        for role in ("loader", "agent", "gateway")
+        for name in names[role]
     ]
+    return nodes, list(held.values())
+
+
+def _names(args: argparse.Namespace, memory: Memory, hosts: Iterable[str]) -> Names:
+    before = {role: memory.ports.get(role, {}) for role in ("loader", "agent", "gateway")}
+    standbys = (args.loaders or len(before["loader"]) or 1) - 1
+    if standbys and not memory.store:
+        raise RingserveError("standby loaders need PostgreSQL: give --store URL with --loaders")
+    loaders = ["loader", *(f"loader{number + 2}" for number in range(standbys))]
+    gateways = args.gateways or len(before["gateway"]) or 1
+    return {
+        "loader": loaders,
+        "monitor": loaders,
+        "agent": list(dict.fromkeys([*hosts, *args.spare_hosts, *before["agent"]])),
+        "gateway": [f"gw{number + 1}" for number in range(gateways)],
+    }
+
+
+def _reserve_all(
+    names: Names, first_port: int, memory: Memory
+) -> dict[tuple[str, str], socket.socket]:
+    """The ports that were asked for go first, then those of last time, and then any."""
     held: dict[tuple[str, str], socket.socket] = {}
-    for port, name in enumerate(gateways if args.port else (), start=args.port):
+    for port, name in enumerate(names["gateway"] if first_port else (), start=first_port):
         try:
             held["gateway", name] = reserve(port)
         except (OSError, OverflowError) as error:
@@ -65,28 +91,24 @@ def lay_out(
                 "choose another with --port, or any free one with --port 0"
             ) from error
     asked = {reservation.getsockname()[1] for reservation in held.values()}
-    for role, name in names:
-        if (role, name) not in held and (port := before[role].get(name, 0)) not in (0, *asked):
+    others = [(role, name) for role in names for name in names[role] if (role, name) not in held]
+    for role, name in others:
+        if (port := memory.ports.get(role, {}).get(name, 0)) not in (0, *asked):
             with suppress(OSError):
                 held[role, name] = reserve(port)
-    memory.ports = {role: {} for role in before}
-    nodes = []
-    for role, name in names:
-        if (role, name) not in held:
-            held[role, name] = reserve(0)
-        memory.ports[role][name] = port = held[role, name].getsockname()[1]
-        nodes.append(_node(folder, role, name, port))
-        if role == "loader" and memory.store:
-            nodes[-1].argv += ["--store", memory.store]
-        if role == "gateway" and memory.api_keys:
-            nodes[-1].argv += ["--api-keys", memory.api_keys]
-    return nodes, list(held.values())
+    return held | {other: reserve(0) for other in others if other not in held}
 
 
-def _node(folder: Path, role: str, name: str, port: int) -> Node:
-    address, state_dir = f"{HOST}:{port}", str(folder / f"{role}-{name}")
+def _node(folder: Path, role: str, name: str, memory: Memory) -> Node:
+    address, state_dir = f"{HOST}:{memory.ports[role][name]}", str(folder / f"{role}-{name}")
     # -P keeps the working directory off the import path, so that the command works from any.
     argv = [sys.executable, "-P", "-m", "ringserve", role, "--name", name, "--listen", address]
-    return Node(
-        role, name, address, state_dir, [*argv, "--cluster", str(folder), "--state-dir", state_dir]
-    )
+    argv += ["--cluster", str(folder), "--state-dir", state_dir]
+    node = Node(role, name, address, state_dir, argv)
+    if role == "loader":
+        monitor = f"{HOST}:{memory.ports['monitor'][name]}"
+        node.monitor = f"http://{monitor}"
+        argv += ["--monitor", monitor, *(["--store", memory.store] if memory.store else [])]
+    if role == "gateway" and memory.api_keys:
+        argv += ["--api-keys", memory.api_keys]
+    return node

@@ -10,6 +10,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -19,6 +20,7 @@ import msgspec
 import psutil
 
 from ringserve import clock
+from ringserve.errors import RingserveError
 from ringserve.stage.linux import die_with
 
 PR_SET_CHILD_SUBREAPER = 36
@@ -28,7 +30,7 @@ LOG_TAIL_BYTES = 4096
 POLL_S = 0.02
 
 
-class Node(msgspec.Struct):
+class Node(msgspec.Struct, omit_defaults=True):
     """An entry of nodes.json."""
 
     role: str
@@ -37,9 +39,15 @@ class Node(msgspec.Struct):
     state_dir: str
     argv: list[str]
     pid: int = 0
+    monitor: str = ""
+    """Where a loader serves the live page and its metrics."""
 
     def __str__(self) -> str:
         return f"{self.role} {self.name}"
+
+    @property
+    def title(self) -> str:
+        return " ".join(self.argv)
 
     @property
     def log(self) -> Path:
@@ -68,30 +76,36 @@ class Processes:
     def __init__(self, ended: Callable[[Node, int], None]) -> None:
         """`ended` hears of a node that ends by itself, with its exit status or minus its signal."""
         self._ended = ended
-        self._running: dict[int, tuple[Node, subprocess.Popen[bytes]]] = {}
+        self._running: dict[int, Node] = {}
         self._stopping = False
-        # The stages of a killed agent would otherwise be zombies where process 1 reaps nothing.
+        # This adopts the nodes from the nursery, and the stages of an agent that is killed.
         ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, *map(ctypes.c_ulong, (1, 0, 0, 0)))
         asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._reap)
 
-    def start(self, node: Node) -> None:
-        node.log.parent.mkdir(mode=0o700, exist_ok=True)
-        with node.log.open("ab") as log:
-            process = subprocess.Popen(
-                node.argv,
-                stdin=subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
-                process_group=0,
-                preexec_fn=partial(die_with, os.getpid()),
-            )
-        node.pid = process.pid
-        self._running[process.pid] = node, process
+    def start(self, nodes: Sequence[Node]) -> None:
+        for node in nodes:
+            node.log.parent.mkdir(mode=0o700, exist_ok=True)
+        # A process's title can only be as long as its first command line.
+        room = " " * max(len(os.fsencode(node.title)) for node in nodes)
+        nursery = subprocess.run(
+            [sys.executable, "-P", "-m", "ringserve.cli.local.nursery", room],
+            input=json.dumps([(node.argv, str(node.log)) for node in nodes]).encode(),
+            stdout=subprocess.PIPE,
+            env={**os.environ, "SPT_NOENV": "1"},  # Titles then spare /proc/PID/environ.
+            process_group=0,
+            preexec_fn=partial(die_with, os.getpid()),
+        )
+        if nursery.returncode:
+            raise RingserveError("could not start the nodes")
+        for node, pid in zip(nodes, nursery.stdout.split(), strict=True):
+            node.pid = int(pid)
+            self._running[node.pid] = node
 
     async def stop(self, nodes: Sequence[Node], hurry: asyncio.Event) -> None:
         """End these nodes, whoever started them. Setting `hurry` skips their own shutdown."""
         self._stopping = True
         running = find_running(nodes)
+        running |= {psutil.Process(pid): node for pid, node in self._running.items()}
         _signal_each([*running, *psutil.Process().children(recursive=True)], signal.SIGCONT)
         for role, grace_s in STOP_ORDER:
             group = [process for process, node in running.items() if node.role == role]
@@ -114,20 +128,17 @@ class Processes:
                 return False
             if not pid:
                 return True
-            if pid in self._running:
-                node, process = self._running.pop(pid)
-                process.returncode = os.waitstatus_to_exitcode(status)
-                if not self._stopping:
-                    self._ended(node, process.returncode)
+            if (node := self._running.pop(pid, None)) and not self._stopping:
+                self._ended(node, os.waitstatus_to_exitcode(status))
 
 
 def find_running(nodes: Sequence[Node]) -> dict[psutil.Process, Node]:
     """The processes that run these nodes' `argv`, which names their own state folders."""
-    by_argv = {tuple(node.argv): node for node in nodes}
+    by_title = {node.title: node for node in nodes}
     return {
-        process: by_argv[argv]
+        process: by_title[title]
         for process in psutil.process_iter(["cmdline"])
-        if (argv := tuple(process.info["cmdline"] or ())) in by_argv
+        if (title := " ".join(process.info["cmdline"] or ()).strip()) in by_title
     }
 
 
