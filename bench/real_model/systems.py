@@ -34,13 +34,14 @@ def on(cores):
 
 
 @contextmanager
-def ringserve(args, scratch, stages="3", engine="native"):
+def ringserve(args, scratch, stages="3", engine="native", threads=None):
     os.environ["RINGSERVE_LLAMA_ENGINE"] = engine
     cluster = LocalCluster(scratch)
+    tables = {"limits": {"queue_s": 600}, "llama": {"threads": int(threads)} if threads else {}}
     layout = ring("r", "h1 h2 h3", [12, 12, 6]) if stages == "3" else ring("r", "h1", 30)
     try:
         with on(args.cores):
-            cluster.up(cluster.plan(layout, model=args.model, limits={"queue_s": 600}))
+            cluster.up(cluster.plan(layout, model=args.model, **tables))
         yield functools.partial(over_http, cluster.gateways[0])
     finally:
         cluster.down()

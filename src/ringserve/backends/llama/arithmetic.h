@@ -83,7 +83,7 @@ INLINE void product_tile(const Step *step, int64_t panel, int64_t first, int row
     float low[TILE_ROWS][LANES] = {0}, high[TILE_ROWS][LANES] = {0};
     for (int64_t input = 0; input < inputs; input++, weights += PANEL * weight_bytes) {
         const uint32_t *words = (const uint32_t *)weights;
-        __builtin_prefetch(weights + 4096, 0, 2);
+        __builtin_prefetch(weights + 2048);
         EACH_LANE {
             float first_half = from_bits(weight_bytes == 2 ? words[lane] << 16 : words[lane]);
             float second_half =
@@ -139,16 +139,20 @@ INLINE void store(const Model *model, const Step *step, int64_t row) {
     }
 }
 
-/* sums[head][vector] += left[head][k] * right[vector][k], for each k in turn. */
+/* sums[head][vector] += left[head][k] * right[vector][k], for each k in turn.
+ * Blocks are scattered, so the processor cannot guess the next ones: `ahead` names them. */
 INLINE void attention_tile(float sums[TILE_HEADS][TILE_VECTORS][LANES], int heads,
                            const float *left, int64_t left_stride, const float **right,
-                           int64_t right_stride, int64_t count) {
-    for (int64_t k = 0; k < count; k++)
+                           const float **ahead, int64_t right_stride, int64_t count) {
+    for (int64_t k = 0; k < count; k++) {
+        UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
+            __builtin_prefetch(ahead[vector] + k * right_stride);
         EACH_LANE UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
             UNROLLED (int head = 0; head < heads; head++)
                 sums[head][vector][lane] =
                     fmaf(left[head * left_stride + k], right[vector][k * right_stride + lane],
                          sums[head][vector][lane]);
+    }
 }
 
 /* Turn scores into weights, and return their sum. Slots past `length` hold another's old keys. */
@@ -173,13 +177,17 @@ INLINE void attend_heads(const Model *model, const Step *step, int64_t row, int6
     int64_t size = model->head_size, key_head = first / (model->heads / model->key_heads);
     int64_t length = model->positions[row] + 1, blocks = (length + LANES - 1) / LANES;
     int64_t stride = (blocks + TILE_VECTORS) * LANES;
-    const float *queries = step->source + row * step->inputs + first * size, *right[TILE_VECTORS];
+    const float *queries = step->source + row * step->inputs + first * size;
+    const float *right[TILE_VECTORS], *ahead[TILE_VECTORS];
     float *target = step->target + row * step->outputs + first * size, totals[TILE_HEADS];
     for (int64_t block = 0; block < blocks; block += TILE_VECTORS) {
         float sums[TILE_HEADS][TILE_VECTORS][LANES] = {0};
-        UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
-            right[vector] = cached(model, step, chain[MIN(block + vector, blocks - 1)], 0, key_head);
-        attention_tile(sums, heads, queries, size, right, LANES, size);
+        UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++) {
+            int64_t own = MIN(block + vector, blocks - 1), next = block + vector + TILE_VECTORS;
+            right[vector] = cached(model, step, chain[own], 0, key_head);
+            ahead[vector] = cached(model, step, chain[next % blocks], next >= blocks, key_head);
+        }
+        attention_tile(sums, heads, queries, size, right, ahead, LANES, size);
         UNROLLED (int head = 0; head < heads; head++)
             UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
                 EACH_LANE scores[head * stride + (block + vector) * LANES + lane] =
@@ -193,9 +201,12 @@ INLINE void attend_heads(const Model *model, const Step *step, int64_t row, int6
         UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
             at[vector] = MIN(start + vector * LANES, size - LANES);
         for (int64_t block = 0; block < blocks; block++) {
-            UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
+            UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++) {
+                uint32_t next = chain[MIN(block + 1, blocks - 1)];
                 right[vector] = cached(model, step, chain[block], 1, key_head) + at[vector];
-            attention_tile(sums, heads, scores + block * LANES, stride, right, size,
+                ahead[vector] = cached(model, step, next, 1, key_head) + at[vector];
+            }
+            attention_tile(sums, heads, scores + block * LANES, stride, right, ahead, size,
                            MIN(LANES, length - block * LANES));
         }
         UNROLLED (int head = 0; head < heads; head++)

@@ -1,0 +1,56 @@
+import json
+import subprocess
+import sys
+from random import Random
+
+import pytest
+
+from ringserve.backends.conformance import Conformance, ConformanceError
+from ringserve.backends.registry import resolve_model
+from ringserve.backends.stand_in import backend, layers, write_model
+
+PLUG_IN = """
+from msgspec.structs import replace
+from ringserve.backends.stand_in.backend import StandIn
+
+class Outside(StandIn):
+    def pin(self, folder, settings):
+        return replace(super().pin(folder, settings), backend="outside")
+"""
+
+
+def test_another_package_plugs_in_and_runs_the_conformance_test(tmp_path):
+    (tmp_path / "outside.py").write_text(PLUG_IN)
+    (info := tmp_path / "outside-1.dist-info").mkdir()
+    (info / "METADATA").write_text("Name: outside\nVersion: 1\n")
+    (info / "entry_points.txt").write_text("[ringserve.backends]\noutside = outside:Outside\n")
+    write_model(tmp_path / "model", 3, 1)
+    config = {"model_type": "outside", "num_hidden_layers": 3}
+    (tmp_path / "model/config.json").write_text(json.dumps(config))
+    command = [sys.executable, "-m", "ringserve.backends.conformance", "model", "--trials", "2"]
+    assert subprocess.check_output(command, cwd=tmp_path).endswith(b"passed\n")
+
+
+def test_the_conformance_test_finds_one_bit_that_depends_on_the_batch(tmp_path, monkeypatch):
+    def flawed(table, rows, *model):
+        layers.run_layers(table, rows, *model)
+        rows[(table["flags"] == 0) & (len(table) == 17), 0] ^= 1
+
+    write_model(tmp_path, 1, 1)
+    monkeypatch.setattr(backend, "run_layers", flawed)
+    conformance = Conformance(tmp_path)
+    with pytest.raises(ConformanceError, match="bits depend on its batch"):
+        for seed in range(20):
+            conformance.trial(Random(seed))
+
+
+@pytest.mark.parametrize("text", ["v7", "models/v8", "weights/v8", "./owner/name", "a/b/c"])
+def test_a_missing_folder_is_not_taken_for_a_hugging_face_name(tmp_path, text):
+    (tmp_path / "weights").mkdir()
+    assert resolve_model(text, tmp_path) == tmp_path / text
+
+
+def test_what_a_gateway_needs_imports_no_torch():
+    pytest.importorskip("tokenizers")
+    code = "import sys, ringserve.backends.llama.backend; assert 'torch' not in sys.modules"
+    subprocess.run([sys.executable, "-c", code], check=True)
