@@ -13,6 +13,7 @@ import sys
 from ringserve import __version__
 from ringserve.cli.terminal import plain
 from ringserve.errors import RingserveError
+from ringserve.plan.values import suggestion
 
 COMMANDS = {
     "up": "run a whole cluster on this machine",
@@ -50,7 +51,10 @@ def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
-    parser = argparse.ArgumentParser(prog="ringserve")
+    parser = argparse.ArgumentParser(
+        prog="ringserve",
+        description="Serve one large language model across many hosts. Start with `ringserve up`.",
+    )
     parser.add_argument("--version", action="version", version=__version__)
     commands = parser.add_subparsers(metavar="COMMAND", required=True)
     for name, summary in COMMANDS.items():
@@ -59,8 +63,11 @@ def main() -> None:
             module = importlib.import_module(f"{__name__}.{name.replace('-', '_')}")
             module.add_arguments(command)
             command.set_defaults(run=module.run)
+    word = sys.argv[1] if sys.argv[1:] else "--help"
+    if word not in COMMANDS and not word.startswith("-"):
+        parser.error(f"unknown command {word!r}; {suggestion(word, COMMANDS)}")
     try:
-        args = parser.parse_args()
+        args = parser.parse_args(sys.argv[1:] or [word])
         args.run(args)
     except BrokenPipeError:
         # The reader, such as `head`, has had enough. Python would flush again at exit.

@@ -169,6 +169,8 @@ def _nodes(status: Status, everything: bool) -> list[str]:
 
 
 def _tally(noun: str, states: list[str]) -> str:
+    if len(set(states)) == 1 and "," not in states[0]:
+        return f"{count(len(states), noun)} {states[0]}"
     parts = [
         f"{number:,} {state.replace(', ', ' and ')}"
         for state, number in Counter(states).most_common()

@@ -34,8 +34,9 @@ def outage(old: Plan, new: Plan) -> str:
     """Why clients would be refused if `new` were loaded over `old`, or empty text."""
     if new.name != old.name:
         return f"clients that ask for {old.name!r} are refused once it is retired"
-    if new.reload.strategy == "swap" and len(old.rings) <= (new.reload.rings_at_a_time or 1):
-        return "swap retires every running ring before a new one serves"
+    first = {host for ring in new.rings[: new.reload.rings_at_a_time or 1] for host in ring.hosts}
+    if new.reload.strategy == "swap" and all(first & set(ring.hosts) for ring in old.rings):
+        return "swap must stop every running ring to make room for its first step"
     return ""
 
 
