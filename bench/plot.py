@@ -50,7 +50,8 @@ def fleet(runs: dict[str, list[Figures]]) -> Figure:
         for label, series in runs.items():
             points = sorted((run["stages"], value(run)) for run in series)
             axes.plot(*zip(*points, strict=True), "o-", label=label)
-        axes.set(title=title, xlabel="Stages", xscale="log", ylim=(0, None))
+        axes.set(title=title, xlabel="Stages", xscale="log", ylim=(0, 1.1 * axes.get_ylim()[1]))
+        axes.minorticks_off()
         axes.set_xticks(sizes, [f"{size:,}" for size in sizes])
     figure.axes[0].legend()
     return figure
