@@ -66,14 +66,14 @@ def _fault_lanes(events: Sequence[Event]) -> dict[str, list[Span]]:
 
 def _generation_lanes(events: Sequence[Event]) -> dict[str, list[Span]]:
     """Each generation goes in the first lane that is free."""
-    lives: dict[int, list[float]] = {}
+    seen: dict[int, list[float]] = defaultdict(list)
     for event in events:
         if isinstance(event, Processes):
-            for stage in event.stages:
-                lives.setdefault(stage.generation, [event.at, 0])[1] = event.at
+            for generation in {stage.generation for stage in event.stages}:
+                seen[generation].append(event.at)
         elif isinstance(event, Exchange) and event.generation is not None and event.chunks:
-            life = lives.setdefault(event.generation, [event.chunks[0].at, 0])
-            life[1] = max(life[1], event.chunks[-1].at)
+            seen[event.generation] += event.chunks[0].at, event.chunks[-1].at
+    lives = {generation: (min(times), max(times)) for generation, times in sorted(seen.items())}
     lanes: list[list[Span]] = []
     for count, (generation, (start, end)) in enumerate(lives.items()):
         if (lane := next((each for each in lanes if each[-1][1] < start), None)) is None:
