@@ -149,7 +149,9 @@ class Study:
             del self.streams[r.ring][r]
             if r.turns_left:
                 pause = length(r.rng, 5000, 0.8, 60000)
-                self.at(now + pause, self.ask, r.rng, r.prompt + r.answer, True, r.turns_left, r.ring)
+                self.at(
+                    now + pause, self.ask, r.rng, r.prompt + r.answer, True, r.turns_left, r.ring
+                )
 
     # Places
 
@@ -213,7 +215,9 @@ class Study:
         return STAGES * (cost(rows) + HOP) + 5 * WIRE * rows
 
     def rows_for(self, period):
-        return int((period - self.k.margin - self.extra - self.lap(0)) / (self.lap(1) - self.lap(0)))
+        return int(
+            (period - self.k.margin - self.extra - self.lap(0)) / (self.lap(1) - self.lap(0))
+        )
 
     def transit(self):
         return (STAGES / self.k.turns + 0.5) * self.period
@@ -265,7 +269,11 @@ class Study:
             r
             for r in self.waiting[ring]
             if r.lane == "express"
-            or (not r.lane and self.period < r.deadline - self.now < self.transit() and r.unsent < 2 * self.size)
+            or (
+                not r.lane
+                and self.period < r.deadline - self.now < self.transit()
+                and r.unsent < 2 * self.size
+            )
         ]
 
     def plan(self):
@@ -295,7 +303,9 @@ class Study:
         self.start = max(self.start, self.now - 1) + self.period
         turns = k.turns + (gaps < k.more_turns) + (gaps < k.more_turns / 2)
         turns += k.turns * (self.now - self.last_bulk < 1500 and bool(self.streams[1]))
-        self.turn_ms[0] = max(cost(self.size), (self.period - len(self.cars) * cost(self.size)) / turns)
+        self.turn_ms[0] = max(
+            cost(self.size), (self.period - len(self.cars) * cost(self.size)) / turns
+        )
         self.at(self.start, self.work, 0)
         self.due[0] = self.start
 
@@ -355,7 +365,12 @@ class Study:
         slow = [r.tokens < r.answer or r.last - r.first > GAP * (r.answer - 1) for r in scored]
         firsts = sorted(r.first - r.arrived for r in scored)
         good = sum(not (a or b) for a, b in zip(late, slow, strict=True))
-        return good / len(scored), sum(late) / len(scored), sum(slow) / len(scored), firsts[len(firsts) // 2]
+        return (
+            good / len(scored),
+            sum(late) / len(scored),
+            sum(slow) / len(scored),
+            firsts[len(firsts) // 2],
+        )
 
 
 def run(job):

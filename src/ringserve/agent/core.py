@@ -182,7 +182,7 @@ class AgentCore:
 
     def wake(self, now: float) -> None:
         for place in self._places.values():
-            place.dispatch(now)
+            place.wake(now)
 
     # Other agents
 
@@ -303,7 +303,7 @@ class AgentCore:
             return
         match message:
             case Open():
-                member.head.open(gateway, message)
+                member.head.open(gateway, message, now)
                 member.places[0].dispatch(now)
             case Cancel():
                 member.head.cancel(message)
@@ -318,7 +318,7 @@ class AgentCore:
         head = member.head
         if head is None:
             return
-        health = member.lease.holds(now), head.schedule is not None
+        health = member.lease.holds(now), head.pace is not None
         changed = self._health.get(member.id) != health
         if changed or report:
             self._health[member.id] = health

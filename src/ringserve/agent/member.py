@@ -44,9 +44,9 @@ class Member:
         self.load = load
         self.ring = ring
         self.lease = Lease()
-        self.head = (
-            Head(self.id, ring, load.plan.limits, incarnation) if ring.head == host else None
-        )
+        self.head = None
+        if ring.head == host:
+            self.head = Head(self.id, ring, load.plan.limits, incarnation, places[0].schedule)
         self.places = places
         self.workers = {
             index: Worker(self.id, index, self.lease, None if index else self.head)
@@ -215,8 +215,8 @@ class Member:
         if current and batch.number == worker.expected[batch.lane] and worker.life == "ready":
             worker.expected[batch.lane] += 1
             worker.queues[batch.lane].append(batch)
-            # A turn's earlier batches wait for the rest, which are already on this host.
-            if not (batch.follows and batch.stage - 1 in self.workers):
+            batch.arrived_at = now
+            if not batch.follows:
                 self.places[batch.stage].dispatch(now)
             return
         self._discard(worker, [batch])
@@ -237,6 +237,7 @@ class Member:
             for position, batch in enumerate(turn, 1):
                 batch.stage += 1
                 batch.follows = len(turn) - position
+                batch.next_s = worker.forecast_s(batch, now)
                 if batch.stage in self.workers:
                     self.enqueue(batch, now)
                 else:
@@ -282,6 +283,7 @@ class Member:
             worker.cost.calibrate(rows, done.seconds)
         else:
             worker.cost.observe(rows, done.seconds)
+        worker.cost.observe_handover(now - worker.started_at - done.seconds)
         if worker.cost.row_s:
             worker.failures = 0
         self._pass_on(worker, turn, done, now)

@@ -1,8 +1,23 @@
-"""A place stands for one device. Its stages, one for each generation, take turns on it."""
+"""A place stands for one device. Its stages, one for each generation, take turns on it.
 
-from ringserve.agent.instructions import Fill, Instruction, RunTurn
+Express turns go first, as their sender cut them. A turn cannot be interrupted, so a bulk turn
+starts only if it will end before the next express one is due. Hosts share no clock, so each express
+turn says how long after its own arrival that is. A place joins as many bulk batches as fit.
+
+Forecasts only save time. When one is missing or long overdue, bulk runs in short turns, and bulk
+that has waited too long runs whatever is due. The first place has no queues: it asks the heads'
+schedule.
+"""
+
+import math
+
+from ringserve.agent.instructions import Fill, Instruction, RunTurn, WakeAt
 from ringserve.agent.worker import Worker
+from ringserve.head.pace import bulk_rows
+from ringserve.head.schedule import Schedule
 from ringserve.protocol.ring import Batch, Lane
+
+STARVED_PERIODS = 3
 
 
 class Place:
@@ -10,27 +25,76 @@ class Place:
         self.workers: list[Worker] = []
         """The one that has waited longest comes first."""
         self.slowdown = 1.0
+        self.schedule = Schedule()
         self._out = out
+        self._gap_at = 0.0
+        """When the last express turn ended."""
+        self._wake_at = math.inf
 
     def dispatch(self, now: float) -> None:
         """Start a turn, if the place is free and a stage has one to run."""
         # A hung stage loses its hold, so that it cannot stop another generation.
         if any(worker.phase == "running" and not worker.overdue_s for worker in self.workers):
             return
-        for worker in self.workers:
-            if worker.can_run(now) and (turn := worker.turn or self._next_turn(worker, now)):
-                worker.turn, worker.phase, worker.turn_s = turn, "running", 0
-                self._out.append(RunTurn(worker.ring, worker.index, turn, self.slowdown))
-                self.workers.remove(worker)
-                self.workers.append(worker)
-                return
+        workers = [worker for worker in self.workers if worker.can_run(now)]
+        if not workers:
+            return
+        choose = self._from_heads if workers[0].head else self._from_queues
+        if worker := next((w for w in workers if w.turn), None) or choose(workers, now):
+            worker.start_turn(now)
+            if worker.turn[0].lane == Lane.EXPRESS:
+                self._gap_at = now + worker.cost.turn(worker.turn_rows)
+            self._out.append(RunTurn(worker.ring, worker.index, worker.turn, self.slowdown))
+            self.workers.remove(worker)
+            self.workers.append(worker)
 
-    def _next_turn(self, worker: Worker, now: float) -> list[Batch]:
-        if worker.head:
-            fills = [Fill(*new) for new in worker.head.next_turn(now)]
-            self._out += fills
-            return [fill.batch for fill in fills]
-        for lane in Lane:
-            if queue := worker.queues[lane]:
-                return [queue.popleft()]
-        return []
+    def wake(self, now: float) -> None:
+        self._wake_at = math.inf
+        self.dispatch(now)
+
+    def _sleep_until(self, time: float, now: float) -> None:
+        if now < time < self._wake_at:
+            self._wake_at = time
+            self._out.append(WakeAt(time))
+
+    def _from_heads(self, workers: list[Worker], now: float) -> Worker | None:
+        epochs = {w.head.epoch: w for w in workers if w.head and w.head.epoch}
+        for epoch, worker in epochs.items():
+            if epoch.probes and not epoch.in_flight:
+                return self._fill(worker, [epoch.send_probe(now)])
+        serving = [epoch for epoch in epochs if epoch.pace]
+        if serving and (turn := self.schedule.next_turn(serving, now)):
+            return self._fill(epochs[turn.epoch], turn.epoch.send(turn, now))
+        self._sleep_until(self.schedule.wake_at, now)
+        return None
+
+    def _fill(self, worker: Worker, batches: list[tuple[Batch, bytes]]) -> Worker:
+        self._out += (Fill(*new) for new in batches)
+        worker.turn = [batch for batch, _ in batches]
+        return worker
+
+    def _from_queues(self, workers: list[Worker], now: float) -> Worker | None:
+        bulky = [worker for worker in workers if worker.has_turn(Lane.BULK)]
+        bulky.sort(key=lambda worker: worker.bulk_waits_since)
+        for worker in bulky:
+            first = worker.queues[Lane.BULK][0]
+            starved = now > worker.bulk_waits_since + STARVED_PERIODS * first.hint.period_s
+            if starved or first.probe:
+                return worker.take_bulk(max(first.rows, first.hint.car_rows), now)
+        if express := [worker for worker in workers if worker.has_turn(Lane.EXPRESS)]:
+            return min(express, key=lambda w: w.queues[Lane.EXPRESS][0].arrived_at).take_express()
+        if not bulky:
+            return None
+        expected = [worker for worker in workers if now < worker.expected_until]
+        turns = sum(worker.queues[Lane.BULK][0].hint.bulk_turns for worker in bulky)
+        for worker in bulky:
+            first = worker.queues[Lane.BULK][0]
+            rows: float = max(first.rows, first.hint.car_rows)
+            if expected:
+                due_at = min(other.express_due_at for other in expected)
+                longest_s = max((due_at - self._gap_at) / turns, worker.cost.turn(int(rows)))
+                rows = bulk_rows(worker.cost, due_at - now, longest_s)
+            if rows >= first.rows:
+                return worker.take_bulk(rows, now)
+        self._sleep_until(min(worker.expected_until for worker in expected), now)
+        return None

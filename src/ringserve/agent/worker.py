@@ -1,5 +1,6 @@
 """One stage as its agent sees it: its process, its waiting batches and its turn."""
 
+import math
 from collections import deque
 from typing import Literal
 
@@ -39,12 +40,56 @@ class Worker:
         self.phase: Literal["free", "running", "held"] = "free"
         """A `turn` in phase `free` was handed back unstarted, and runs next."""
         self.turn_s = 0.0
+        self.started_at = 0.0
+        self.express_due_at = math.inf
+        self.expected_until = 0.0
+        """The place keeps itself free for this ring's next express turn until then."""
+        self._bulk_ran_at = 0.0
         self.busy = 0.0
         self.ran_s = 0.0
         self._backoff_s = 0.0
 
     def can_run(self, now: float) -> bool:
         return self.life == "ready" and self.phase == "free" and self.lease.holds(now)
+
+    def has_turn(self, lane: Lane) -> bool:
+        """Whether a whole turn has arrived. Starting on part of one would cost a second turn."""
+        queue = self.queues[lane]
+        return bool(queue) and len(queue) > queue[0].follows
+
+    @property
+    def bulk_waits_since(self) -> float:
+        return max(self._bulk_ran_at, self.queues[Lane.BULK][0].arrived_at)
+
+    def take_express(self) -> "Worker":
+        queue = self.queues[Lane.EXPRESS]
+        self.turn = [queue.popleft() for _ in range(min(len(queue), queue[0].follows + 1))]
+        return self
+
+    def take_bulk(self, rows: float, now: float) -> "Worker":
+        queue, self._bulk_ran_at = self.queues[Lane.BULK], now
+        while queue and queue[0].rows <= rows:
+            rows -= queue[0].rows
+            self.turn.append(queue.popleft())
+        return self
+
+    def start_turn(self, now: float) -> None:
+        self.phase, self.turn_s, self.started_at = "running", 0, now
+        last = self.turn[-1]
+        if last.lane == Lane.EXPRESS:
+            self.express_due_at = last.arrived_at + last.next_s
+            known = last.next_s < math.inf
+            self.expected_until = max(self.express_due_at, now) + last.hint.period_s if known else 0
+
+    def forecast_s(self, batch: Batch, now: float) -> float:
+        """How long after a batch that leaves now the next express turn will leave."""
+        if batch.lane == Lane.BULK:
+            return math.inf
+        return self.express_due_at + self.cost.turn(batch.hint.car_rows) - now
+
+    @property
+    def turn_rows(self) -> int:
+        return sum(batch.rows for batch in self.turn)
 
     @property
     def queued_rows(self) -> int:
@@ -57,8 +102,7 @@ class Worker:
             return 0
         allowed_s = UNTIMED_OVERDUE_S
         if self.cost.row_s:
-            rows = sum(batch.rows for batch in self.turn)
-            allowed_s = max(MIN_OVERDUE_S, OVERDUE_FACTOR * self.cost.of(rows))
+            allowed_s = max(MIN_OVERDUE_S, OVERDUE_FACTOR * self.cost.of(self.turn_rows))
         return max(0, self.turn_s - allowed_s)
 
     def tick(self, elapsed_s: float, now: float) -> None:

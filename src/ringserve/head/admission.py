@@ -1,50 +1,99 @@
-"""The prompts that wait for the ring: in what order they run, and which are refused."""
+"""The prompts that wait for the ring, and the order in which they run.
 
-from collections import deque
-from collections.abc import Iterator
+Replays go first, shortest first, because their clients are in the middle of an answer. Then the
+tenant that has had the fewest rows goes next, so that a flood delays only its sender. A tenant's
+own prompts go by deadline. One that can no longer meet its deadline steps back, once and by a
+bounded time, so that it does not make those behind it late as well.
+"""
+
+import bisect
+import math
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from operator import attrgetter
 
 from ringserve.head.session import Session
 
+LOOK_AHEAD = 32
+"""How far into a queue, and into how many queues, to look for a prompt that suits a turn."""
+_RANK = attrgetter("rank")
+
+
+@dataclass(slots=True)
+class _Queue:
+    served: int = 0
+    rows: int = 0
+    sessions: list[Session] = field(default_factory=list)
+
 
 class Waiting:
-    """Sessions with prompt rows left to send. Replays go first, and tenants then take turns."""
-
     def __init__(self) -> None:
-        self._replays: deque[Session] = deque()
-        self._tenants: dict[str, deque[Session]] = {}
+        self.rows = 0
+        self._counted: dict[Session, int] = {}
+        """The rows that each session adds to `rows`."""
+        self._replays = _Queue(served=-(2**62))
+        self._queues: dict[str | None, _Queue] = {}
+        """By tenant, with the replays under None. No queue here is empty."""
 
     def __len__(self) -> int:
-        return len(self._replays) + sum(map(len, self._tenants.values()))
+        return len(self._counted)
 
     def __iter__(self) -> Iterator[Session]:
-        yield from self._replays
-        for queue in self._tenants.values():
-            yield from queue
+        return iter(self._counted)
+
+    @property
+    def first_due(self) -> float:
+        return min((queue.sessions[0].rank for queue in self._queues.values()), default=math.inf)
 
     def add(self, session: Session) -> None:
+        key = _key(session)
+        if key not in self._queues:
+            # Neither a tenant's past nor its absence earns it anything.
+            served = (queue.served for name, queue in self._queues.items() if name is not None)
+            self._queues[key] = self._replays if key is None else _Queue(min(served, default=0))
         if session.replay:
-            self._replays.append(session)
-        else:
-            self._tenants.setdefault(session.tenant, deque()).append(session)
+            session.rank = -1 / session.unsent_prompt_rows
+        bisect.insort(self._queues[key].sessions, session, key=_RANK)
+        self._counted[session] = 0
+        self._recount(session, session.unsent_prompt_rows)
 
-    def first(self) -> Session | None:
-        return next(iter(self), None)
+    def first(self, suits: Callable[[Session], bool]) -> Session | None:
+        for queue in sorted(self._queues.values(), key=attrgetter("served"))[:LOOK_AHEAD]:
+            if session := next(filter(suits, queue.sessions[:LOOK_AHEAD]), None):
+                return session
+        return None
+
+    def step_back(self, session: Session, seconds: float) -> None:
+        sessions = self._queues[_key(session)].sessions
+        sessions.remove(session)
+        session.rank += seconds
+        bisect.insort(sessions, session, key=_RANK)
+
+    def served(self, session: Session, rows: int) -> None:
+        self._queues[_key(session)].served += rows
+        self._recount(session, session.unsent_prompt_rows)
+        if not session.unsent_prompt_rows:
+            self.remove(session)
 
     def remove(self, session: Session) -> None:
-        if session.replay:
-            self._replays.remove(session)
-            return
-        queue = self._tenants.pop(session.tenant)
-        queue.remove(session)
-        if queue:
-            self._tenants[session.tenant] = queue
+        self._recount(session, 0)
+        del self._counted[session]
+        sessions = self._queues[_key(session)].sessions
+        sessions.remove(session)
+        if not sessions:
+            del self._queues[_key(session)]
+
+    def _recount(self, session: Session, rows: int) -> None:
+        change, self._counted[session] = rows - self._counted[session], rows
+        self._queues[_key(session)].rows += change
+        self.rows += change
 
     def rows_ahead(self, tenant: str | None = None) -> int:
         """About how many rows would run before a new prompt of this tenant, or of the busiest."""
-        rows = {name: _rows(queue) for name, queue in self._tenants.items()}
+        rows = {name: queue.rows for name, queue in self._queues.items() if name is not None}
         own = max(rows.values(), default=0) if tenant is None else rows.get(tenant, 0)
-        return _rows(self._replays) + sum(min(own, theirs) for theirs in rows.values())
+        return self._replays.rows + sum(min(own, theirs) for theirs in rows.values())
 
 
-def _rows(queue: deque[Session]) -> int:
-    return sum(session.unsent_prompt_rows for session in queue)
+def _key(session: Session) -> str | None:
+    return None if session.replay else session.tenant

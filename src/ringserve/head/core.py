@@ -7,23 +7,28 @@ A lapsed lease loses nothing. A closed epoch loses the cache, and gateways repla
 
 from ringserve.head.costs import RingCosts
 from ringserve.head.epoch import Epoch
+from ringserve.head.pace import Pace
 from ringserve.head.schedule import Schedule
 from ringserve.head.session import Session
 from ringserve.plan.schema import Limits, Ring
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.ring import Batch, Lane, Lap, Returned
+from ringserve.protocol.ring import Lane, Lap, Returned
 from ringserve.protocol.sessions import Cancel, Ended, HeadToGateway, Open, RingReport
 from ringserve.rows import blocks_for, cache_blocks
 
 IDLE_PROBE_S = 3.0
 """An idle ring is probed this often, so that a hung or slow stage shows before a request comes."""
 SLOW_PROBE_S = 0.5
+STEP_BACK = 0.5
+"""A prompt that is late anyway lets others pass for this many times `queue_s`."""
 OVERDUE_QUEUE = 1.5
 """A prompt that has waited this many times `queue_s` is refused after all."""
 
 
 class Head:
-    def __init__(self, ring_id: RingId, ring: Ring, limits: Limits, incarnation: int) -> None:
+    def __init__(
+        self, ring_id: RingId, ring: Ring, limits: Limits, incarnation: int, schedule: Schedule
+    ) -> None:
         self.id = ring_id
         self.limits = limits
         self.out: list[tuple[int, HeadToGateway]] = []
@@ -31,11 +36,10 @@ class Head:
         self.returned_tables: list[bytes] = []
         """The tables of batches that are back, to be recorded before `out` is sent."""
         self.epoch: Epoch | None = None
-        self.schedule: Schedule | None = None
-        """Set once the epoch's probes are done."""
         self.laps_sent = 0
         self.wants_lap = False
         """Progress waits for a lap, so the next tick is too late."""
+        self._schedule = schedule
         self._layers = [len(stage.layers) for stage in ring.stages]
         self._incarnation = incarnation
         self._last_epoch = 0
@@ -45,6 +49,11 @@ class Head:
         """A clock that stops while the ring does, so that a pause makes no prompt overdue."""
         self._quiet_s = 0.0
         """Served time since a batch was last seen to move."""
+
+    @property
+    def pace(self) -> Pace | None:
+        """None until the ring can serve."""
+        return self.epoch.pace if self.epoch else None
 
     def lap_returned(self, lap: Lap) -> None:
         if lap.id[1] <= self._stale_laps:
@@ -60,10 +69,14 @@ class Head:
         else:
             if lap.busy:
                 self._quiet_s = 0
-            if self.schedule:
-                self.schedule.costs = RingCosts(lap.costs, self._layers)
-            elif not epoch.probes and not epoch.in_flight:
-                self.schedule = Schedule(self.limits, RingCosts(lap.costs, self._layers))
+            if epoch.pace or not (epoch.probes or epoch.in_flight):
+                self._set_pace(epoch, RingCosts(lap.costs, self._layers))
+
+    def _set_pace(self, epoch: Epoch, costs: RingCosts) -> None:
+        epoch.pace = pace = epoch.pace or Pace(self.limits, costs)
+        pace.update(self.limits, costs)
+        epoch.work.transit_s = {Lane.EXPRESS: pace.period_s, Lane.BULK: pace.bulk_transit_s}
+        epoch.work.step_back_s = self.limits.queue_s * STEP_BACK
 
     def _open_epoch(self, lap: Lap) -> None:
         # The low bits keep two incarnations of this head from ever opening the same epoch.
@@ -77,29 +90,30 @@ class Head:
         if self.epoch:
             for session in self.epoch.work.sessions.values():
                 self.out.append((session.gateway, Ended(self.id, session.id, "lost")))
-        self.epoch = self.schedule = None
+        self.epoch = None
         self._stale_laps = self.laps_sent
 
     def tick(self, served_s: float) -> None:
         """`served_s` is how much of the time since the last tick the ring had a lease for."""
         self._served_s += served_s
         self._quiet_s += served_s
-        epoch, schedule = self.epoch, self.schedule
+        epoch = self.epoch
+        if epoch and epoch.moved:
+            self._quiet_s, epoch.moved = 0, False
         if epoch and epoch.in_flight and self._quiet_s > self.limits.hung_s:
             self.close_epoch()  # No stage has the batches, and they have not come back.
-        elif epoch and schedule:
-            schedule.limits = self.limits
+        elif epoch and epoch.pace:
             oldest = self._served_s - self.limits.queue_s * OVERDUE_QUEUE
             for session in list(epoch.work.waiting):
                 if session.opened_at < oldest and not session.started and not session.replay:
                     epoch.work.close(session)
                     self._refuse(session, self.limits.queue_s)
-            idle_s = SLOW_PROBE_S if schedule.costs.slow_stages else IDLE_PROBE_S
+            idle_s = SLOW_PROBE_S if epoch.pace.costs.slow_stages else IDLE_PROBE_S
             if self._quiet_s > idle_s and not epoch.in_flight and not epoch.probes:
                 epoch.probes.append((Lane.EXPRESS, 1))
 
-    def open(self, gateway: int, request: Open) -> None:
-        if not (self.epoch and self.schedule):
+    def open(self, gateway: int, request: Open, now: float) -> None:
+        if not (self.epoch and self.epoch.pace):
             self.out.append((gateway, Ended(self.id, request.session, "lost")))
             return
         work = self.epoch.work
@@ -109,13 +123,16 @@ class Head:
         if not 0 < blocks_for(session.prompt_rows) <= work.cache.size:
             self.out.append((gateway, Ended(self.id, session.id, "too_large")))
             return
-        wait_s = work.waiting.rows_ahead(session.tenant) / self.schedule.prompt_rows_per_s(work)
+        rows_per_s = self._schedule.prompt_rows_per_s(self.epoch.pace, work.decoding)
+        wait_s = work.waiting.rows_ahead(session.tenant) / rows_per_s
         if len(work.sessions) >= self.limits.sessions or (
             wait_s > self.limits.queue_s and not session.replay
         ):
             self._refuse(session, wait_s)
             return
         session.cached = work.cache.reusable_rows(session)
+        extra_s = session.prompt_rows * self.limits.first_token_row_ms / 1000
+        session.rank = session.token_due = now + self.limits.first_token_s + extra_s
         work.sessions[session.id] = session
         work.waiting.add(session)
 
@@ -133,39 +150,26 @@ class Head:
                 if session.gateway == gateway:
                     self.epoch.work.close(session)
 
-    def next_turn(self, now: float) -> list[tuple[Batch, bytes]]:
-        """The batches that the first stage should run now, each with its table."""
-        epoch = self.epoch
-        if epoch is None:
-            return []
-        turn = []
-        if self.schedule:
-            lane, batches = self.schedule.next_turn(epoch.work, epoch.in_flight)
-            turn = [epoch.send(lane, spans, now) for spans in batches]
-        if epoch.probes and not epoch.in_flight:
-            turn = [epoch.send_probe(now)]
-        if turn:
-            self._quiet_s = 0
-        return turn
-
     def returned(self, returned: Returned, now: float) -> None:
         epoch = self.epoch
         if epoch is None or returned.epoch != epoch.number:
             return
-        self._quiet_s = 0
         messages, in_order = epoch.receive(returned, self.returned_tables, now)
         self.out += messages
         if not in_order:
             self.close_epoch()
-        elif not self.schedule and not epoch.probes:
+        elif not epoch.pace and not epoch.probes:
             self._stale_laps = self.laps_sent
             self.wants_lap = True
 
     def report(self, leased: bool, now: float) -> RingReport:
-        if not (self.epoch and self.schedule):
+        if not (self.epoch and self.epoch.pace):
             return RingReport(self.id, now, healthy=False)
-        work = self.epoch.work
-        waiting, rows_per_s = len(work.waiting), self.schedule.prompt_rows_per_s(work)
+        work, pace = self.epoch.work, self.epoch.pace
+        waiting, rows_per_s = (
+            len(work.waiting),
+            self._schedule.prompt_rows_per_s(pace, work.decoding),
+        )
         return RingReport(
             self.id,
             now,
@@ -177,5 +181,5 @@ class Head:
             lap_s=self.epoch.lap_s,
             rows_per_s=rows_per_s,
             cache_used=work.cache.used,
-            slow_stages=self.schedule.costs.slow_stages,
+            slow_stages=pace.costs.slow_stages,
         )

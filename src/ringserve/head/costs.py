@@ -6,8 +6,9 @@ from collections.abc import Sequence
 
 from ringserve.rows import PROBE_ROWS
 
-_PACKED = struct.Struct("<Iff")
+_PACKED = struct.Struct("<Ifff")
 _GAIN = 0.1
+_HANDOVER_GAIN, _HANDOVER_STEP_S = 0.03, 0.0005
 _OUTLIER = 1.6
 _OUTLIERS_THAT_COUNT = 3
 SLOW_FACTOR = 2.5
@@ -17,13 +18,23 @@ SLOW_EXCESS_S = 0.002
 class Cost:
     """A line through one stage's turn times: `fixed_s` plus `row_s` for each row."""
 
-    def __init__(self, fixed_s: float = 0, row_s: float = 0) -> None:
+    def __init__(self, fixed_s: float = 0, row_s: float = 0, handover_s: float = 0) -> None:
         self.fixed_s = fixed_s
         self.row_s = row_s
+        self.handover_s = handover_s
+        """What passing a turn to the stage and back adds. It says nothing of the stage's speed."""
         self._outliers: list[float] = []
 
     def of(self, rows: int) -> float:
         return self.fixed_s + rows * self.row_s
+
+    def turn(self, rows: int) -> float:
+        """How long a turn keeps the place from starting another."""
+        return self.fixed_s + self.handover_s + rows * self.row_s
+
+    def observe_handover(self, seconds: float) -> None:
+        usual_s = min(max(seconds, 0), 3 * self.handover_s + _HANDOVER_STEP_S)
+        self.handover_s += (usual_s - self.handover_s) * _HANDOVER_GAIN
 
     def calibrate(self, rows: int, seconds: float) -> None:
         """Take a turn of an epoch's opening probes, which are of one row and of `PROBE_ROWS`."""
@@ -52,16 +63,18 @@ class Cost:
             self._outliers.clear()
 
     def pack(self, stage: int) -> bytes:
-        return _PACKED.pack(stage, self.fixed_s, self.row_s)
+        return _PACKED.pack(stage, self.fixed_s, self.row_s, self.handover_s)
 
 
 class RingCosts:
     """Every stage's cost, as a lap has gathered them."""
 
     def __init__(self, packed: bytes, layers: Sequence[int]) -> None:
-        self.stages = [Cost(fixed, row) for _, fixed, row in sorted(_PACKED.iter_unpack(packed))]
+        self.stages = [Cost(*line) for _, *line in sorted(_PACKED.iter_unpack(packed))]
         self.lap = Cost(
-            sum(cost.fixed_s for cost in self.stages), sum(cost.row_s for cost in self.stages)
+            sum(cost.fixed_s for cost in self.stages),
+            sum(cost.row_s for cost in self.stages),
+            sum(cost.handover_s for cost in self.stages),
         )
         self.slowest = max(self.stages, key=lambda cost: cost.of(PROBE_ROWS))
         self.slow_stages = self._find_slow(layers)

@@ -1,16 +1,20 @@
 """One epoch at the head: its probes, then its sessions, and every batch that is in the ring."""
 
+import math
 from collections import defaultdict, deque
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from ringserve.answer import Finish
 from ringserve.backends.interface import Token
-from ringserve.head.tables import Span, probe_table, table_of
+from ringserve.head.pace import Pace
+from ringserve.head.session import Session
+from ringserve.head.tables import Span, cut, probe_table, table_of
 from ringserve.head.work import Work
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.ring import Batch, Lane, Returned
+from ringserve.protocol.ring import Batch, Hint, Lane, Returned
 from ringserve.protocol.sessions import Ended, HeadToGateway, Tokens
-from ringserve.rows import BLOCK_ROWS, ENTRY, PROBE_ROWS
+from ringserve.rows import BLOCK_ROWS, ENTRY, MAX_BATCH_ROWS, PROBE_ROWS
 
 OPENING_PROBES = (
     (Lane.EXPRESS, 1),
@@ -21,6 +25,22 @@ OPENING_PROBES = (
 """They go one at a time, try both lanes, and let each stage time two sizes twice."""
 CALIBRATING_BATCHES = 2
 """The batches of each lane that are opening probes."""
+MAX_LEAD_GAPS = 7
+"""How far ahead of its aim a stream can get, and so the longest that it can be left waiting."""
+
+
+@dataclass(slots=True)
+class Turn:
+    """Rows that the schedule has taken for the first stage."""
+
+    epoch: "Epoch"
+    lane: Lane
+    spans: list[Span]
+    hint: Hint
+    next_s: float = math.inf
+    timed: bool = False
+    """Nothing should hold it up, so its trip shows what hops cost."""
+    batch_rows: int = MAX_BATCH_ROWS
 
 
 @dataclass(slots=True)
@@ -29,6 +49,8 @@ class Flight:
     sent_at: float
     spans: list[Span]
     table: bytes
+    ends: Turn | None = None
+    """The turn of which this is the last batch."""
 
 
 class Epoch:
@@ -39,6 +61,11 @@ class Epoch:
         self.work = Work(blocks)
         self.probes = deque(OPENING_PROBES)
         self.flights: dict[Lane, deque[Flight]] = {lane: deque() for lane in Lane}
+        self.cars_in_flight = 0
+        self.pace: Pace | None = None
+        """Set once the probes are done."""
+        self.moved = False
+        """A batch has left or returned since the head last looked."""
         self.lap_s = 0.0
         self._sent = dict.fromkeys(Lane, 0)
 
@@ -50,12 +77,25 @@ class Epoch:
         lane, rows = self.probes.popleft()
         return self._send(lane, [], probe_table(rows), now)
 
-    def send(self, lane: Lane, spans: list[Span], now: float) -> tuple[Batch, bytes]:
-        return self._send(lane, spans, table_of(spans), now)
+    def send(self, turn: Turn, now: float) -> list[tuple[Batch, bytes]]:
+        pieces = cut(turn.spans, turn.batch_rows)
+        batches = [self._send(turn.lane, spans, table_of(spans), now) for spans in pieces]
+        for batch, _ in batches:
+            batch.hint, batch.next_s, batch.arrived_at = turn.hint, turn.next_s, now
+        self.flights[turn.lane][-1].ends = turn
+        self.cars_in_flight += turn.lane == Lane.EXPRESS
+        return batches
+
+    def away(self, before: float) -> Iterator[Session]:
+        """The sessions that will get a token from cars which left before that time."""
+        for flight in self.flights[Lane.EXPRESS]:
+            if flight.sent_at < before:
+                yield from (s for s, _, end in flight.spans if end == len(s.tokens))
 
     def _send(self, lane: Lane, spans: list[Span], table: bytes, now: float) -> tuple[Batch, bytes]:
         number = self._sent[lane]
         self._sent[lane] += 1
+        self.moved = True
         self.flights[lane].append(Flight(number, now, spans, table))
         rows = len(table) // ENTRY.itemsize
         return Batch(self.ring, self.number, lane, number, rows, probe=not spans), table
@@ -74,10 +114,18 @@ class Epoch:
                 break
             flight = flights.popleft()
             tables.append(flight.table)
+            self.moved = True
             if lane == Lane.EXPRESS:
-                self.lap_s += (now - flight.sent_at - self.lap_s) * (0.1 if self.lap_s else 1)
-            self._settle(flight.spans, tokens, released, ended)
+                self._time(flight, now - flight.sent_at)
+            self._settle(flight.spans, tokens, released, ended, now)
         return [*released.items(), *ended], in_order
+
+    def _time(self, flight: Flight, trip_s: float) -> None:
+        self.lap_s += (trip_s - self.lap_s) * (0.1 if self.lap_s else 1)
+        if car := flight.ends:
+            self.cars_in_flight -= 1
+            if car.timed and self.pace:
+                self.pace.observe_trip(sum(end - start for _, start, end in car.spans), trip_s)
 
     def _settle(
         self,
@@ -85,8 +133,11 @@ class Epoch:
         tokens: list[Token],
         released: defaultdict[int, Tokens],
         ended: list[tuple[int, HeadToGateway]],
+        now: float,
     ) -> None:
         work, sampled = self.work, iter(tokens)
+        gap_s = self.pace.gap_s if self.pace else 0
+        latest = now + MAX_LEAD_GAPS * gap_s
         for session, _, end in spans:
             session.returned = end
             token = next(sampled) if end == len(session.tokens) else None
@@ -99,12 +150,14 @@ class Epoch:
             message = released[session.gateway]
             if end == session.prompt_rows:
                 message.cached[session.id] = session.cached
+                session.token_due = now
                 work.decoding += 1
                 work.cache.share(session)
             index = session.ending.count
             finish = session.ending.judge(text, ends)
             message.tokens.append((session.id, index, token_id, text, finish))
             session.tokens.append(token_id)
+            session.token_due = min(session.token_due + gap_s, latest)
             if finish is not Finish.NOT_YET:
                 work.close(session)
             elif end % BLOCK_ROWS or work.cache.grow(session):

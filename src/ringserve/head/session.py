@@ -4,6 +4,7 @@ import struct
 from array import array
 
 from ringserve.answer import Ending
+from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open
 from ringserve.rows import tenant_id
 
@@ -37,6 +38,12 @@ class Session:
         self.seat = -1
         self.entry_prefix = b""
         self.closed = False
+        self.lane = Lane.EXPRESS
+        """Where its rows in flight are. Lanes overtake each other, so they are never in both."""
+        self.token_due = 0.0
+        """When the next token must be back, for the answer to meet the plan's aims so far."""
+        self.rank = 0.0
+        """Its place among waiting prompts: `token_due`, unless it has stepped back."""
         self._request = request.request
 
     @property

@@ -17,6 +17,23 @@ _PREFIX_WORDS = (ENTRY.itemsize - _VARYING.size) // 4
 _OFFSETS = np.arange(BLOCK_ROWS, dtype=np.uint32)
 
 
+def cut(spans: list[Span], most: int) -> list[list[Span]]:
+    """Divide a turn's rows into batches of at most `most`, in order."""
+    if sum(end - start for _, start, end in spans) <= most:
+        return [spans]
+    batches: list[list[Span]] = []
+    room = 0
+    for session, start, end in spans:
+        while start < end:
+            if not room:
+                batches.append([])
+                room = most
+            rows = min(room, end - start)
+            batches[-1].append((session, start, start + rows))
+            start, room = start + rows, room - rows
+    return batches
+
+
 def table_of(spans: Sequence[Span]) -> bytes:
     parts: list[bytes] = []
     pack = _VARYING.pack

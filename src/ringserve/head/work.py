@@ -1,12 +1,15 @@
 """The sessions of one epoch, and the rows that they are ready to send."""
 
 import heapq
-from collections import deque
+from operator import attrgetter
 
 from ringserve.head.admission import Waiting
 from ringserve.head.cache import Cache
 from ringserve.head.session import Session
 from ringserve.head.tables import Span
+from ringserve.protocol.ring import Lane
+
+_TOKEN_DUE = attrgetter("token_due")
 
 
 class Work:
@@ -15,10 +18,13 @@ class Work:
         self.sessions: dict[int, Session] = {}
         """Those that are not closed."""
         self.waiting = Waiting()
-        self.ready: deque[Session] = deque()
-        """Sessions whose newest token has yet to be sent round, oldest first."""
+        self.ready: list[Session] = []
+        """Sessions whose newest token has yet to be sent round."""
         self.decoding = 0
         """Sessions that have their first token."""
+        self.transit_s = dict.fromkeys(Lane, 0.0)
+        """The least time that a prompt takes to go round."""
+        self.step_back_s = 0.0
         self._seats = 0
         self._free_seats: list[int] = []
 
@@ -27,27 +33,52 @@ class Work:
         return self._seats - len(self._free_seats)
 
     def take_decodes(self, rows: int) -> list[Span]:
+        """Take one row from each of the `rows` most urgent streams."""
+        if len(self.ready) > rows:
+            self.ready.sort(key=_TOKEN_DUE)
         spans: list[Span] = []
         while self.ready and len(spans) < rows:
-            session = self.ready.popleft()
-            if not session.closed:
-                spans.append((session, session.sent, session.sent + 1))
-                session.sent += 1
+            taken = self.ready[: rows - len(spans)]
+            del self.ready[: len(taken)]
+            for session in taken:
+                if not session.closed:
+                    spans.append((session, session.sent, session.sent + 1))
+                    session.sent += 1
         return spans
 
-    def take_prompt(self, session: Session, rows: int) -> Span | None:
-        """Take up to `rows` rows of a waiting prompt, unless the cache has no room to start it."""
-        if not session.started:
-            if not self.cache.admit(session):
-                return None
-            if not self._free_seats:
-                self._free_seats.append(self._seats)
-                self._seats += 1
-            session.take_seat(heapq.heappop(self._free_seats))
-        start, session.sent = session.sent, min(session.sent + rows, session.prompt_rows)
-        if session.sent == session.prompt_rows:
-            self.waiting.remove(session)
-        return session, start, session.sent
+    def take_prompts(self, rows: int, lane: Lane, now: float, whole: bool = False) -> list[Span]:
+        """Take up to `rows` rows of waiting prompts. With `whole`, only of those that then end."""
+        spans: list[Span] = []
+        cache_full = False
+
+        def suits(session: Session) -> bool:
+            return (
+                (session.lane == lane or session.returned == session.sent)
+                and (not whole or session.unsent_prompt_rows <= rows)
+                and (session.started or not cache_full)
+            )
+
+        while rows and (session := self.waiting.first(suits)):
+            if session.rank == session.token_due < now + self.transit_s[lane]:
+                self.waiting.step_back(session, self.step_back_s)
+            elif session.started or self._start(session):
+                start, session.sent = session.sent, min(session.sent + rows, session.prompt_rows)
+                session.lane = lane
+                spans.append((session, start, session.sent))
+                rows -= session.sent - start
+                self.waiting.served(session, session.sent - start)
+            else:
+                cache_full = True  # Later prompts must not take the room that this one waits for.
+        return spans
+
+    def _start(self, session: Session) -> bool:
+        if not self.cache.admit(session):
+            return False
+        if not self._free_seats:
+            self._free_seats.append(self._seats)
+            self._seats += 1
+        session.take_seat(heapq.heappop(self._free_seats))
+        return True
 
     def close(self, session: Session) -> None:
         """End a session. What it holds is freed once its rows have all returned."""

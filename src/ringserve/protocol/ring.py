@@ -8,6 +8,7 @@ An epoch is a period in which no stage of the ring has lost a batch or its cache
 opens one, with a probe. Any agent that sees a loss closes it, and runs none of its batches again.
 """
 
+import math
 from enum import IntEnum
 
 from msgspec import Struct
@@ -28,6 +29,16 @@ class Lane(IntEnum):
     BULK = 1
 
 
+class Hint(Struct, frozen=True, array_like=True):
+    """The head's timetable, as far as places need it. A wrong hint costs only time."""
+
+    car_rows: int = 0
+    """The size of the next express turn."""
+    bulk_turns: int = 1
+    """How many bulk turns a place should fit between two convoys."""
+    period_s: float = 0
+
+
 class Batch(Struct, array_like=True, eq=False):
     """The header of a batch. Its table and rows lie in a buffer of the host's shared memory."""
 
@@ -42,8 +53,12 @@ class Batch(Struct, array_like=True, eq=False):
     """The stage that runs it next."""
     follows: int = 0
     """How many batches of the same turn come after this one."""
+    hint: Hint = Hint()
+    next_s: float = math.inf
+    """How long after this batch arrives the ring's next express turn is due, if that is known."""
     buffer: int = -1
-    """Which buffer holds it on this host. It means nothing on the wire."""
+    """Which buffer holds it on this host. Like `arrived_at`, it means nothing on the wire."""
+    arrived_at: float = 0
 
     @property
     def opens_epoch(self) -> bool:

@@ -1,0 +1,143 @@
+"""Run the product's own schedule on the benchmark's traffic, in simulated time.
+
+    python schedule_cores.py SEEDS CASE ...
+    python schedule_cores.py 4 rate=4800 rate=4000,reload=90 rate=3500,equal=1 convoy.EASY=1
+
+A case lists fields of `Case` or of the model's `Shape`, or constants of modules in `head`.
+"""
+
+import dataclasses
+import importlib
+import itertools
+import random
+import statistics
+import sys
+from array import array
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[2]))
+from ringserve.bench.traffic import LONG_PROMPT_TOKENS, MEAN_TURNS, MIXES, ChatTraffic
+from ringserve.head import schedule
+from tests.schedule.model_ring import ModelRing, Shape
+
+
+@dataclasses.dataclass
+class Case:
+    rate: float = 4800
+    mix: str = "chat"
+    equal: float = 0  # never form a convoy
+    reload: float = 0  # seconds for which running conversations stay with the old generation
+    sessions: float = 0  # closed loops of 512 and 128 tokens, in place of conversations
+    stages: float = 12
+    uneven: float = 0
+    slow: float = 1
+    warm: float = 90
+    window: float = 120
+    tail: float = 40
+
+
+def conversations(ring, case, seed):
+    mix, rng, began = MIXES[case.mix], random.Random(seed), ring.now
+    systems = [array("I", rng.randbytes(4 * mix.system.tokens(rng))) for _ in range(200)]
+    weights, switch_at = [1 / rank for rank in range(1, 201)], began + case.warm + 32
+
+    def ask(rng, history, generation):
+        if case.reload and ring.now > switch_at + case.reload:
+            generation = 2
+        prompt = history + array("I", rng.randbytes(4 * (mix.user.tokens(rng) + 2)))
+        answer = mix.answer.tokens(rng)
+
+        def then(_):
+            if rng.random() > 1 / MEAN_TURNS and len(prompt) < 25_000:
+                longer = prompt + array("I", [0] * answer)
+                ring.after(mix.pause_s.draw(rng), ask, rng, longer, generation)
+
+        ring.ask(prompt, answer, generation=generation, then=then)
+
+    def start(rng):
+        history = rng.choices(systems, weights)[0]
+        if rng.random() < mix.long_share:
+            history = array("I", rng.randbytes(4 * LONG_PROMPT_TOKENS))
+        ask(rng, history, 2 if case.reload and ring.now > switch_at else 1)
+
+    for at in ChatTraffic(seed, mix).arrivals(case.rate):
+        if at > case.warm + case.window + case.tail:
+            break
+        ring.after(at, start, random.Random(rng.random()))
+    if case.reload:
+        ring.after(case.warm + 29, ring.load, 2)
+
+
+def closed_loops(ring, case):
+    def ask(_):
+        ring.ask(ring.rng.randint(256, 768), ring.rng.randint(64, 192), then=ask)
+
+    for _ in range(int(case.sessions)):
+        ring.after(ring.rng.uniform(0, 20), ask, None)
+
+
+def build(words, seed):
+    case, shape = Case(), Shape(check_order=False)
+    for name, text in (word.split("=") for word in words.split(",")):
+        module, _, name = name.rpartition(".")
+        owner = case if hasattr(case, name) else shape
+        owner = importlib.import_module(f"ringserve.head.{module}") if module else owner
+        setattr(
+            owner,
+            name,
+            type(getattr(owner, name))(text) if module or name == "mix" else float(text),
+        )
+    if case.equal:
+        schedule.CONVOY_GAIN = 1e9
+    shape.layers = (max(1, 96 // int(case.stages)),) * int(case.stages)
+    if case.uneven:
+        shape.layers = (4, 12, 8, 6, 10, 8, 12, 4, 8, 10, 6, 8)
+    shape.stages_per_host = {2: 1, 1000: 10}.get(case.stages, 2)
+    ring = ModelRing(shape, seed)
+    ring.slowdown[len(shape.layers) // 2] = case.slow
+    closed_loops(ring, case) if case.sessions else conversations(ring, case, seed)
+    return ring, case
+
+
+def run(job):
+    ring, case = build(*job)
+    ring.run(case.warm)
+    began, rows, tokens = ring.now, ring.rows_run, sum(r.count for r in ring.requests.values())
+    ring.run(case.window)
+    rows, tokens = ring.rows_run - rows, sum(r.count for r in ring.requests.values()) - tokens
+    ring.run(case.tail)
+    scored = [r for r in ring.requests.values() if began <= r.arrived < began + case.window]
+    offered = sum(r.answer for r in scored) / case.window
+    served = [r for r in scored if r.count]
+    for request in served:
+        request.answer = request.count  # The few that still run are judged on what they have.
+    long = [r for r in scored if len(r.tokens) > 2000] or scored
+    return (
+        statistics.mean(r.good for r in scored),
+        offered,
+        statistics.mean(r.good for r in long),
+        statistics.mean(r.late for r in served),
+        statistics.mean(r.gap > 0.2 for r in served),
+        1 - len(served) / len(scored),
+        statistics.median(r.first - r.arrived for r in served) * 1000,
+        statistics.median(r.gap for r in served) * 1000,
+        tokens / case.window,
+        rows / case.window,
+    )
+
+
+if __name__ == "__main__":
+    seeds = range(*map(int, sys.argv[1].split("-")))
+    with ProcessPoolExecutor(8, max_tasks_per_child=1) as pool:
+        results = pool.map(run, itertools.product(sys.argv[2:], seeds))
+        for words in sys.argv[2:]:
+            runs = list(itertools.islice(results, len(seeds)))
+            print(
+                "{:44} good {:6.1%} of {:4.0f} long {:6.1%} late {:5.1%} slow {:5.1%} refused {:5.1%}"
+                " first {:4.0f} gap {:3.0f} ms, {:4.0f} tokens/s {:5.0f} rows/s".format(
+                    words, *map(statistics.mean, zip(*runs, strict=True))
+                ),
+                f"(worst {min(runs)[0]:.1%})",
+                flush=True,
+            )

@@ -1,0 +1,144 @@
+"""The timetable of a busy ring: its streams go round together, and prompts fill the time between.
+
+Once a period the streams leave in full cars, back to back. Each car tells the places when its
+ring's next car is due, so that they can fit bulk turns in without ever delaying one. The promise
+may be kept late, which wastes time, but never early.
+
+While prompts are few, cars are small and quick, and each stream gets ahead of its aim. When prompts
+pile up, cars grow to the limit, and the streams that are furthest ahead give up a trip, if that
+saves a whole car. No stream is left behind unless it stays within its aim.
+"""
+
+import math
+from collections import deque
+from collections.abc import Sequence
+
+from ringserve.head.epoch import Epoch, Turn
+from ringserve.head.pace import Pace, bulk_rows
+from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Hint, Lane
+
+EARLY_S = 0.001
+"""Timers are no finer than this."""
+FULL = 0.8
+"""A car waits for streams that are still on their way until it is this full."""
+EASY = 0.85
+"""How full cars may be while prompts are few."""
+HEADROOM_ROWS = 3
+PRESSED = 1.0
+PRESSURE_KEPT = 0.8
+"""Prompts take several periods to go round, so the room made for them must last as long."""
+BULK_BATCH_ROWS = 96
+FEWEST_BULK_ROWS = 16
+
+
+class Convoy:
+    def __init__(self, pace: Pace, now: float) -> None:
+        self.next_at = now
+        self._pace = pace
+        self._began = self._planned_at = self._gap_at = now
+        self._rows = self._next_rows = pace.rows
+        self._period_s = pace.period_s
+        self._pressure = PRESSED
+        """The waiting prompts, counted in periods."""
+        self._order: list[Epoch] = []
+        self._to_go: deque[Epoch] = deque()
+        self._cars = self._most_cars = 0
+        self._slowest_free_at = now
+
+    def is_due(self, now: float) -> bool:
+        return not self._to_go and now >= self.next_at - EARLY_S
+
+    def begin(self, epochs: Sequence[Epoch], pace: Pace, now: float) -> None:
+        pace.observe_slip(now - self._planned_at)
+        # A ring that places do not yet expect goes where they expect some car: at the front.
+        order = [epoch for epoch in epochs if epoch not in self._order] + self._order
+        self._order = [epoch for epoch in order if epoch in epochs and epoch.work.decoding]
+        self._to_go = deque(self._order)
+        streams = [epoch.work.decoding for epoch in self._order]
+        backlog = sum(epoch.work.waiting.rows for epoch in epochs)
+        room = max(pace.convoy_rows_per_s(sum(streams)) * pace.period_s, pace.rows)
+        self._pressure = max(backlog / room, self._pressure * PRESSURE_KEPT)
+        self._pace, self._rows, self._next_rows = pace, self._next_rows, pace.rows
+        if self._pressure < PRESSED and streams:
+            cars = math.ceil(max(streams) / (pace.rows * EASY))
+            self._next_rows = min(pace.rows, max(streams) // cars + HEADROOM_ROWS)
+        self._period_s = pace.period_of(self._rows)
+        self._cars, self._most_cars = 0, sum(count // self._rows + 2 for count in streams)
+        self._began = self._gap_at = now
+        self.next_at = self._planned_at = max(self.next_at, now - EARLY_S) + self._period_s
+
+    def next_turn(self, epochs: Sequence[Epoch], now: float) -> Turn | None:
+        while self._to_go:
+            epoch = self._to_go[0]
+            if epoch in epochs and now < self._planned_at + self._period_s:
+                if len(epoch.work.ready) < FULL * self._rows and any(epoch.away(self._began)):
+                    return None
+                if car := self._car(epoch, now):
+                    return car
+            self._to_go.popleft()
+        return self._bulk(epochs, now)
+
+    def _car(self, epoch: Epoch, now: float) -> Turn | None:
+        pace, work = self._pace, epoch.work
+        spans = work.take_decodes(self._rows)
+        if not spans:
+            return None
+        spans += work.take_prompts(self._rows - len(spans), Lane.EXPRESS, now, whole=True)
+        rows, slot_s = sum(end - start for _, start, end in spans), self._slot_s
+        # A late car could never catch up, so the next convoy waits for it and leaves closed up.
+        closed_at = now - self._cars * slot_s + self._period_s - pace.margin_s
+        self.next_at = max(self.next_at, closed_at)
+        self._cars += 1
+        self._occupy(rows, now)
+        self._gap_at = self._slowest_free_at
+        next_s, next_rows = 0.0, self._rows
+        if not self._needs_car(epoch):
+            self._to_go.popleft()
+            next_s, next_rows = self.next_at - now, self._next_rows
+        timed = self._cars == 1 and rows >= self._rows - 2 * HEADROOM_ROWS
+        return Turn(epoch, Lane.EXPRESS, spans, self._hint(next_rows), next_s, timed)
+
+    @property
+    def _slot_s(self) -> float:
+        return self._pace.costs.slowest.turn(self._rows)
+
+    def _needs_car(self, epoch: Epoch) -> bool:
+        if self._cars >= self._most_cars:
+            return False
+        safe_at = self.next_at + self._pace.gap_s + 2 * self._slot_s
+        if self._pressure < PRESSED:
+            safe_at = math.inf
+        return any(
+            session.token_due < safe_at and not session.closed
+            for sessions in (epoch.work.ready, epoch.away(self._began))
+            for session in sessions
+        )
+
+    def _bulk(self, epochs: Sequence[Epoch], now: float) -> Turn | None:
+        pace, slowest = self._pace, self._pace.costs.slowest
+        wanting = [epoch for epoch in epochs if epoch.work.waiting.rows]
+        # The first stage may be faster than others, where what it sent would only pile up.
+        left_s = self.next_at - max(now, self._slowest_free_at - EARLY_S)
+        turns = pace.bulk_turns * max(1, len(wanting))
+        longest_s = max((self.next_at - self._gap_at) / turns, self._slot_s)
+        rows = int(bulk_rows(slowest, left_s, longest_s))
+        for epoch in sorted(wanting, key=lambda epoch: epoch.work.waiting.first_due):
+            batches = min(
+                MAX_BATCHES_IN_FLIGHT * 3 // 4,
+                math.ceil(pace.limits.first_token_s / slowest.row_s / BULK_BATCH_ROWS / 2),
+            )
+            room = min(rows, (batches - len(epoch.flights[Lane.BULK])) * BULK_BATCH_ROWS)
+            if room >= FEWEST_BULK_ROWS and (
+                spans := epoch.work.take_prompts(room, Lane.BULK, now)
+            ):
+                self._occupy(sum(end - start for _, start, end in spans), now)
+                hint = self._hint(self._rows)
+                return Turn(epoch, Lane.BULK, spans, hint, batch_rows=BULK_BATCH_ROWS)
+        return None
+
+    def _occupy(self, rows: int, now: float) -> None:
+        free_at = max(self._slowest_free_at - EARLY_S, now)
+        self._slowest_free_at = free_at + self._pace.costs.slowest.turn(rows)
+
+    def _hint(self, car_rows: int) -> Hint:
+        return Hint(car_rows, self._pace.bulk_turns, self._pace.period_s)
