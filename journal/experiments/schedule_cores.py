@@ -111,7 +111,7 @@ def run(job):
     offered = sum(r.answer for r in scored) / case.window
     served = [r for r in scored if r.count]
     for request in served:
-        request.answer = request.count  # The few that still run are judged on what they have.
+        request.answer = request.count  # One that still runs is judged on what it has.
     long = [r for r in scored if len(r.tokens) > 2000] or scored
     return (
         statistics.mean(r.good for r in scored),
