@@ -24,8 +24,9 @@ from ringserve.errors import RingserveError
 from ringserve.stage.linux import die_with
 
 PR_SET_CHILD_SUBREAPER = 36
-STOP_ORDER = (("gateway", 2.0), ("agent", 3.0), ("loader", 2.0))
-"""Each role and the seconds that it gets. The loader goes last, to take the final reports."""
+STOP_ORDER = (("gateway", 1.0), ("gateway", 1.0), ("agent", 3.0), ("loader", 2.0))
+"""Each role and the seconds that it gets. A gateway's second signal ends its running answers with
+an error. The loader goes last, to take the final reports."""
 LOG_TAIL_BYTES = 4096
 POLL_S = 0.02
 
