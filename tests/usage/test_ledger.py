@@ -12,6 +12,7 @@ from ringserve.sql import Database, StoreError
 from ringserve.usage import ledger, losses, search
 from ringserve.usage.ledger import DAY_S, Arrival, Ledger
 from ringserve.usage.search import Search
+from tests.postgres import postgres  # noqa: F401
 from tests.usage.model import RINGS, counted, expected, histories, journaled, part, request_id
 
 NOW = 1_800_000_000.0  # On the hour.
@@ -52,9 +53,12 @@ class Books:
             return self.db.execute(f"SELECT COUNT(*) FROM usage_{table}")[0][0]
 
 
-@pytest.fixture
-def books(tmp_path):
-    db = Database(tmp_path, "ledger")
+@pytest.fixture(params=["sqlite", "postgres"])
+def books(request, tmp_path):
+    place = (
+        tmp_path if request.param == "sqlite" else request.getfixturevalue("postgres").database()
+    )
+    db = Database(place, "ledger")
     yield Books(db)
     db.close()
 
@@ -106,6 +110,7 @@ def test_a_late_report_is_booked_to_its_retired_generation_and_settles_the_host(
     books.report("h5")
     assert books.debtors() == ["h1", "h2", "h3", "h4", "h6"]
     assert books.debtors(since=NOW + DAY_S) == ["h6"]
+    assert books.debtors(generation=2, until=NOW - 8 * DAY_S) == []
 
 
 def test_a_ring_that_never_served_leaves_no_debt(books):
@@ -131,7 +136,7 @@ def test_a_restarted_agent_reveals_what_either_end_has_lost(books, second, cause
     assert [cause in gap for gap in books.ask()[1].gaps] == ([True] if cause else [])
     assert not books.gaps(generation=2)
     assert not books.gaps(since=books.now + 1)
-    assert not books.gaps(until=NOW - 2 * DAY_S)
+    assert not books.gaps(until=NOW - 8 * DAY_S)
 
 
 def test_a_dropped_session_makes_the_report_incomplete(books):

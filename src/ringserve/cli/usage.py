@@ -66,7 +66,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> None:
     query = _query(args)
-    lines, answer = asyncio.run(_ask(Identity(Cluster(args.cluster), "operator", whoami()), query))
+    lines, answer = asyncio.run(ask(Identity(Cluster(args.cluster), "operator", whoami()), query))
     if args.require_complete and answer.gaps:
         raise RingserveError(f"the report may lack rows: {listed(answer.gaps)}")
     if args.json:
@@ -133,7 +133,7 @@ async def _dial(identity: Identity) -> Link:
         raise NoLoaderError(f"no loader answers: {'; '.join(causes) or 'it is silent'}") from None
 
 
-async def _ask(identity: Identity, query: Query) -> tuple[list[Line], Answer]:
+async def ask(identity: Identity, query: Query) -> tuple[list[Line], Answer]:
     for _ in range(MAX_TRIES):
         link = await _dial(identity)
         lines: list[Line] = []

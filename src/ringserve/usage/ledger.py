@@ -18,10 +18,10 @@ from ringserve.rows import tenant_id
 from ringserve.sql import Database
 from ringserve.usage import losses
 from ringserve.usage.accounting import Attempt, Request
-from ringserve.usage.tables import HOUR_S, decode_request, decode_ring, encode, turn
+from ringserve.usage.losses import RETENTION_S
+from ringserve.usage.tables import HOUR_S, decode_host, decode_request, decode_ring, encode, turn
 
 DAY_S = 86_400
-RETENTION_S = 7 * DAY_S
 MAX_REQUESTS = 30_000_000
 """Past this, the oldest details go before their time, though none within `MIN_RETENTION_S`."""
 MIN_RETENTION_S = 6 * HOUR_S
@@ -157,7 +157,7 @@ class _Booking:
             if part.ring not in refused:
                 self._take_part(arrival, part)
                 if part.dropped:
-                    since = caught_up_at - losses.LONGEST_SESSION_S
+                    since = caught_up_at - RETENTION_S
                     self._gap(arrival, losses.DROPPED, [part.ring.generation], since, arrival.at)
         return Confirmed(tuple(sorted(refused)))
 
@@ -179,7 +179,7 @@ class _Booking:
         """Note losses and settled debts. Return when the host had last reported everything."""
         db, name = self._db, arrival.node
         stored = db.execute("SELECT state FROM usage_hosts WHERE host = ?", (name,))
-        host = msgspec.msgpack.decode(stored[0][0], type=losses.Host) if stored else losses.Host()
+        host = decode_host(stored[0][0]) if stored else losses.Host()
         caught_up_at = host.caught_up_at
         debts = db.execute(
             "SELECT generation, ring, retired_at FROM usage_debts "
@@ -190,7 +190,7 @@ class _Booking:
             generations = [generation for generation, _, _ in debts]
             if cause == losses.LOST_LEDGER:  # The journal may have lost those loads too.
                 generations = [0, max(generations, default=LARGEST)]
-            since = caught_up_at - losses.LONGEST_SESSION_S
+            since = caught_up_at - RETENTION_S
             self._gap(arrival, cause, generations, since, arrival.at)
         db.execute(
             "INSERT INTO usage_hosts VALUES (?, ?) "
@@ -234,7 +234,7 @@ class _Booking:
                     news = self._news[request, generation] = _News(tenant & LARGEST, began)
                 news.ranges.append((session, ring, part.layer, start, end, began))
         if expired:
-            since = min(expired) - losses.LONGEST_SESSION_S
+            since = min(expired) - RETENTION_S
             self._gap(arrival, losses.EXPIRED, [generation], since, max(expired))
 
     def _take_outcome(self, outcome: Outcome, began: float) -> None:

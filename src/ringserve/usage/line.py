@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 import msgspec
 
@@ -18,18 +19,29 @@ from ringserve.protocol.usage import (
 )
 
 DECODER = msgspec.msgpack.Decoder(LedgerToNode)
+FLUSH_S = 1.0
 
 
 class LedgerLine:
-    def __init__(self, link: Link) -> None:
-        self._link = link
-        self._sent_at = clock.now()
+    """Its owner's `talk` sends all that is due with `exchange`, calls `rest`, and starts again."""
+
+    def __init__(self, identity: Identity, talk: Callable[[], Awaitable[None]]) -> None:
+        self._identity, self._talk = identity, talk
+        self._link: Link | None = None
+        self._sent_at = 0.0
         self._hurry = asyncio.Event()
         self._replies: asyncio.Queue[Confirmed] = asyncio.Queue()
+        self._this_round, self._next_round = asyncio.Event(), asyncio.Event()
+        """Each is set when its round of `talk` has ended."""
         self.question = 0
         """The newest `Collect` on this link."""
 
+    async def run(self) -> None:
+        """Run `talk` on a link to the ledger, and afresh whenever that link breaks."""
+        await stay_with_loader(self._identity, "usage", self._converse)
+
     async def exchange(self, message: object) -> Confirmed:
+        assert self._link
         self._link.send(message)
         self._sent_at = clock.now()
         try:
@@ -40,35 +52,38 @@ class LedgerLine:
 
     async def rest(self, seconds: float) -> None:
         """Wait that long, or until the ledger collects."""
+        self._this_round.set()
         if clock.now() - self._sent_at >= HEARTBEAT_S:
             await self.exchange(Heartbeat())
         timer = asyncio.get_running_loop().call_later(seconds, self._hurry.set)
         await self._hurry.wait()
         timer.cancel()
         self._hurry.clear()
+        self._this_round, self._next_round = self._next_round, asyncio.Event()
 
-    async def listen(self) -> None:
+    async def flush(self) -> None:
+        """Have one more whole round confirmed, if the ledger is there and prompt."""
+        if self._link:
+            self._hurry.set()
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._next_round.wait(), FLUSH_S)
+
+    async def _converse(self, link: Link) -> None:
+        self._link, self._replies, self.question = link, asyncio.Queue(), 0
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._listen(link))
+                await self._talk()
+        except* LinkError as errors:
+            raise errors.exceptions[0] from None
+        finally:
+            self._link = None
+
+    async def _listen(self, link: Link) -> None:
         while True:
-            message = await self._link.receive(DECODER)
+            message = await link.receive(DECODER)
             if isinstance(message, Collect):
                 self.question = message.question
                 self._hurry.set()
             else:
                 self._replies.put_nowait(message)
-
-
-async def stay_with_ledger(
-    identity: Identity, talk: Callable[[LedgerLine], Awaitable[None]]
-) -> None:
-    """Run `talk` on a line to the ledger, and afresh whenever that line breaks."""
-
-    async def converse(link: Link) -> None:
-        line = LedgerLine(link)
-        try:
-            async with asyncio.TaskGroup() as group:
-                group.create_task(line.listen())
-                await talk(line)
-        except* LinkError as errors:
-            raise errors.exceptions[0] from None
-
-    await stay_with_loader(identity, "usage", converse)

@@ -9,8 +9,9 @@ LOST_LEDGER = "had reported rows that the ledger has since lost"
 DROPPED = "had no room to record some sessions"
 EXPIRED = "reported sessions after their details had expired"
 
-LONGEST_SESSION_S = 86_400
-"""A loss may touch requests that began this long before it."""
+RETENTION_S = 7 * 86_400
+"""How long details are kept. A resend is booked to when its request first began, so a loss may
+touch requests that began this long before it."""
 INCARNATIONS = 8
 
 

@@ -10,7 +10,7 @@ from itertools import islice
 
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.usage import MAX_OUTCOMES, Outcome, Outcomes
-from ringserve.usage.line import LedgerLine, stay_with_ledger
+from ringserve.usage.line import LedgerLine
 
 MAX_WAITING = 65_536
 SEND_S = 1.0
@@ -18,7 +18,7 @@ SEND_S = 1.0
 
 class OutcomeReporter:
     def __init__(self, identity: Identity) -> None:
-        self._identity = identity
+        self._line = LedgerLine(identity, self._talk)
         self._waiting: deque[Outcome] = deque()
         self.dropped = 0
         """Outcomes that found no room while the ledger was away."""
@@ -30,17 +30,21 @@ class OutcomeReporter:
             self.dropped += 1
 
     async def run(self) -> None:
-        await stay_with_ledger(self._identity, self._talk)
+        await self._line.run()
 
-    async def _talk(self, line: LedgerLine) -> None:
+    async def flush(self) -> None:
+        """Send what is waiting, before the gateway exits. It takes a second at most."""
+        await self._line.flush()
+
+    async def _talk(self) -> None:
         collected = 0
         while True:
-            question, left = line.question, len(self._waiting)
+            question, left = self._line.question, len(self._waiting)
             while left or question != collected:
                 outcomes = tuple(islice(self._waiting, min(left, MAX_OUTCOMES)))
                 left -= len(outcomes)
                 collected = collected if left else question
-                await line.exchange(Outcomes(time.time(), outcomes, collected))
+                await self._line.exchange(Outcomes(time.time(), outcomes, collected))
                 for _ in outcomes:
                     self._waiting.popleft()
-            await line.rest(SEND_S)
+            await self._line.rest(SEND_S)

@@ -23,7 +23,7 @@ from ringserve.protocol.usage import MAX_REPORT_RANGES, Report
 from ringserve.usage import record
 from ringserve.usage.disk import Disk
 from ringserve.usage.harvest import WINDOW, Harvest, Label, Sheaf
-from ringserve.usage.line import LedgerLine, stay_with_ledger
+from ringserve.usage.line import LedgerLine
 
 HARVEST_S = 2.0
 RUNNING_S = 60.0
@@ -33,7 +33,7 @@ log = logging.getLogger(__name__)
 
 class Reporter:
     def __init__(self, identity: Identity, state_dir: Path) -> None:
-        self._identity = identity
+        self._line = LedgerLine(identity, self._talk)
         self._folder = state_dir / "usage"
         self._records: dict[Path, Harvest] = {}
         self._open: set[Path] = set()
@@ -67,7 +67,11 @@ class Reporter:
             await asyncio.sleep(HARVEST_S)
             with suppress(OSError):
                 self._mount()
-        await stay_with_ledger(self._identity, self._talk)
+        await self._line.run()
+
+    async def flush(self) -> None:
+        """Report closed records now, since a host that stops may never start again."""
+        await self._line.flush()
 
     def finish(self) -> None:
         """Sync, once every stage has exited, so that a reboot does not look like a power loss."""
@@ -93,20 +97,20 @@ class Reporter:
             self._disk = disk
         return self._disk
 
-    async def _talk(self, line: LedgerLine) -> None:
+    async def _talk(self) -> None:
         self._told = None
         collected, running_at = 0, clock.now()
         while True:
-            question = line.question
+            question = self._line.question
             asked = question != collected
             if everything := asked or clock.now() >= running_at:
                 running_at = clock.now() + RUNNING_S
                 self._refused.clear()
-            await self._harvest(line, everything, question if asked else 0)
+            await self._harvest(everything, question if asked else 0)
             collected = question
-            await line.rest(HARVEST_S)
+            await self._line.rest(HARVEST_S)
 
-    async def _harvest(self, line: LedgerLine, everything: bool, question: int) -> None:
+    async def _harvest(self, everything: bool, question: int) -> None:
         sheaves: list[Sheaf] = []
         due = bool(question)
         ended = [harvest for harvest in self._records.values() if self._has_ended(harvest)]
@@ -117,18 +121,18 @@ class Reporter:
                 if sheaf := harvest.take(window, running_too=everything or harvest in ended):
                     sheaves.append(sheaf)
                 if sum(len(sheaf.slots) for sheaf in sheaves) > MAX_REPORT_RANGES - WINDOW:
-                    await self._report(line, sheaves, more=True)
+                    await self._report(sheaves, more=True)
                     due = True
                     sheaves = []
                 await asyncio.sleep(0)
         if sheaves or due or self._told != self._held():
-            await self._report(line, sheaves, question)
+            await self._report(sheaves, question)
         for harvest in ended:
             if harvest.label.ring not in self._refused:
                 del self._records[harvest.path]
                 await asyncio.to_thread(_remove, harvest)
         if self._told != self._held():
-            await self._report(line, [])
+            await self._report([])
 
     def _has_ended(self, harvest: Harvest) -> bool:
         if harvest.path in self._inherited:
@@ -140,14 +144,12 @@ class Reporter:
     def _held(self) -> tuple[RingId, ...]:
         return tuple(sorted({harvest.label.ring for harvest in self._records.values()}))
 
-    async def _report(
-        self, line: LedgerLine, sheaves: list[Sheaf], question: int = 0, more: bool = False
-    ) -> None:
+    async def _report(self, sheaves: list[Sheaf], question: int = 0, more: bool = False) -> None:
         disk, held = self._mount(), self._held()
         parts = tuple(sheaf.part for sheaf in sheaves)
         disk.number += 1
         await asyncio.to_thread(_save, disk)
-        reply = await line.exchange(
+        reply = await self._line.exchange(
             Report(disk.id, disk.number, disk.confirmed, time.time(), held, parts, question, more)
         )
         self._told = held

@@ -13,7 +13,8 @@ from ringserve.protocol.usage import Answer, Cursor, Line, Query
 from ringserve.rows import tenant_id
 from ringserve.sql import Database
 from ringserve.usage.accounting import REPEATED, RESULTS, ROWS, TOKENS, Request, by_stage
-from ringserve.usage.tables import HOUR_S, decode_request, decode_ring, turn
+from ringserve.usage.losses import RETENTION_S
+from ringserve.usage.tables import HOUR_S, decode_host, decode_request, decode_ring, turn
 
 PAGE = 2000
 """Requests read in one transaction, and the most in one answer."""
@@ -37,11 +38,17 @@ class Search:
         """The hosts that may hold rows which the query asks about."""
         with turn(self._db):
             debts = self._db.execute(
-                "SELECT DISTINCT host, generation FROM usage_debts JOIN usage_rings "
-                "USING (generation, ring) WHERE retired_at IS NULL OR retired_at >= ?",
+                "SELECT DISTINCT host, generation, state FROM usage_debts "
+                "JOIN usage_rings USING (generation, ring) LEFT JOIN usage_hosts USING (host) "
+                "WHERE retired_at IS NULL OR retired_at >= ?",
                 (self._since - HOUR_S,),  # Stages run on for a lease, and clocks differ.
             )
-        return sorted({host for host, generation in debts if self.covers(generation)})
+        hosts = {host: state for host, generation, state in debts if self.covers(generation)}
+        return sorted(
+            host
+            for host, state in hosts.items()
+            if not state or decode_host(state).caught_up_at - RETENTION_S < self._until
+        )
 
     def covers(self, generation: int) -> bool:
         return self._query.generation in (None, generation)

@@ -8,6 +8,7 @@ import msgspec
 from ringserve.plan.schema import Ring
 from ringserve.sql import Database, StoreError
 from ringserve.usage.accounting import Request
+from ringserve.usage.losses import Host
 
 VERSION = 1
 HOUR_S = 3600
@@ -37,6 +38,7 @@ TABLES = {
 
 encode = msgspec.msgpack.Encoder().encode
 decode_request = msgspec.msgpack.Decoder(Request).decode
+decode_host = msgspec.msgpack.Decoder(Host).decode
 decode_ring = msgspec.msgpack.Decoder(Ring).decode
 
 

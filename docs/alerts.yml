@@ -1,0 +1,87 @@
+# Sample Prometheus alert rules. They expect one cluster, and jobs whose names start "ringserve".
+groups:
+  - name: ringserve
+    rules:
+      - alert: RingserveCannotAnswer
+        expr: max(ringserve_gateway_healthy) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: No gateway has a ring that can answer. `ringserve status` says why.
+
+      - alert: RingserveRefusingRequests
+        expr: >-
+          sum(rate(ringserve_gateway_errors_total{code=~"overloaded|no_ring|stalled"}[5m]))
+          > 0.05 * sum(rate(vllm:request_success_total[5m]))
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: More than one request is refused or cut for every 20 that are answered.
+
+      - alert: RingserveNoLoader
+        expr: absent(ringserve_loader_leading == 1)
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            No loader leads. Serving goes on, but nothing can be loaded, a restarted host cannot
+            rejoin, and the ring, stage and host alerts are blind.
+
+      - alert: RingserveRingDown
+        expr: >-
+          ringserve_ring_healthy == 0 and ringserve_ring_serving == 1
+          and ringserve_ring_drained == 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: Ring {{ $labels.ring }} of generation {{ $labels.generation }} cannot answer.
+
+      - alert: RingserveStageFailed
+        expr: ringserve_stage_failed == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: Stage {{ $labels.stage }} of {{ $labels.ring }} fails on {{ $labels.host }}.
+
+      - alert: RingserveStageSlow
+        expr: ringserve_stage_slow == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: Stage {{ $labels.stage }} on {{ $labels.host }} slows ring {{ $labels.ring }}.
+
+      - alert: RingserveNodeSilent
+        expr: ringserve_node_connected == 0 and ringserve_node_drained == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: The loader does not hear from {{ $labels.role }} {{ $labels.node }}.
+
+      - alert: RingserveCacheNearlyFull
+        expr: ringserve_ring_cache_used_ratio > 0.9
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: Running sessions hold over 90% of the cache of ring {{ $labels.ring }}.
+
+      - alert: RingserveLoadStuck
+        expr: ringserve_load_placing == 1
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: Generation {{ $labels.generation }} has been placing for half an hour.
+
+      - alert: RingserveProblem
+        expr: >-
+          ringserve_problems{kind=~"load_failed|ledger_down|host_problem|name_in_use|tokenizer_failed|ring_unknown"}
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "`ringserve status` reports {{ $labels.kind }}."
+
+      - alert: RingserveTargetDown
+        expr: up{job=~"ringserve.*"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: Prometheus cannot scrape {{ $labels.instance }}.

@@ -1,0 +1,183 @@
+"""Real records, reporters, links and ledger in one process, with made-up batches."""
+
+import asyncio
+import shutil
+from contextlib import asynccontextmanager
+
+import pytest
+
+from ringserve import credentials
+from ringserve.cli.usage import ask
+from ringserve.cluster import Cluster, Settings
+from ringserve.protocol.control import RingState
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.link import advertised, bind, serve
+from ringserve.protocol.usage import Outcome, Query
+from ringserve.sql import Database
+from ringserve.usage import disk, line, losses, service
+from ringserve.usage.outcomes import OutcomeReporter
+from ringserve.usage.record import Record
+from ringserve.usage.reporter import Reporter
+from tests.usage.model import RINGS, batch, journaled, request_id, ring_id
+
+
+class World:
+    def __init__(self, folder):
+        self.folder, self.loads = folder, [journaled(rings=("solo",))]
+        self.listener = bind("127.0.0.1:0")
+        credentials.issue(folder)
+        Settings("c", (advertised(self.listener, None),)).write(folder)
+        self.cluster = Cluster(folder)
+        (folder / "store").mkdir()
+
+    @asynccontextmanager
+    async def running(self, *jobs):
+        tasks = [asyncio.create_task(job) for job in jobs]
+        try:
+            yield
+        finally:
+            for task in tasks:
+                task.cancel()
+            for ending in await asyncio.gather(*tasks, return_exceptions=True):
+                assert isinstance(ending, asyncio.CancelledError), ending
+
+    @asynccontextmanager
+    async def loader(self):
+        ledger = service.LedgerService(
+            Database(self.folder / "store", "ledger"), lambda: self.loads
+        )
+        links = serve(Identity(self.cluster, "loader", "l"), self.listener, ledger.converse)
+        async with self.running(ledger.run(), links):
+            yield
+        ledger._thread.shutdown()
+
+    @asynccontextmanager
+    async def agent(self, state="h6"):
+        """Leaving this is a crash."""
+        reporter = Reporter(Identity(self.cluster, "agent", "h6"), self.folder / state)
+        async with self.running(reporter.run()):
+            yield reporter
+
+    async def usage(self, **fields):
+        lines, answer = await ask(Identity(self.cluster, "operator", "o"), Query(**fields))
+        return sum(each["rows"] for each in lines), " ".join(answer.gaps)
+
+    def records(self):
+        return list(self.folder.glob("h6/usage/*.record"))
+
+
+def run_stage(reporter, *batches, generation=1):
+    path = reporter.open(ring_id("solo", generation), RINGS["solo"], 0)
+    record = Record(path)
+    for each in batches:
+        record.add(batch(*each))
+    return path
+
+
+@pytest.fixture
+def story(tmp_path, monkeypatch):
+    monkeypatch.setattr(service, "COLLECT_S", 60)
+    monkeypatch.setattr(line, "FLUSH_S", 60)
+    world = World(tmp_path)
+    yield lambda tell: asyncio.run(tell(world))
+    world.listener.close()
+
+
+def test_a_backlog_outlives_its_agent_and_a_loader_outage(story):
+    async def tell(world):
+        async with world.agent() as reporter:
+            sessions = [[(n * 100 + s + 1, s, 0, 2) for s in range(100)] for n in range(200)]
+            run_stage(reporter, *sessions)
+        async with world.agent() as reporter, world.loader():
+            assert await world.usage() == (40_000, "")
+            assert await world.usage(by="request") == (40_000, "")
+            await reporter.flush()
+            assert not world.records()
+
+    story(tell)
+
+
+def test_a_host_is_waited_for_until_it_has_settled_a_retired_generation(story, monkeypatch):
+    async def tell(world):
+        async with world.loader():
+            async with world.agent() as reporter:
+                run_stage(reporter, [(1, 0, 0, 5)])
+            with monkeypatch.context() as patch:
+                patch.setattr(service, "COLLECT_S", 0.1)
+                world.loads = [journaled(1, RingState.RETIRED, ("solo",))]
+                assert await world.usage() == (0, "host h6 did not report")
+            async with world.agent() as reporter:
+                assert await world.usage() == (5, "")
+                await reporter.flush()
+            assert await world.usage() == (5, "")
+
+    story(tell)
+
+
+@pytest.mark.parametrize("event", ["reboot", "power loss", "empty disk", "old disk", "damage"])
+def test_only_a_clean_reboot_keeps_a_report_complete(story, monkeypatch, tmp_path, event):
+    async def tell(world):
+        async with world.loader():
+            async with world.agent() as reporter:
+                path = run_stage(reporter, [(1, 0, 0, 5)])
+                assert await world.usage() == (5, "")
+                shutil.copytree(tmp_path / "h6", tmp_path / "old disk")
+            if event == "reboot":
+                reporter.finish()
+            if event == "damage":
+                path.write_bytes(b"")
+            if event in ("reboot", "power loss"):
+                (tmp_path / "boot_id").write_text("0" * 36)
+                monkeypatch.setattr(disk, "BOOT_ID", tmp_path / "boot_id")
+            async with world.agent(event if "disk" in event else "h6"):
+                rows, gaps = await world.usage()
+        assert rows == 5
+        assert not gaps if event == "reboot" else losses.LOST_RECORDS in gaps
+
+    story(tell)
+
+
+@pytest.mark.parametrize("copy", ["old", "empty"])
+def test_a_ledger_that_comes_back_with_less_says_so(story, tmp_path, copy):
+    async def tell(world):
+        async with world.agent() as reporter:
+            for session in 1, 2:
+                shutil.copytree(tmp_path / "store", tmp_path / ("empty", "old")[session - 1])
+                async with world.loader():
+                    run_stage(reporter, [(session, 0, 0, 5)])
+                    assert await world.usage() == (5 * session, "")
+            shutil.rmtree(tmp_path / "store")
+            (tmp_path / copy).rename(tmp_path / "store")
+            async with world.loader():
+                rows, gaps = await world.usage()
+        assert rows == {"old": 5, "empty": 0}[copy] and losses.LOST_LEDGER in gaps
+
+    story(tell)
+
+
+def test_usage_of_a_load_that_the_loader_does_not_know_yet_is_kept(story):
+    async def tell(world):
+        async with world.loader(), world.agent() as reporter:
+            reporter.close(run_stage(reporter, [(1, 0, 0, 5)], generation=2))
+            rows, gaps = await world.usage()
+            assert rows == 0 and "generation 2 ring solo" in gaps
+            world.loads.append(journaled(2, rings=("solo",)))
+            assert await world.usage() == (5, "")
+
+    story(tell)
+
+
+def test_a_gateway_sends_its_outcomes_before_it_exits(story):
+    async def tell(world):
+        outcomes = OutcomeReporter(Identity(world.cluster, "gateway", "g"))
+        async with world.loader(), world.agent():
+            async with world.running(outcomes.run()):
+                while not outcomes._line._link:
+                    await asyncio.sleep(0.01)
+                for number in range(3000):
+                    outcomes.add(Outcome(request_id(number), 0, "a\0b", 1.8e9, "refused"))
+                await outcomes.flush()
+            (tenant,), _ = await ask(Identity(world.cluster, "operator", "o"), Query("tenant"))
+        assert (tenant["tenant"], tenant["refused"]) == ("a\0b", 3000)
+
+    story(tell)
