@@ -70,14 +70,16 @@ class LedgerLine:
 
     async def _converse(self, link: Link) -> None:
         self._link, self._replies, self.question = link, asyncio.Queue(), 0
+        # Not a task group, which drops a cancellation that arrives together with a `LinkError`.
+        tasks = [asyncio.ensure_future(work) for work in (self._listen(link), self._talk())]
         try:
-            async with asyncio.TaskGroup() as group:
-                group.create_task(self._listen(link))
-                await self._talk()
-        except* LinkError as errors:
-            raise errors.exceptions[0] from None
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         finally:
+            for task in tasks:
+                task.cancel()
             self._link = None
+            await asyncio.gather(*tasks, return_exceptions=True)
+        done.pop().result()
 
     async def _listen(self, link: Link) -> None:
         while True:
