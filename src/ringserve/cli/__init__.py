@@ -42,6 +42,7 @@ COMMANDS = {
     "reference": "answer requests in one process, with no ring",
     "chat": "talk to the model in a terminal",
     "bench": "run a benchmark workload",
+    "simulate": "run the real cores through seeded faults, on a fake clock",
     "drill": "inject faults under load, and check every promise",
 }
 

@@ -1,0 +1,62 @@
+"""`ringserve simulate`: run the real cores through seeded faults, on a fake clock."""
+
+import argparse
+import json
+import os
+import secrets
+import sys
+import tempfile
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from ringserve.cli import options
+from ringserve.errors import RingserveError
+from ringserve.proof.simulator.run import simulate, write_models
+
+SHOWN_FAILURES = 5
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    options.add_json(parser)
+    parser.add_argument("--runs", type=int, default=100, help="default: %(default)s")
+    parser.add_argument("--seed", type=int, help="the first run's seed (default: a fresh one)")
+    parser.add_argument("--trace", action="store_true", help="tell the story of one run")
+    parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
+
+
+def _tell(line: str) -> None:
+    print(line, file=sys.stderr)
+
+
+def run(args: argparse.Namespace) -> None:
+    if args.runs < 1 or args.processes < 1:
+        raise RingserveError("--runs and --processes must be at least 1")
+    first = secrets.randbelow(10**12) if args.seed is None else args.seed
+    seeds = range(first, first + (1 if args.trace else args.runs))
+    trace = _tell if args.trace else None
+    reached: Counter[str] = Counter()
+    failures: dict[int, str] = {}
+    seconds = 0.0
+    with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(args.processes) as pool:
+        play = partial(simulate, models=write_models(Path(folder)), trace=trace)
+        for done, result in enumerate(pool.map(play, seeds), 1):
+            reached += result.reached
+            seconds += result.seconds
+            if result.failure:
+                failures[result.seed] = result.failure
+            if sys.stderr.isatty():
+                print(f"{done:,} runs, {len(failures)} failed", end="\r", file=sys.stderr)
+    if args.json:
+        summary = {"first_seed": first, "runs": len(seeds), "simulated_s": round(seconds)}
+        print(json.dumps(summary | {"failures": failures, "reached": reached}))
+    else:
+        for name, count in sorted(reached.items()):
+            print(f"{count:12,}  {name}")
+        for seed, failure in list(failures.items())[:SHOWN_FAILURES]:
+            print(f"\nSeed {seed}:\n{failure}")
+        print(f"\n{len(seeds):,} runs from seed {first}, {seconds / 3600:.1f} simulated hours")
+    if failures:
+        replay = f"ringserve simulate --trace --seed {min(failures)}"
+        raise RingserveError(f"{len(failures)} runs failed; replay one with `{replay}`")

@@ -1,0 +1,55 @@
+"""Conversations with the gateways: uneven, with keys, resends and hang-ups."""
+
+from collections.abc import Callable
+from functools import partial
+
+from ringserve.proof.history import Exchange
+from ringserve.proof.mix import Mix
+from ringserve.proof.oracle import Body
+from ringserve.proof.simulator.gateway import Call, Gateway
+from ringserve.proof.simulator.world import World
+
+MODEL = "simulated"
+MAX_MESSAGES = 6
+Messages = list[dict[str, str]]
+
+
+class Clients:
+    def __init__(self, world: World, gateways: dict[str, Gateway], mix: Mix) -> None:
+        self.stopped = False
+        self._world, self._gateways, self._mix = world, gateways, mix
+
+    def start(self, per_s: float) -> None:
+        random = self._world.random
+        if not self.stopped:
+            for _ in range(random.choice([1] * 15 + [8])):
+                self._ask(random.choice("ab"), self._mix.opening(random))
+            self._world.after(random.expovariate(per_s), partial(self.start, per_s))
+
+    def ask_once(self, then: Callable[[Exchange], None]) -> None:
+        """Send each gateway one plain request."""
+        for gateway in self._gateways.values():
+            body = self._mix.body(self._world.random, MODEL, self._mix.opening(self._world.random))
+            gateway.call(Call(self._world.now, body, "a", None, then), None)
+
+    def _ask(self, tenant: str, messages: Messages) -> None:
+        world = self._world
+        key = f"key-{world.random.getrandbits(64):x}" if world.chance(self._mix.keyed) else None
+        self._send(tenant, messages, self._mix.body(world.random, MODEL, messages), key)
+
+    def _send(self, tenant: str, messages: Messages, body: Body, key: str | None) -> None:
+        world = self._world
+        if not self.stopped:
+            call = Call(world.now, body, tenant, key, partial(self._ended, messages))
+            hang_up_s = world.random.expovariate(5) if world.chance(self._mix.hung_up) else None
+            world.random.choice(list(self._gateways.values())).call(call, hang_up_s)
+
+    def _ended(self, messages: Messages, exchange: Exchange) -> None:
+        world, mix, tenant = self._world, self._mix, exchange.tenant
+        name, pause_s = exchange.key or exchange.completion, world.random.expovariate(0.5)
+        if name and world.chance(0.7 if exchange.outcome == "broken" else mix.resent):
+            world.after(pause_s, partial(self._send, tenant, messages, exchange.body, name))
+        elif exchange.text and len(messages) < MAX_MESSAGES and world.chance(mix.next_turn):
+            said = {"role": "assistant", "content": exchange.text}
+            asked = {"role": "user", "content": mix.words(world.random)}
+            world.after(pause_s, partial(self._ask, tenant, [*messages, said, asked]))

@@ -1,0 +1,66 @@
+"""One run's nodes, drawn from its seed, and what it means for them to have converged."""
+
+from pathlib import Path
+
+from ringserve.proof.history import StageProcess
+from ringserve.proof.simulator.agent import Agent, Disk
+from ringserve.proof.simulator.gateway import Gateway
+from ringserve.proof.simulator.loader import Loader, Store
+from ringserve.proof.simulator.network import Network
+from ringserve.proof.simulator.operator import Operator
+from ringserve.proof.simulator.site import Site
+from ringserve.proof.simulator.usage import Usage
+from ringserve.proof.simulator.world import World
+from ringserve.protocol.operator import Status
+
+
+class Cluster:
+    def __init__(self, world: World, models: list[Path]) -> None:
+        def names(prefix: str, least: int, most: int) -> list[str]:
+            return [f"{prefix}{n + 1}" for n in range(world.random.randint(least, most))]
+
+        layer_s = world.random.choice([0.002, 0.01, 0.03])
+        self.world = world
+        self.site = site = Site(
+            world, Network(world), Usage(world), models, names("l", 1, 2), layer_s
+        )
+        self.store = Store(site)
+        self.loaders = {name: Loader(site, name, self.store) for name in site.loaders}
+        self.agents = {name: Agent(site, name, name, Disk()) for name in names("h", 2, 4)}
+        self.gateways = {name: Gateway(site, name) for name in names("g", 1, 2)}
+        self.operator = Operator(site, list(self.agents))
+
+    def status(self) -> Status | None:
+        leaders = [loader.core for loader in self.loaders.values() if loader.core]
+        return leaders[0].status() if len(leaders) == 1 else None
+
+    def unsettled(self) -> str:
+        """Say what has yet to come to rest, if anything."""
+        status = self.status()
+        if status is None:
+            return "no one loader leads"
+        if self.operator.open:
+            return f"commands are unanswered: {list(self.operator.open.values())}"
+        if any(gateway.calls for gateway in self.gateways.values()):
+            return "requests have not ended"
+        if sum(node.connected for node in status.nodes) != len(self.agents) + len(self.gateways):
+            return "nodes have not joined the loader"
+        if any(ring.state != "serving" or not ring.healthy for ring in status.rings):
+            return f"rings are not serving: {status.rings}"
+        shown = {
+            StageProcess(row.generation, row.ring, row.index, row.host, row.pid or 0)
+            for row in status.stages
+        }
+        if shown != set(self.site.stages):
+            return f"the plan and the processes differ in {sorted(shown ^ set(self.site.stages))}"
+        return self._leak()
+
+    def _leak(self) -> str:
+        for agent in self.agents.values():
+            if any(agent.buffers.values()):
+                return f"{agent.name} still holds buffers"
+            for member in agent.core.members.values():
+                work = member.head.epoch.work if member.head and member.head.epoch else None
+                if work and (work.sessions or work.seated or work.cache.used or work.decoding):
+                    return f"the head of {member.id} still holds sessions or their cache"
+        return ""

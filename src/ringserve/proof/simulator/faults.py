@@ -1,0 +1,262 @@
+"""Faults and operators' commands, at random. Each fault returns what heals it."""
+
+from collections.abc import Callable, Mapping
+from functools import partial
+from typing import Literal
+
+from ringserve.proof.history import Fault
+from ringserve.proof.simulator.agent import Agent, Disk
+from ringserve.proof.simulator.cluster import Cluster
+from ringserve.proof.simulator.gateway import Gateway
+from ringserve.proof.simulator.loader import Loader
+from ringserve.proof.simulator.world import Action, Process
+from ringserve.protocol import operator
+
+Role = Literal["loader", "agent", "gateway", "stage", "store"]
+Injected = tuple[Role, str, Action] | None
+"""Whom the fault struck, and what heals it."""
+LENGTHS_S = (0.05, 0.5, 1.5, 3, 6, 20)
+
+
+class Faults:
+    def __init__(self, cluster: Cluster) -> None:
+        self.stopped = False
+        self._cluster, self._world, self._site = cluster, cluster.world, cluster.site
+        self._random = random = cluster.world.random
+        self._active: dict[Action, None] = {}
+        self._old_journal = cluster.store.backup()
+        self._old_disks = {name: agent.disk.known for name, agent in cluster.agents.items()}
+        kinds: dict[str, Callable[[], Injected]] = {
+            "pause": partial(self._pause_host, frozen=False),
+            "pause with a frozen clock": partial(self._pause_host, frozen=True),
+            "pause of an agent alone": self._pause_agent,
+            "pause of a stage": self._pause_stage,
+            "pause of a gateway": lambda: self._pause("gateway", cluster.gateways),
+            "pause of a loader": lambda: self._pause("loader", cluster.loaders),
+            "pause of the store": lambda: self._pause("store", {"store": cluster.store}),
+            "kill of a stage": self._kill_stage,
+            "kill of an agent": self._kill_agent,
+            "kill of a gateway": self._kill_gateway,
+            "kill of a loader": self._kill_loader,
+            "cut": partial(self._cut, both_ways=True),
+            "one-way cut": partial(self._cut, both_ways=False),
+            "reset": self._reset,
+            "delay": self._delay,
+            "slow": self._slow,
+            "other weights": self._other_weights,
+            "load": self._load,
+            "reload": self._load,
+            "unload": cluster.operator.unload,
+            "amend": cluster.operator.amend,
+            "drain": self._drain,
+        }
+        # What only the lost journal and the lost agents knew is gone, so a run loses just one kind.
+        if random.random() < 0.3:
+            kinds["old or lost journal"] = self._lose_journal
+        else:
+            kinds["empty disk"] = partial(self._kill_agent, disk="empty")
+            kinds["old disk"] = partial(self._kill_agent, disk="old")
+            kinds["replaced while paused"] = self._replace_host
+        # Runs that each leave out some kinds reach states that a run with all of them rarely does.
+        self._kinds = random.sample(list(kinds.items()), random.randint(3, len(kinds)))
+        self._kinds += [("load", self._load)] * random.randint(0, 2)
+
+    def start(self, mean_gap_s: float) -> None:
+        if self.stopped:
+            return
+        world, (kind, inject) = self._world, self._random.choice(self._kinds)
+        began_at = world.now
+        world.note(f"fault: {kind}")
+        if self._world.chance(0.2):
+            self._old_journal = self._cluster.store.backup()
+            self._old_disks = {name: a.disk.known for name, a in self._cluster.agents.items()}
+        if injected := inject():
+            role, name, undo = injected
+            world.reached[kind] += 1
+            world.note(f"  on {name}")
+
+            def heal() -> None:
+                if heal in self._active:
+                    del self._active[heal]
+                    world.note(f"healed: {kind} on {name}")
+                    undo()
+                    world.history.append(Fault(began_at, world.now, kind, role, name))
+
+            self._active[heal] = None
+            world.after(self._random.choice(LENGTHS_S), heal)
+        world.after(self._random.expovariate(1 / mean_gap_s), partial(self.start, mean_gap_s))
+
+    def heal_all(self) -> None:
+        self.stopped = True
+        for heal in list(self._active):
+            heal()
+
+    def _agent(self) -> Agent:
+        return self._random.choice(list(self._cluster.agents.values()))
+
+    def _freeze(self, processes: list[Process], *, frozen: bool = False) -> Action:
+        began_at = self._world.now
+        for process in processes:
+            process.pause()
+
+        def resume() -> None:
+            for process in processes:
+                process.resume(frozen * (self._world.now - began_at))
+
+        return resume
+
+    def _pause(self, role: Role, among: Mapping[str, Process]) -> Injected:
+        name = self._random.choice(list(among))
+        return role, name, self._freeze([among[name]])
+
+    def _pause_host(self, *, frozen: bool) -> Injected:
+        agent = self._agent()
+        if agent.pauses:
+            return None
+        return "agent", agent.name, self._freeze([agent, *agent.stages.values()], frozen=frozen)
+
+    def _pause_agent(self) -> Injected:
+        agent = self._agent()
+        return "agent", agent.name, self._freeze([agent])
+
+    def _pause_stage(self) -> Injected:
+        agent = self._agent()
+        if not agent.stages:
+            return None
+        return "stage", agent.name, self._freeze([self._random.choice(list(agent.stages.values()))])
+
+    def _kill_stage(self) -> Injected:
+        agent = self._agent()
+        if not agent.stages:
+            return None
+        agent.end_stage(self._random.choice(list(agent.stages)))
+        return "stage", agent.name, lambda: None
+
+    def _kill(self, process: Process) -> bool:
+        was_alive, silently = process.alive, self._world.chance(0.4)
+        if was_alive:
+            self._world.reached["power loss"] += silently
+            process.kill(silently=silently)
+        return was_alive
+
+    def _kill_agent(self, disk: Literal["same", "empty", "old"] = "same") -> Injected:
+        agent = self._agent()
+        if not self._kill(agent):
+            return None
+        if disk != "same":
+            agent.disk.known = self._old_disks[agent.name] if disk == "old" else None
+        return (
+            "agent",
+            agent.name,
+            partial(self._start_agent, agent.name, agent.machine, agent.disk),
+        )
+
+    def _start_agent(self, name: str, machine: str, disk: Disk) -> None:
+        self._cluster.agents[name] = Agent(self._site, name, machine, disk)
+
+    def _replace_host(self) -> Injected:
+        """Another machine takes the name of a paused one, which then wakes and is switched off."""
+        old = self._agent()
+        if not old.alive:
+            return None
+        wake = self._freeze([old, *old.stages.values()])
+        old.listed = False
+        for stage in old.stages.values():
+            del self._site.stages[stage.listed]
+        self._site.list_processes()
+        self._start_agent(old.name, f"{old.name}-{next(self._site.numbers)}", Disk())
+
+        def undo() -> None:
+            wake()
+            self._world.after(self._random.uniform(0, 5), old.kill)
+
+        return "agent", old.name, undo
+
+    def _kill_gateway(self) -> Injected:
+        gateways = self._cluster.gateways
+        name = self._random.choice(list(gateways))
+        if not self._kill(gateways[name]):
+            return None
+        return "gateway", name, lambda: gateways.update({name: Gateway(self._site, name)})
+
+    def _kill_loader(self) -> Injected:
+        name = self._random.choice(self._site.loaders)
+        if not self._kill(self._cluster.loaders[name]):
+            return None
+        return "loader", name, partial(self._start_loaders, name)
+
+    def _start_loaders(self, *names: str) -> None:
+        for name in names:
+            self._cluster.loaders[name] = Loader(self._site, name, self._cluster.store)
+
+    def _lose_journal(self) -> Injected:
+        cluster = self._cluster
+        if not all(loader.alive for loader in cluster.loaders.values()):
+            return None
+        for loader in cluster.loaders.values():
+            loader.kill()
+        lost = self._world.chance(0.5)
+        cluster.store.journal = cluster.store.recovered() if lost else self._old_journal
+        self._old_journal = cluster.store.backup()
+        return "store", "store", partial(self._start_loaders, *cluster.loaders)
+
+    def _machine(self) -> tuple[Role, str, str]:
+        cluster = self._cluster
+        machines: list[tuple[Role, str, str]] = [
+            ("agent", name, agent.machine) for name, agent in cluster.agents.items()
+        ]
+        machines += [("gateway", name, name) for name in cluster.gateways]
+        machines += [("loader", name, name) for name in cluster.loaders]
+        return self._random.choice(machines)
+
+    def _cut(self, *, both_ways: bool) -> Injected:
+        (role, name, machine), network = self._machine(), self._site.network
+        others = [
+            other for other in (*network.listeners, *self._cluster.gateways) if other != machine
+        ]
+        others = self._random.sample(
+            others, self._random.choice([1, len(others) // 2, len(others)])
+        )
+        out, back = [(machine, other) for other in others], [(other, machine) for other in others]
+        pairs = out + back if both_ways else self._random.choice([out, back])
+        network.cuts.update(pairs)
+        began_at = self._world.now
+
+        def undo() -> None:
+            network.heal(pairs)
+            if any(other in self._site.loaders for other in others):
+                self._world.history.append(Fault(began_at, self._world.now, "cut", "loader", ""))
+
+        return role, name, undo
+
+    def _reset(self) -> Injected:
+        ends = list(self._site.network.ends)
+        for end in self._random.sample(ends, min(len(ends), self._random.choice([1, 4]))):
+            end.reset()
+        return "loader", "", lambda: None
+
+    def _delay(self) -> Injected:
+        (role, name, machine), lag_s = self._machine(), self._site.network.lag_s
+        lag_s[machine] = self._random.choice([0.02, 0.3, 2.5])
+        return role, name, lambda: lag_s.pop(machine, None)
+
+    def _slow(self) -> Injected:
+        ask, index = self._cluster.operator.ask, self._random.randrange(2)
+        ask(operator.Slow("east", index, 5))
+        return "stage", "", lambda: ask(operator.Slow("east", index, 1))
+
+    def _other_weights(self) -> Injected:
+        agent = self._agent()
+        agent.disk.other_weights = True
+        return "stage", agent.name, lambda: setattr(agent.disk, "other_weights", False)
+
+    def _load(self) -> Injected:
+        self._cluster.operator.load(self._cluster.operator.plan(), hold=self._world.chance(0.2))
+        return None
+
+    def _drain(self) -> Injected:
+        ask, hosts = self._cluster.operator.ask, (self._agent().name,)
+        pause_s = self._random.choice(LENGTHS_S[:-1])
+        undrain = partial(ask, operator.Undrain(hosts))
+        ask(operator.Drain(hosts), lambda answer: self._world.after(pause_s, undrain))
+        return None

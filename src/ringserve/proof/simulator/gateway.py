@@ -1,0 +1,171 @@
+"""A gateway's shell. Its clients call it directly, and it writes their exchanges to the history."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+from random import Random
+
+import msgspec
+
+from ringserve.api.request import parse
+from ringserve.api.response import Heading, finish_reason
+from ringserve.backends.registry import backend_named
+from ringserve.gateway import core
+from ringserve.gateway import instructions as do
+from ringserve.gateway.requests import Arrival
+from ringserve.proof.history import Chunk, Exchange, Outcome
+from ringserve.proof.oracle import Body
+from ringserve.proof.simulator.loader import EPOCH_S
+from ringserve.proof.simulator.network import Dialler
+from ringserve.proof.simulator.site import Site
+from ringserve.proof.simulator.world import Args, Process
+from ringserve.protocol.control import SILENT_S, Load
+from ringserve.protocol.sessions import Ended, HeadToGateway
+
+
+@dataclass
+class Call:
+    at: float
+    body: Body
+    tenant: str
+    key: str | None
+    then: Callable[[Exchange], None]
+    heading: Heading | None = None
+    chunks: list[Chunk] = field(default_factory=list)
+
+
+class Gateway(Process):
+    def __init__(self, site: Site, name: str) -> None:
+        super().__init__(site.world, name)
+        self.core = core.Gateway(self.clock, Random(site.world.random.getrandbits(64)))
+        self.calls: dict[int, Call] = {}
+        self._site = site
+        self._incarnation = site.world.random.getrandbits(63)
+        self._heads: dict[str, Dialler] = {}
+        self._loader = Dialler(
+            site.network,
+            self,
+            site.loaders,
+            site.hello("gateway", name, self._incarnation, "control"),
+            on_open=lambda: self._feed(self.core.loader_linked, self.clock, name),
+            on_message=lambda message: self._feed(self.core.from_loader, self.clock, message),
+        )
+        self.every(core.TICK_S, self._tick)
+        self.on_death[self._die] = None
+
+    def call(self, call: Call, hang_up_s: float | None) -> None:
+        self.calls[client := next(self._site.numbers)] = call
+        if not self.alive:
+            self._end(client, "broken")
+            return
+        ask = parse(msgspec.json.encode(call.body), chat=None)
+        arrival = Arrival(client, call.tenant, ask, EPOCH_S + self.world.now, call.key)
+
+        def arrive() -> None:
+            if hang_up_s is not None:
+                self.after(hang_up_s, lambda: self._hang_up(client))
+            self._feed(self.core.arrived, self.clock, arrival)
+
+        self.after(0.001, arrive)
+
+    def _hang_up(self, client: int) -> None:
+        if client in self.calls:
+            self._end(client, "hung_up")
+            self._feed(self.core.hung_up, self.clock, client)
+
+    def _die(self, silently: bool) -> None:
+        self.count_fences()
+        for client in list(self.calls):
+            self._end(client, "broken")
+
+    def count_fences(self) -> None:
+        tally, reached = self.core.tally, self.world.reached
+        reached["stream replayed"] += tally.replays
+        reached["request started over on another generation"] += tally.restarts
+        reached["stale tokens refused by a gateway"] += tally.stale_messages
+        reached["prompt tokens cached"] += tally.cached_tokens
+
+    def _end(self, client: int, outcome: Outcome, failure: do.Fail | None = None) -> None:
+        call, error = self.calls.pop(client), failure and failure.error
+        exchange = Exchange(
+            call.at,
+            self.world.now,
+            self.machine,
+            call.body,
+            outcome,
+            tuple(call.chunks),
+            200 if call.heading else error.status if error else 0,
+            call.heading.id.generation if call.heading else None,
+            call.tenant,
+            call.key,
+            error.code if error else "",
+            bool(error and error.retry_after_s),
+        )
+        self.world.history.append(exchange)
+        self.world.reached[f"request {outcome} {exchange.error}".strip()] += 1
+        call.then(exchange)
+
+    def _tick(self) -> None:
+        self._loader.give_up_if_silent(SILENT_S)
+        self._feed(self.core.tick, self.clock)
+
+    def _from_head(self, host: str, message: HeadToGateway) -> None:
+        if isinstance(message, Ended):
+            self.world.reached[f"session {message.reason}"] += 1
+        self._feed(self.core.from_head, self.clock, host, message)
+
+    def _dial(self, host: str, address: str | None) -> None:
+        if host in self._heads:
+            self._heads.pop(host).stop()
+        if address:
+            hello = self._site.hello("gateway", self.machine, self._incarnation, "sessions")
+            self._heads[host] = Dialler(
+                self._site.network,
+                self,
+                [address],
+                (hello, host, None),
+                on_open=lambda: self._feed(self.core.head_linked, self.clock, host),
+                on_message=partial(self._from_head, host),
+                on_close=lambda: self._feed(self.core.head_lost, self.clock, host),
+            )
+
+    def _load_tokenizer(self, load: Load) -> None:
+        tokenizer = backend_named(load.pin.backend).tokenizer(Path(load.plan.model), load.pin)
+        self._feed(self.core.tokenizer_loaded, self.clock, load, tokenizer)
+
+    def _text(self, text: do.Text) -> None:
+        call = self.calls[text.client]
+        heading = call.heading
+        assert heading
+        tokens = heading.prompt_tokens, heading.cached_tokens, text.tokens
+        reason = finish_reason(text.finish) if text.finish else None
+        name = heading.id
+        call.chunks.append(
+            Chunk(self.world.now, text.text, name.generation, str(name), reason, tokens)
+        )
+        if text.finish:
+            self._end(text.client, "complete")
+
+    def _feed(self, event: Callable[[*Args], None], *args: *Args) -> None:
+        """Give the core an event, and carry out its instructions."""
+        event(*args)
+        orders = self.core.out[:]
+        self.core.out.clear()
+        for order in orders:
+            match order:
+                case do.Text():
+                    self._text(order)
+                case do.Begin():
+                    self.calls[order.client].heading = order.heading
+                case do.Fail(client):
+                    self._end(client, "error" if self.calls[client].heading else "refused", order)
+                case do.ToHead(host, message) if host in self._heads:
+                    self._heads[host].send(message)
+                case do.ToLoader(message):
+                    self._loader.send(message)
+                case do.Dial(host, address):
+                    self._dial(host, address)
+                case do.LoadTokenizer(load):
+                    delay_s = self.world.random.choice([0.001, 0.7])
+                    self.after(delay_s, partial(self._load_tokenizer, load))

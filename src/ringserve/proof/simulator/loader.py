@@ -1,0 +1,169 @@
+"""A loader's shell, and the store that all loaders share."""
+
+from collections.abc import Callable
+from copy import copy
+from dataclasses import dataclass, field, replace
+from functools import partial
+from typing import TypeVar
+
+import msgspec
+
+from ringserve.loader import core
+from ringserve.loader.election import POLL_S, Lead, Standby
+from ringserve.loader.records import Entry, JournalLost
+from ringserve.loader.state import State
+from ringserve.proof.simulator.network import End
+from ringserve.proof.simulator.site import Site
+from ringserve.proof.simulator.world import Process
+from ringserve.protocol.control import Assignment, Bind, Bound
+from ringserve.protocol.handshake import Hello
+
+EPOCH_S = 1.8e9
+"""The Unix time at which a run starts."""
+TICK_S = core.REVIEW_S
+"""Slower than the real shell's, so that more happens between reviews, and runs are quick."""
+T = TypeVar("T")
+_ENTRY = msgspec.msgpack.Decoder(Entry)
+
+
+@dataclass
+class Journal:
+    lead: Lead = field(default_factory=lambda: Lead(0, 0, ""))
+    entries: tuple[bytes, ...] = ()
+    sequence: int = 0
+
+
+class Store(Process):
+    def __init__(self, site: Site) -> None:
+        super().__init__(site.world, "store")
+        self.journal = Journal()
+        self.keys: dict[bytes, Bind] = {}
+
+    def backup(self) -> Journal:
+        return copy(self.journal)
+
+    def recovered(self) -> Journal:
+        entry = Entry(1, EPOCH_S + self.world.now, JournalLost())
+        return Journal(entries=(msgspec.msgpack.encode(entry),), sequence=1)
+
+    def commit(self, commit: core.Commit) -> bool:
+        journal = self.journal
+        if journal.lead.term != commit.held_term:
+            return False
+        journal.lead = Lead(commit.term, journal.lead.beat + 1, journal.lead.holder)
+        for entry in commit.entries:
+            self.world.note(f"journal {entry.sequence}: {str(entry.record)[:160]}")
+            journal.entries += (msgspec.msgpack.encode(entry),)
+            journal.sequence = entry.sequence
+        return True
+
+
+class Loader(Process):
+    def __init__(self, site: Site, name: str, store: Store) -> None:
+        super().__init__(site.world, name)
+        self.core: core.Loader | None = None
+        self._site, self._store = site, store
+        self._standby = Standby()
+        self._links: dict[int, End] = {}
+        site.network.listeners[name] = self, self._accept
+        self.every(TICK_S, self._tick)
+        self._stand()
+
+    def _ask_store(self, work: Callable[[], T], then: Callable[[T], None]) -> None:
+        """Work that has not reached the store's disk is lost with this process."""
+
+        def done() -> None:
+            if self.alive:
+                result = work()
+                self.after(self.world.random.uniform(0, 0.01), lambda: then(result))
+
+        self._store.after(self.world.random.choice([0.001, 0.01, 0.03]), done)
+
+    def _stand(self) -> None:
+        self._ask_store(lambda: self._store.journal.lead, self._consider)
+
+    def _consider(self, lead: Lead) -> None:
+        def claim() -> Journal | None:
+            journal = self._store.journal
+            if journal.lead != lead:
+                return None
+            journal.lead = replace(lead, term=lead.term + 1, holder=self.machine)
+            return self._store.backup()
+
+        # A lone loader stands for one on SQLite, whose lock shows that the last leader is gone.
+        if len(self._site.loaders) == 1 or self._standby.should_claim(self.clock, lead):
+            self._ask_store(claim, self._lead)
+        else:
+            self.after(POLL_S, self._stand)
+
+    def _lead(self, journal: Journal | None) -> None:
+        if journal is None:
+            self.after(POLL_S, self._stand)
+            return
+        state = State()
+        for entry in journal.entries:
+            state.apply(_ENTRY.decode(entry))
+        term, unix_time = journal.lead.term, EPOCH_S + self.world.now
+        self.core = core.Loader(self.machine, term, state, self.clock, unix_time)
+
+    def _accept(self, end: End, hello: Hello) -> bool:
+        leader = self.core
+        if leader is None or leader.objection(self.clock, hello):
+            return False
+        self._links[link := next(self._site.numbers)] = end
+        end.on_close = partial(self._disconnected, leader, link)
+        if hello.purpose == "operator":
+            end.on_message = lambda request: leader.operator_asked(self.clock, link, request)
+        else:
+            leader.node_connected(self.clock, link, hello)
+            end.on_message = partial(self._from_node, leader, link, end)
+        return True
+
+    def _disconnected(self, leader: core.Loader, link: int) -> None:
+        del self._links[link]
+        leader.disconnected(self.clock, link)
+
+    def _from_node(
+        self, leader: core.Loader, link: int, end: End, message: core.FromNode | Bind
+    ) -> None:
+        if not isinstance(message, Bind):
+            leader.node_said(self.clock, link, message)
+            return
+
+        def bind() -> Bound:
+            first = self._store.keys.setdefault(message.request, message)
+            self.world.reached["key bound elsewhere"] += first.generation != message.generation
+            return Bound(message.question, first.input_hash, first.generation)
+
+        self._ask_store(bind, end.send)
+
+    def _tick(self) -> None:
+        if self.core:
+            self.core.tick(self.clock)
+            self._obey(self.core)
+
+    def _committed(self, leader: core.Loader, held: bool) -> None:
+        if held:
+            leader.committed(self.clock)
+            self._obey(leader)
+            return
+        self.world.reached["loader deposed"] += 1
+        self.core, self._standby = None, Standby()
+        for end in list(self._links.values()):
+            end.drop()
+        self.after(POLL_S, self._stand)
+
+    def _obey(self, leader: core.Loader) -> None:
+        orders, leader.out = leader.out, []
+        for order in orders:
+            match order:
+                case core.Commit():
+                    commit = partial(self._store.commit, order)
+                    self._ask_store(commit, partial(self._committed, leader))
+                case core.Send(link, message) if link in self._links:
+                    if isinstance(message, Assignment):
+                        durable = message.sequence <= self._store.journal.sequence
+                        self.world.require(durable, "a command left before its record was durable")
+                    self._links[link].send(message)
+                case core.Close(link) if link in self._links:
+                    self._links[link].drop()

@@ -1,0 +1,106 @@
+"""One run: start, traffic and faults, heal, converge, and judge."""
+
+import traceback
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from ringserve.backends.stand_in import write_model
+from ringserve.proof.check import check
+from ringserve.proof.history import Event, Exchange, LoadCommand, Settled
+from ringserve.proof.mix import Mix
+from ringserve.proof.oracle import Oracle
+from ringserve.proof.simulator.clients import Clients
+from ringserve.proof.simulator.cluster import Cluster
+from ringserve.proof.simulator.faults import Faults
+from ringserve.proof.simulator.operator import LAYERS
+from ringserve.proof.simulator.world import World
+
+SETTLE_S = 150
+"""Longer than a placement, a stall, a hang and a back-off in a row."""
+MIX = Mix(prompt=14, answer=8, keyed=0.25, resent=0.2, next_turn=0.4, hung_up=0.1)
+
+
+@dataclass(frozen=True)
+class Result:
+    seed: int
+    failure: str
+    """Empty if every promise and rule held."""
+    reached: Counter[str]
+    seconds: float
+
+
+def write_models(folder: Path) -> list[Path]:
+    models = [folder / f"model-{seed}" for seed in range(3)]
+    for seed, model in enumerate(models):
+        write_model(model, LAYERS, seed)
+    return models
+
+
+def simulate(seed: int, models: list[Path], trace: Callable[[str], None] | None = None) -> Result:
+    world = World(seed, trace)
+    try:
+        verdict = check(_play(world, models), Oracle())
+        failure = str(verdict) if verdict.violations else ""
+    except Exception:  # A core that raises is a finding too.
+        failure = traceback.format_exc(limit=-4)
+    return Result(seed, failure, +world.reached, world.now)
+
+
+def _play(world: World, models: list[Path]) -> list[Event]:
+    cluster, random = Cluster(world, models), world.random
+    operator, clients = cluster.operator, Clients(world, cluster.gateways, MIX)
+    operator.load(operator.plan())
+    world.run_until(lambda: operator.generations, SETTLE_S, "the first load is not saved")
+    world.run_for(random.choice([0, 2]))
+    faults = Faults(cluster)
+    clients.start(per_s=random.choice([0.5, 2]))
+    faults.start(mean_gap_s=random.choice([0.5, 1.5, 4]))
+    world.run_for(random.uniform(5, 25))
+    faults.heal_all()
+    world.run_for(1)
+    clients.stopped = True
+    _settle(cluster)
+    if world.chance(0.3):
+        _serve_afresh(cluster, clients)
+    for gateway in cluster.gateways.values():
+        gateway.count_fences()
+    world.history.append(cluster.site.usage.report())
+    # The checker knows one placement for each generation. `unsettled` has checked the amended ones.
+    return [
+        replace(event, rings=())
+        if isinstance(event, LoadCommand) and event.generation in operator.amended
+        else event
+        for event in world.history
+    ]
+
+
+def _settle(cluster: Cluster) -> None:
+    world, deadline = cluster.world, cluster.world.now + SETTLE_S
+    while problem := cluster.unsettled():
+        world.require(world.now < deadline, f"{SETTLE_S} s after the last fault, {problem}")
+        world.run_for(0.37)  # Out of step with the probes, which hold a buffer for a moment.
+    status = cluster.status()
+    assert status
+    # A rollout that failed part of the way is shown as failed, and its serving rings stay.
+    world.history.append(Settled(world.now, tuple({ring.generation for ring in status.rings})))
+
+
+def _serve_afresh(cluster: Cluster, clients: Clients) -> None:
+    """Whatever has happened, a new load must complete, and every gateway must answer from it."""
+    world, operator = cluster.world, cluster.operator
+    world.run_for(7)  # Commands that operators had put off until later.
+    _settle(cluster)
+    operator.load(operator.plan())
+    _settle(cluster)
+    load = next(event for event in reversed(world.history) if isinstance(event, LoadCommand))
+    world.require(load.complete, f"a load on a healed cluster failed: {load.error}")
+    exchanges: list[Exchange] = []
+    clients.ask_once(exchanges.append)
+    _settle(cluster)
+    for exchange in exchanges:
+        served = exchange.outcome == "complete" or exchange.error == "context_length_exceeded"
+        world.require(served, f"a healed cluster answered {exchange.error!r}")

@@ -1,0 +1,91 @@
+"""A stage process: the real core and the real arithmetic, with simulated compute time."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+from ringserve.agent.instructions import StartStage
+from ringserve.backends.interface import ModelError, Token
+from ringserve.backends.registry import backend_named
+from ringserve.proof.history import StageProcess
+from ringserve.proof.simulator.site import Site
+from ringserve.proof.simulator.world import Process
+from ringserve.rows import Rows, Table
+from ringserve.stage.core import StageCore, TurnError, leased
+from ringserve.stage.messages import Done, Failed, Held, NotStarted, Ready, StageMessage, Turn
+
+POLL_S = 0.1
+
+
+class Stage(Process):
+    def __init__(
+        self,
+        site: Site,
+        agent: Process,
+        order: StartStage,
+        folder: Path,
+        lease_until: Callable[[], float],
+        say: Callable[[StageMessage], None],
+    ) -> None:
+        super().__init__(site.world, agent.machine)
+        self._site, self._agent, self._order = site, agent, order
+        self._lease_until, self._say = lease_until, say
+        self._id = order.load.ring_id(order.ring.name)
+        self._layers = order.ring.stages[order.index].layers
+        host = order.ring.stages[order.index].host
+        self.listed = StageProcess(
+            self._id.generation, self._id.ring, order.index, host, next(site.numbers)
+        )
+        self.after(site.world.random.uniform(0.01, 0.8), lambda: self._load(folder))
+
+    @property
+    def clock(self) -> float:
+        return self._agent.clock
+
+    def _load(self, folder: Path) -> None:
+        order, pin = self._order, self._order.load.pin
+        try:
+            layers = backend_named(pin.backend).load(
+                folder, pin, self._layers, blocks=order.blocks, device="", settings={}
+            )
+        except ModelError as error:
+            self.world.reached["other weights refused"] += 1
+            self._say(Failed(str(error), bad_model=True))
+        else:
+            self._core = StageCore(self._id, layers, order.blocks, self._record)
+            self._say(Ready())
+
+    def _record(self, table: Table) -> None:
+        self._site.usage.record(self._id, self._order.ring, self._order.index, table)
+
+    def run(self, turn: Turn, batches: list[tuple[Table, Rows]]) -> None:
+        try:
+            tokens = self._core.run(turn, batches, self._lease_until(), self.clock)
+        except TurnError as error:
+            self.world.require(False, f"an agent let through what only its stage caught: {error}")
+        if tokens is None:
+            self.world.reached["batch not started for want of a lease"] += 1
+            self._say(NotStarted())
+            return
+        self._require_unfenced("started a batch")
+        rows = sum(rows for _, rows in turn.batches)
+        seconds = len(self._layers) * self._site.layer_s * (1 + rows / 100) * turn.slowdown
+        self.after(seconds, lambda: self._release(seconds, tokens, first_try=True))
+
+    def _release(self, seconds: float, tokens: list[list[Token]], *, first_try: bool) -> None:
+        if leased(self._lease_until(), self.clock):
+            self._require_unfenced("released its output")
+            self._say(Done(seconds, tokens))
+            return
+        if first_try:
+            self.world.reached["output held for want of a lease"] += 1
+            self._say(Held())
+        self.after(POLL_S, lambda: self._release(seconds, tokens, first_try=False))
+
+    def _require_unfenced(self, did: str) -> None:
+        """One fenced host silences the ring within a lease, as each host's own clock counts it."""
+        late_s = self._site.fenced_for_s(self._id) - self._order.load.plan.lease_s(self._order.ring)
+        self.world.reached["stale rows run under a frozen clock"] += late_s > 0
+        self.world.require(
+            late_s <= self._agent.frozen_s,
+            f"{self.listed} {did} {late_s:.3f} s after its ring should have been silent",
+        )

@@ -1,0 +1,82 @@
+import json
+import os
+import subprocess
+import sys
+from collections import Counter
+
+import pytest
+
+from ringserve.proof.simulator.run import simulate, write_models
+
+RUNS_A_TEST = 50
+MUST_BE_REACHED = [
+    "pause",
+    "pause with a frozen clock",
+    "pause of an agent alone",
+    "pause of a stage",
+    "pause of a gateway",
+    "pause of a loader",
+    "pause of the store",
+    "kill of a stage",
+    "kill of an agent",
+    "kill of a gateway",
+    "kill of a loader",
+    "power loss",
+    "cut",
+    "one-way cut",
+    "reset",
+    "delay",
+    "slow",
+    "empty disk",
+    "old disk",
+    "old or lost journal",
+    "replaced while paused",
+    "other weights refused",
+    "unload unloaded",
+    "amend saved",
+    "drain done",
+    "promote saved",
+    "abort unloaded",
+    "agent fenced by a peer",
+    "output held for want of a lease",
+    "loader deposed",
+    "epoch closed",
+    "stream replayed",
+    "key bound elsewhere",
+    "prompt tokens cached",
+    "rows repeated",
+    "session overloaded",
+]
+
+
+@pytest.fixture(scope="module")
+def models(tmp_path_factory):
+    return write_models(tmp_path_factory.mktemp("models"))
+
+
+@pytest.mark.parametrize("first", range(0, 600, RUNS_A_TEST))
+def test_the_promises_hold_under_random_faults(models, first):
+    for seed in range(first, first + RUNS_A_TEST):
+        result = simulate(seed, models)
+        assert not result.failure, f"ringserve simulate --trace --seed {seed}\n{result.failure}"
+
+
+def test_every_fault_and_fence_is_reached(models):
+    reached = Counter()
+    for seed in range(1000, 1600):
+        reached += simulate(seed, models).reached
+        if all(reached[name] for name in MUST_BE_REACHED):
+            break
+    assert [name for name in MUST_BE_REACHED if not reached[name]] == []
+
+
+def test_a_seed_replays_exactly():
+    def summary(hash_seed):
+        command = [sys.executable, "-m", "ringserve", "simulate", "--json", "--processes", "1"]
+        environment = os.environ | {"PYTHONHASHSEED": hash_seed}
+        output = subprocess.check_output([*command, "--seed", "7", "--runs", "20"], env=environment)
+        return json.loads(output)
+
+    first = summary("1")
+    assert first == summary("2")
+    assert first["reached"]["request complete"] > 100
