@@ -245,3 +245,10 @@ def test_a_failed_swap_still_fills_the_room_that_it_has_made():
     world["h1"].slow_models.clear()
     assert "ring r2 on host h5: bad bytes" in world.answer(waiting).message
     assert world.routes() == {(2, "r0"), (2, "r1"), (1, "r2"), (1, "r3"), (1, "r4"), (1, "r5")}
+
+
+def test_a_swap_does_not_take_the_last_ring_while_another_is_out(world):
+    world["h4"].up = False
+    world.run(1)
+    assert "no contact with host h4" in world.load(plan("b", strategy="swap")).message
+    assert world.routes() == {(1, "east"), (1, "west")}

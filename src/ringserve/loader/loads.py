@@ -145,6 +145,7 @@ def amend(review: Review, request: operator.Amend) -> Saved:
         ("model name", plan.name, old.plan.name),
         ("back end's settings", plan.settings, old.plan.settings),
         ("weights", request.pin, old.pin),
+        ("cache_rows of running stages", plan.limits.cache_rows, old.plan.limits.cache_rows),
     )
     for what, new, current in fixed:
         if new != current:

@@ -157,9 +157,15 @@ class _Rollout:
             or (ring.state == RingState.SERVING and (self.live.held or self._predecessors(ring)))
         ]
         waiting = [ring for ring in needed if ring.state == RingState.WAITING]
-        if self.swap:  # First use the room that has been made already.
-            waiting.sort(key=lambda ring: bool(self._occupants(ring)))
+        if self.swap:
+            waiting.sort(key=self._cost)
         return moving + waiting[: max(0, self.width - len(moving))]
+
+    def _cost(self, ring: LiveRing) -> tuple[bool, bool]:
+        """Use room that is made already, and swap a ring that is out before one that answers."""
+        occupants = self._occupants(ring)
+        in_use = any(self._good(old) and not self.state.rests(old) for old in occupants)
+        return bool(occupants), in_use
 
     def _place(self, waiting: list[LiveRing]) -> None:
         if self.swap:
