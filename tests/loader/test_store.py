@@ -51,7 +51,7 @@ def change(location, sql, *parameters):
 def hosts(location):
     with closing(Store(location, "c")) as reader:
         state, replayed = reader.replay()
-    return [name for _, name in state.nodes], replayed
+    return list(state.agents), replayed
 
 
 def test_a_journal_is_made_only_on_purpose_and_only_once(location):
