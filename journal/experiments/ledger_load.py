@@ -1,6 +1,6 @@
 """Feeds the real ledger service a fleet's reports, and watches the loader's event loop.
 
-    python journal/experiments/ledger_load.py RINGS STAGES REQUESTS_PER_S SECONDS [LOOP_BUSY]
+    python journal/experiments/ledger_load.py RINGS STAGES REQUESTS_PER_S SECONDS [LOOP_BUSY [KEPT]]
 
 Links are stubs and reports are encoded beforehand, so the figures are the ledger's alone.
 """
@@ -25,10 +25,12 @@ from ringserve.protocol.usage import RANGE, Outcome, Outcomes, Part, Report
 from ringserve.rows import tenant_id
 from ringserve.sql import Database
 from ringserve.usage.service import LedgerService
+from ringserve.usage.tables import turn
 
 PERIOD_S = 2
 RINGS, STAGES, RATE, SECONDS = map(int, sys.argv[1:5])
 LOOP_BUSY = float(sys.argv[5]) if sys.argv[5:] else 0
+KEPT = int(sys.argv[6]) if sys.argv[6:] else 0
 encode = msgspec.msgpack.encode
 waits = []
 
@@ -94,7 +96,20 @@ async def watch(lags):
             pass
 
 
+def prefill(folder):
+    db = Database(folder, "ledger")
+    with turn(db):
+        db.execute("PRAGMA cache_size = -1000000")
+        db.execute(
+            "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < ?) "
+            "INSERT INTO usage_requests SELECT randomblob(16), 1, 1e9 + i, zeroblob(200) FROM n",
+            (KEPT,),
+        )
+    db.close()
+
+
 async def main(folder):
+    prefill(folder)
     hosts = [" ".join(f"r{r}h{s // 2}" for s in range(STAGES)) for r in range(RINGS)]
     rings = tuple(ring(f"r{r}", hosts[r], STAGES) for r in range(RINGS))
     load = Load(1, 1, Plan("m", "/m", rings), None)
@@ -104,6 +119,7 @@ async def main(folder):
     )
     stubs = [Stub(*name, messages) for name, messages in script(load).items()]
     lags, started, loop_cpu, cpu = [], time.monotonic(), time.thread_time(), time.process_time()
+    before = resource.getrusage(resource.RUSAGE_SELF).ru_oublock
     work = [service.run(), watch(lags), *map(service.converse, stubs)]
     tasks = [asyncio.create_task(each) for each in work]
     for stub in stubs:
@@ -111,12 +127,12 @@ async def main(folder):
     took = time.monotonic() - started
     ledger_cpu = time.process_time() - cpu - (time.thread_time() - loop_cpu)
     size = (folder / "ledger.sqlite").stat().st_size
-    written = resource.getrusage(resource.RUSAGE_SELF).ru_oublock * 512
+    written = (resource.getrusage(resource.RUSAGE_SELF).ru_oublock - before) * 512
     print(
         f"{RATE * STAGES} stage-sessions/s: took {took:.1f} s, thread {ledger_cpu / took:.0%}",
         f"loop lag p50/p99/max ms {np.percentile(lags, [50, 99, 100]).round(4) * 1000}",
         f"confirmed after p50/max s {np.percentile(waits, [50, 100]).round(2)}",
-        f"{size / RATE / SECONDS:.0f} bytes a request",
+        f"{size / (RATE * SECONDS + KEPT):.0f} bytes a request",
         f"written {written / took / 1e6:.0f} MB/s",
         sep="; ",
     )

@@ -88,6 +88,8 @@ def test_a_backlog_outlives_its_agent_and_a_loader_outage(story):
         async with world.agent() as reporter:
             sessions = [[(n * 100 + s + 1, s, 0, 2) for s in range(100)] for n in range(200)]
             run_stage(reporter, *sessions)
+            reporter.close(run_stage(reporter))
+            assert len(world.records()) == 1
         async with world.agent() as reporter, world.loader():
             assert await world.usage() == (40_000, "")
             assert await world.usage(by="request") == (40_000, "")

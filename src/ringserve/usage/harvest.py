@@ -42,6 +42,10 @@ class Harvest:
         self._seen: dict[int, Marks] = {}
         """The marks of each window that owed something when it was last looked at."""
 
+    @property
+    def ever_used(self) -> bool:
+        return self.mapping.header[USED] > 0
+
     def windows(self) -> range:
         used = self.mapping.header[USED]
         if used > len(self.mapping.entries):

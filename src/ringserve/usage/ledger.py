@@ -49,10 +49,13 @@ class Arrival:
     """The loader's Unix time."""
     message: Report | Outcomes
 
-    @property
-    def skew(self) -> float:
+    def corrected(self, time: float) -> float:
+        """A time from the node's clock, on the loader's."""
         skew = self.at - self.message.clock
-        return skew if abs(skew) > SKEW_S else 0
+        if abs(skew) > SKEW_S:
+            time += skew
+        # An impossible time means that the node's clock has been set since.
+        return time if 0 < time < self.at + SKEW_S else self.at
 
 
 @dataclass(slots=True)
@@ -145,7 +148,7 @@ class _Booking:
     def take(self, arrival: Arrival) -> Confirmed:
         if isinstance(report := arrival.message, Outcomes):
             for outcome in report.outcomes:
-                self._take_outcome(outcome, outcome.began + arrival.skew)
+                self._take_outcome(outcome, arrival.corrected(outcome.began))
             return Confirmed()
         caught_up_at = self._hear(arrival, report)
         refused = {
@@ -221,12 +224,9 @@ class _Booking:
             )
 
     def _take_part(self, arrival: Arrival, part: Part) -> None:
-        generation, ring, skew = part.ring.generation, part.ring.ring, arrival.skew
-        newest, expired = arrival.at + SKEW_S, []
+        generation, ring, expired = part.ring.generation, part.ring.ring, []
         for request, session, tenant, began, start, end in RANGES(part.ranges):
-            began += skew
-            if not 0 < began < newest:  # The host's clock has been set since.
-                began = arrival.at
+            began = arrival.corrected(began)
             if began <= self._oldest:
                 expired.append(began)
             elif start < end:

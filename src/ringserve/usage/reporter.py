@@ -52,6 +52,7 @@ class Reporter:
         The head also keeps one under the last stage's index, of the batches that come back.
         """
         self._mount()
+        self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         path = self._folder / f"{ring_id.generation}-{index}-{secrets.token_hex(8)}.record"
         record.create(path, msgspec.msgpack.encode(Label(ring_id, ring.stages[index].last_layer)))
         self._records[path] = Harvest(path)
@@ -61,6 +62,9 @@ class Reporter:
     def close(self, path: Path) -> None:
         """Nothing will write to the record again."""
         self._open.discard(path)
+        # A stage that fails at every start must not pile up files while the loader is away.
+        if path in self._records and not self._records[path].ever_used:
+            _remove(self._records.pop(path))
 
     async def run(self) -> None:
         while self._disk is None:
@@ -129,7 +133,7 @@ class Reporter:
             await self._report(sheaves, question)
         for harvest in ended:
             if harvest.label.ring not in self._refused:
-                del self._records[harvest.path]
+                self._records.pop(harvest.path, None)
                 await asyncio.to_thread(_remove, harvest)
         if self._told != self._held():
             await self._report([])

@@ -106,7 +106,7 @@ class LedgerService:
             if earlier.link.peer.incarnation == link.peer.incarnation:
                 earlier.link.abort()
             await _until(earlier.gone, wire.CONFIRM_S)
-        if name in self._nodes or self._stopped:
+        if name in self._nodes or self._stopped or "\0" in link.peer.name:
             return
         node = self._nodes[name] = _Node(link)
         try:
@@ -238,7 +238,9 @@ async def _until(event: asyncio.Event, seconds: float) -> None:
 
 
 def _well_formed(part: wire.Part) -> bool:
-    return 0 <= part.ring.generation <= LARGEST and len(part.ranges) % wire.RANGE.itemsize == 0
+    """What the store cannot take would fail every transaction, and so stop all hosts' usage."""
+    storable = 0 <= part.ring.generation <= LARGEST and "\0" not in part.ring.ring
+    return storable and len(part.ranges) % wire.RANGE.itemsize == 0
 
 
 def _has_more(message: wire.Report | wire.Outcomes) -> bool:
