@@ -37,6 +37,12 @@ An overlap costs 10 journal entries at any size, and four assignments a node. Ev
 compares all the agents' assignments, so a swap of one ring at a time costs rings times agents in all.
 At 84 rings that would be about 6 s of CPU (estimated) over a reload of many minutes, so it stays.
 
+With real processes (83 rings, 249 agents, 996 stages, one gateway, load average about 50) the loader
+used 4.4 s of CPU in a 15 s start, 0.7 s for a whole reload, 0.2 s for an unload and 0.13 of a core when
+idle. In a profile of that start, reviews took a tenth of the samples, imports a sixth, and writing to
+sockets nearly half. The samples were of wall time, which on a saturated machine overrates a write that
+wakes another process.
+
 ## Choices within it
 
 - **An overlap switches all rings together.** Serving each ring as it becomes ready would let a load

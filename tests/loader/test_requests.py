@@ -192,7 +192,7 @@ def test_status_names_each_cause(world):
     world.run(4)
     status = world.status()
     problems = "\n".join(problem.text for problem in status.problems)
-    assert status.problems[0].kind == "no_ring"
+    assert (status.problems[0].kind, status.progress) == ("no_ring", "")
     assert "ring east cannot answer: no contact with host h2" in problems
     assert "ring west stage 0 on host h3 failed: no memory" in problems
     assert [stage.state for stage in status.stages] == ["ready", "unknown", "failed", "ready"]

@@ -45,8 +45,18 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
         __version__,
         review.journal.term,
         state.highest_generation,
-        next((f"generation {g}: {o.progress}" for g, o in outlooks.items() if o.progress), ""),
+        _progress(state, outlooks),
     )
+
+
+def _progress(state: State, outlooks: dict[int, Outlook]) -> str:
+    """A ring that breaks after its rollout is a problem, and no progress."""
+    moving = any(ring.state != RingState.SERVING for ring in state.rings())
+    for generation, outlook in outlooks.items():
+        live = state.live.get(generation)
+        if live and outlook.progress and (moving or not (live.complete or live.held)):
+            return f"generation {generation}: {outlook.progress}"
+    return ""
 
 
 def _loads(state: State, past: list[int]) -> tuple[LoadRow, ...]:
@@ -105,7 +115,12 @@ def _load_problems(review: Review) -> Iterator[Problem]:
     serving = [live for live in state.live.values() if live.within(RingState.SERVING)]
     rings = [ring for live in serving for ring in live.within(RingState.SERVING)]
     if state.live and not any(review.fleet.healthy(r) and not state.rests(r) for r in rings):
-        yield Problem("no_ring", "no ring can answer")
+        why = "every serving ring is broken or drained"
+        if not rings:
+            why = "none has started to serve yet"
+        elif all(map(state.rests, rings)):
+            why = "every ring is drained; `ringserve undrain` puts one back"
+        yield Problem("no_ring", f"no ring can answer: {why}")
     latest = state.recent.get(state.highest_generation)
     fresh = latest and review.journal.unix_time - latest.load.saved_at < FAILURE_SHOWN_S
     for live in [*state.live.values(), *([latest] if latest and fresh else [])]:
