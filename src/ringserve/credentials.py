@@ -9,6 +9,7 @@ trust each other throughout. A step that is cut short can be run again.
 3. `finish`: trust the new authority alone.
 """
 
+import os
 import shutil
 from collections.abc import Collection
 from datetime import UTC, datetime
@@ -48,7 +49,7 @@ def export(cluster: Cluster, roles: Collection[Role], target: Path) -> None:
     target.mkdir(mode=0o700, parents=True, exist_ok=True)
     folder.mkdir(mode=0o700, exist_ok=True)
     for name in (TRUSTED, *(f"{role}.pem" for role in roles)):
-        write_durably(folder / name, (source / name).read_bytes())
+        _write(folder / name, (source / name).read_bytes())
     cluster.settings.write(target)
 
 
@@ -74,14 +75,14 @@ def rotate(cluster: Cluster) -> Step:
     if step == "prepare":
         _write_new(new)
         both = (folder / TRUSTED).read_bytes() + (new / TRUSTED).read_bytes()
-        write_durably(folder / TRUSTED, both)
+        _write(folder / TRUSTED, both)
     elif step == "switch":
         for waiting in (new / f"{role}.pem" for role in ROLES):
             if waiting.exists():
-                write_durably(folder / waiting.name, waiting.read_bytes())
+                _write(folder / waiting.name, waiting.read_bytes())
                 waiting.unlink()
     else:
-        write_durably(folder / TRUSTED, (new / TRUSTED).read_bytes())
+        _write(folder / TRUSTED, (new / TRUSTED).read_bytes())
         shutil.rmtree(new)
     return step
 
@@ -95,8 +96,16 @@ def _write_new(folder: Path) -> None:
         secret = key.private_bytes(
             PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
         )
-        write_durably(folder / f"{role}.pem", secret + _certify(role, key, issuer, authority))
-    write_durably(folder / TRUSTED, _certify(issuer, authority, issuer, authority))
+        _write(folder / f"{role}.pem", secret + _certify(role, key, issuer, authority))
+    _write(folder / TRUSTED, _certify(issuer, authority, issuer, authority))
+
+
+def _write(path: Path, data: bytes) -> None:
+    write_durably(path, data)
+    if os.geteuid() == 0:
+        # Or a rotation by root would lock out the nodes, which run as the folder's owner.
+        owner = path.parent.stat()
+        os.chown(path, owner.st_uid, owner.st_gid)
 
 
 def _certify(name: str, key: Ed25519PrivateKey, issuer: str, signer: Ed25519PrivateKey) -> bytes:

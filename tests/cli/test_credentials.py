@@ -1,6 +1,7 @@
 """Credentials give one role's rights alone, and rotate with no outage."""
 
 import itertools
+import os
 import shutil
 import ssl
 import sys
@@ -111,3 +112,13 @@ def test_a_rotation_that_is_cut_short_anywhere_can_be_run_again(tmp_path, monkey
         shake_hands(cluster, cluster)
     shake_hands(cluster, cluster)
     assert old not in (tmp_path / "credentials" / "trusted.pem").read_bytes()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write in another user's folder")
+def test_a_rotation_by_root_leaves_the_files_to_the_user_that_nodes_run_as(tmp_path):
+    credentials.issue(tmp_path)
+    Settings("id", ("127.0.0.1:1",)).write(tmp_path)
+    os.chown(tmp_path / "credentials", 4242, 4242)
+    for _ in range(3):
+        credentials.rotate(Cluster(tmp_path))
+    assert {path.stat().st_uid for path in (tmp_path / "credentials").iterdir()} == {4242}
