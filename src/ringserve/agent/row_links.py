@@ -180,7 +180,8 @@ class Receiver(_End):
                 return
             same_machine = offer.same_machine and _same_machine(sock)
             sock.sendall(frame(Accepted(same_machine)))
-            self._pump(_settle(sock, same_machine), offer.route, leg)
+            flags = socket.MSG_WAITALL if same_machine else 0  # TLS takes no flags.
+            self._pump(_settle(sock, same_machine), offer.route, leg, flags)
         except (OSError, BufferError, RingserveError) as error:
             log.log(
                 logging.INFO if self.route else logging.DEBUG, "a link for rows ended: %s", error
@@ -190,7 +191,7 @@ class Receiver(_End):
                 self._socket.close()
             self._events.receiver_ended(self)
 
-    def _pump(self, sock: socket.socket, route: Route, leg: Leg) -> None:
+    def _pump(self, sock: socket.socket, route: Route, leg: Leg, flags: int) -> None:
         header = memoryview(bytearray(HEADER_BYTES))
         while True:
             _fill(sock, header)
@@ -200,7 +201,7 @@ class Receiver(_End):
             batch.buffer = leg.take(batch.rows)
             try:
                 body = leg.arena.frame(batch.buffer, batch.rows)[HEADER_BYTES:]
-                _fill(sock, body)
+                _fill(sock, body, flags)
                 frames.verify(header, body)
             except BaseException:
                 leg.free(batch.buffer)
@@ -214,15 +215,18 @@ def _same_machine(sock: socket.socket) -> bool:
 
 def _settle(sock: ssl.SSLSocket, same_machine: bool) -> socket.socket:
     """End the handshake. From here on a silent peer may only be paused, so there is no timeout."""
-    settled = sock.unwrap() if same_machine else sock
-    settled.settimeout(None)
-    return settled
+    if same_machine:
+        sock.unwrap()
+        # A system default that paces, such as BBR, doubles the cost of a link that has no wire.
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    sock.settimeout(None)
+    return sock
 
 
-def _fill(sock: socket.socket, view: memoryview) -> None:
+def _fill(sock: socket.socket, view: memoryview, flags: int = 0) -> None:
     done, size = 0, len(view)
     while done < size:
-        count = sock.recv_into(view[done:])
+        count = sock.recv_into(view[done:], 0, flags)
         if not count:
             raise LinkError("the other end closed it")
         done += count
