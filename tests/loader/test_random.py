@@ -83,6 +83,8 @@ def test_a_last_load_converges_and_every_request_is_answered(seed):
     for node in world.nodes.values():
         node.up, node.busy, node.bad_models = True, False, set()
     assert [world.requests[link] for link in links if not world.answer(link, 60)] == []
+    for host in world.core.state.resting_hosts:
+        world.ask(op.Undrain(hosts=(host,)))
     last = any_plan(random)
     settled = world.load(last, force=True)
     assert settled == op.Settled(world.core.state.highest_generation)

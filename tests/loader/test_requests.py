@@ -213,3 +213,17 @@ def test_changes_that_cancel_out_leave_no_one_waiting(world):
     slowing = [world.begin(op.Slow("east", 0, factor)) for factor in (2, 1)]
     assert [world.answer(link, 1) for link in (undraining, *slowing)] == [op.Done()] * 3
     assert "undrained it meanwhile" in world.answer(draining, 1).message
+
+
+def test_an_amendment_onto_an_unknown_host_fails_by_name(world):
+    world.ask(op.Amend(plan("a", {"east": "h1 h2", "west": "h3 h4", "north": "h9"}), PIN))
+    assert "no agent has joined as host h9" in world.ask(op.Wait(1)).message
+    assert world.routes() == BOTH
+
+
+def test_a_load_onto_drained_hosts_alone_replaces_nothing_until_they_are_back(world):
+    world.ask(op.Drain(hosts=("h5",)))
+    assert "ring north broken or drained" in world.load(plan("b", {"north": "h5"})).message
+    assert world.routes() >= BOTH
+    world.ask(op.Undrain(hosts=("h5",)))
+    assert world.ask(op.Wait(2)) == op.Settled(2)

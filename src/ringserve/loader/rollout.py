@@ -115,6 +115,9 @@ class _Rollout:
     def _good(self, ring: LiveRing) -> bool:
         return ring.state == RingState.SERVING and self.fleet.healthy(ring)
 
+    def _in_use(self, ring: LiveRing) -> bool:
+        return self._good(ring) and not self.state.rests(ring)
+
     def _wait(self, why: str, step: str, ring: RingId | None = None) -> None:
         """Note what holds the load up, which becomes an error at the placement deadline."""
         self.waits.append(why := f"{ring}: {why}" if ring else why)
@@ -125,10 +128,10 @@ class _Rollout:
         """The rings that the rollout cannot go on without."""
         dead = [r for r in self.rings if r.id.ring in self.dead]
         dead.sort(key=lambda ring: ring.state == RingState.SERVING)
-        excused = [r for r in dead if self.state.rests(r)]
-        spare = len(dead) if self.live.complete and not self.old else self.reload.dead_rings
-        excused += [r for r in dead if not self.state.rests(r)][:spare]
-        names = {ring.id.ring for ring in excused}
+        done = self.live.complete and not self.old
+        free = [r for r in dead if self.state.rests(r) or (done and r.state == RingState.SERVING)]
+        names = {ring.id.ring for ring in free}
+        names.update([r.id.ring for r in dead if r.id.ring not in names][: self.reload.dead_rings])
         return [ring for ring in self.rings if ring.id.ring not in names] or self.rings
 
     def _in_the_way(self, ring: LiveRing) -> list[LiveRing]:
@@ -164,8 +167,7 @@ class _Rollout:
     def _cost(self, ring: LiveRing) -> tuple[bool, bool]:
         """Use room that is made already, and swap a ring that is out before one that answers."""
         occupants = self._occupants(ring)
-        in_use = any(self._good(old) and not self.state.rests(old) for old in occupants)
-        return bool(occupants), in_use
+        return bool(occupants), any(map(self._in_use, occupants))
 
     def _place(self, waiting: list[LiveRing]) -> None:
         if self.swap:
@@ -243,7 +245,9 @@ class _Rollout:
 
     def _replace(self, needed: list[LiveRing], moving: list[LiveRing]) -> None:
         unknown = len(self.state.undescribed(self.live))
-        if all(self._good(ring) for ring in needed) and unknown <= self.reload.dead_rings:
+        if all(map(self.state.rests, needed)) and any(map(self._in_use, self.old)):
+            going = []  # Rings that are drained for maintenance can take over from no one.
+        elif all(self._good(ring) for ring in needed) and unknown <= self.reload.dead_rings:
             going = self.old
         elif self.together:
             going = []
@@ -257,7 +261,9 @@ class _Rollout:
                 more = f" and {len(draining) - 1} more" * (len(draining) > 1)
                 self.waits.append(f"draining {draining[0]}{more}")
             elif all(ring.state == RingState.SERVING for ring in needed):
-                self._wait(f"{left[0].id} stays until enough of the new rings answer", "answer")
+                out = [ring.id.ring for ring in needed if not self._in_use(ring)]
+                why = f"{listed('ring', out)} broken or drained" if out else "some are unknown"
+                self._wait(f"{left[0].id} stays until the new rings answer: {why}", "answer")
             else:
                 self.waits.append(f"{left[0].id} waits for its turn")
 
