@@ -10,6 +10,7 @@ import hashlib
 import socket
 import ssl
 from collections.abc import Awaitable, Callable
+from functools import partial
 from importlib.resources import files
 from ipaddress import ip_address
 from pathlib import Path
@@ -23,6 +24,7 @@ from ringserve.api.errors import ApiError
 from ringserve.errors import RingserveError
 from ringserve.gateway.http import HEAD_S, Connection, Exchange
 from ringserve.gateway.metrics import CONTENT_TYPE
+from ringserve.gateway.output import Flusher
 from ringserve.monitor import metrics, tokens
 from ringserve.protocol.operator import Status
 
@@ -58,7 +60,7 @@ class Monitor:
 
     async def run(self) -> NoReturn:
         server = await asyncio.get_running_loop().create_server(
-            lambda: Connection(self),
+            partial(Connection, self, Flusher()),
             sock=self._listener,
             ssl=self._tls,
             ssl_handshake_timeout=HEAD_S if self._tls else None,
