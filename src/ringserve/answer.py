@@ -1,8 +1,9 @@
 """The options that shape an answer, and the rule for where it ends."""
 
 from enum import IntEnum
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 
 class Options(Struct, frozen=True):
@@ -11,10 +12,10 @@ class Options(Struct, frozen=True):
     ignore_eos: bool = False
     stop: tuple[bytes, ...] = ()
     """Stop strings, in UTF-8. None is empty."""
-    seed: int = 0
-    """From 0 to 2**64 - 1."""
-    temperature: float = 1.0
-    top_p: float = 1.0
+    seed: Annotated[int, Meta(ge=0)] = 0
+    """Below 2**64."""
+    temperature: Annotated[float, Meta(ge=0, le=2)] = 1.0
+    top_p: Annotated[float, Meta(ge=0, le=1)] = 1.0
 
 
 class Finish(IntEnum):

@@ -64,6 +64,7 @@ class Stages:
             await asyncio.sleep(0.005)
         for ring in list(self._returns):
             self.close_ring(ring)
+        await self._reporter.flush()
         self._reporter.finish()
 
     def start(self, order: StartStage, arena: int) -> None:

@@ -4,9 +4,9 @@ A gateway keeps one link to each head's host. When that link closes, the head ca
 sessions and the gateway treats them as lost.
 """
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from ringserve.answer import Options
 from ringserve.protocol.fence import Refused, RingId
@@ -16,10 +16,10 @@ class Open(Struct, frozen=True, tag=True):
     """Start one attempt at a request. A replay continues after `generated` tokens."""
 
     ring: RingId
-    session: int
-    """Random, from 1 to 2**63 - 1, and new for every attempt."""
-    request: bytes
-    """16 bytes, the same for every attempt and every resend."""
+    session: Annotated[int, Meta(ge=1, le=2**63 - 1)]
+    """Random, and new for every attempt."""
+    request: Annotated[bytes, Meta(min_length=16, max_length=16)]
+    """The same for every attempt and every resend."""
     tenant: str
     tokens: bytes
     """The prompt and then the tokens generated so far, as little-endian 32-bit ids."""
@@ -27,6 +27,10 @@ class Open(Struct, frozen=True, tag=True):
     generated: int = 0
     text: bytes = b""
     """The end of the generated text: at least as much as the longest stop string."""
+
+    def __post_init__(self) -> None:
+        if not self.tokens or len(self.tokens) % 4:
+            raise ValueError("a session needs one or more whole token ids")
 
 
 class Cancel(Struct, frozen=True, tag=True):
