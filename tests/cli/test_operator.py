@@ -43,6 +43,7 @@ def test_load_rollback_history_and_unload(cluster):
     assert "rollback to generation 1" in text
     for _ in range(2):
         assert cluster.json("unload", 4) == {"generation": 4, "unconfirmed_hosts": []}
+    assert "no recent load had the number 44" in cluster.run("unload", 44).stderr
     assert placed(cluster) == []
     assert not ask(cluster).is_success
     assert cluster.json("rollback", 2, "--no-wait") == {"generation": 5}

@@ -1,10 +1,12 @@
 """`ringserve unload`: retire one generation."""
 
 import argparse
+from contextlib import suppress
 
 from ringserve.cli import changes
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import say
+from ringserve.errors import RingserveError
 from ringserve.protocol.operator import Fetched, GetLoad, Unload, Unloaded
 
 
@@ -14,9 +16,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    client = Client(args.cluster, patient=True)
-    if client.call(GetLoad(args.generation), Fetched).load is None:
-        # It succeeds all the same, but a mistyped number must not pass for a stopped model.
-        say(f"the journal has no load of generation {args.generation}; is that the right number?")
     request = Unload(args.generation, **changes.signature(args))
-    changes.show_unloaded(args, client.call(request, Unloaded))
+    changes.show_unloaded(args, Client(args.cluster, patient=True).call(request, Unloaded))
+    if not args.json:
+        # Any number can be retired, so a mistyped one would pass for a stopped model.
+        with suppress(RingserveError):
+            if Client(args.cluster).call(GetLoad(args.generation), Fetched).load is None:
+                say(f"note: no recent load had the number {args.generation}")

@@ -50,6 +50,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--spare-hosts",
         type=options.names,
+        action="extend",
         default=[],
         metavar="A,B",
         help="also start agents for these hosts, for later plans",
