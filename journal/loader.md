@@ -72,3 +72,7 @@ Found by rereading the first version, and each now has a test:
 Random operators and faults (crashes before and after commits, paused and wiped nodes, restored and
 lost journals) then ran for 2,700 seeds. One failed, and that was the fake network: it dropped messages
 to a paused node without breaking the link.
+
+The simulator found one in 3,500 runs. The journal was replaced by an old copy while the only host that
+knew a generation was paused, and `unload` of that generation then named no unconfirmed host. It now
+also names every host that has not obeyed the present loader.

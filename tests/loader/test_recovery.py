@@ -200,3 +200,17 @@ def test_a_node_whose_memory_makes_no_sense_is_turned_away(world):
     world.restart()
     assert "no contact with host h1" in [problem.text for problem in world.status().problems]
     assert world.term == 2
+
+
+def test_unload_on_an_old_journal_names_a_host_that_may_know_better(world):
+    term, disk = world.term, list(world.disk)
+    world.load(plan("b", {"east": "h4"}))
+    world["h4"].up = False
+    for node in ("h1", "h2", "h3", "g1"):
+        world[node].known = None
+    world.term, world.disk = term, disk
+    world.restart()
+    assert world.ask(Unload(2)) == Unloaded(2, ("h4",))
+    world["h4"].up = True
+    assert world.ask(Unload(2)) == Unloaded(2)
+    assert world["h4"].running() == {}

@@ -212,8 +212,10 @@ def test_unload_succeeds_at_any_point_and_any_number_of_times(world, strategy, a
 def test_unload_names_the_hosts_that_have_not_confirmed_even_after_a_restart(world):
     world["h3"].up = False
     assert world.ask(Unload(1)) == Unloaded(1, ("h3",))
-    world["h4"].up = False
     world.restart()
+    world.run(3)
+    world["h4"].up = False
+    world.run(4)
     assert world.ask(Unload(1)) == Unloaded(1, ("h3",))
     world["h3"].up = True
     world.run(0.2)

@@ -139,6 +139,8 @@ class Loader:
             self._close(now, link)
         else:
             self._news |= node.hear(message)
+            if node.role == "agent" and node.has(0):
+                self._fleet.caught_up.add(node.hello.name)
 
     def operator_asked(self, now: float, link: int, request: OperatorToLoader) -> None:
         self._requests[link] = _Request(request, now)

@@ -68,6 +68,8 @@ class Fleet:
         self.agents, self.gateways = self.nodes["agent"], self.nodes["gateway"]
         self.heard: dict[tuple[NodeRole, str], bool] = {}
         """Every node that has joined in this term, and whether it remembered anything."""
+        self.caught_up: set[str] = set()
+        """Hosts that have obeyed this loader. Others may run what the journal never knew of."""
         self.rivals: dict[tuple[NodeRole, str], float] = {}
         """When a second process last asked for a name that is in use."""
 

@@ -251,10 +251,15 @@ def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
 
 
 def _unloaded(review: Review, generation: int) -> Unloaded | Progress:
-    state = review.state
-    hosts = sorted(host for host, left in state.leftovers.items() if generation in left)
+    state, fleet = review.state, review.fleet
+    unconfirmed = state.agents.keys() - fleet.caught_up
+    unconfirmed.update(host for host, left in state.leftovers.items() if generation in left)
+    for host, agent in fleet.agents.items():
+        if any(ring.generation == generation for ring, _ in agent.stages):
+            unconfirmed.add(host)
+    hosts = sorted(unconfirmed)
     if review.waited("unload", generation) < UNLOAD_WAIT_S:
-        if stopping := [host for host in hosts if host in review.fleet.agents]:
+        if stopping := [host for host in hosts if host in fleet.agents]:
             return Progress(f"waiting for {listed('host', stopping)} to stop their stages")
         if waiting := review.routed(state.retired_at):
             return waiting
