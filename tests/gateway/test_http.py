@@ -71,6 +71,7 @@ REFUSED = {
     "malformed_request, smuggled": post(headers=b"Transfer-Encoding: chunked\r\n"),
     "malformed_request, compressed": post(headers=b"Content-Encoding: gzip\r\n"),
     "headers_too_large, endless": POST + b"A: " + b"a" * 5_000_000,
+    "headers_too_large, unfinished": POST + b"A: " + b"a" * 40_000,
     "headers_too_large, many": POST + b"".join(b"A%d: b\r\n" % n for n in range(200)) + b"\r\n",
     "headers_too_large, target": b"GET /" + b"a" * 100_000,
     "body_too_large, declared": POST + b"Expect: 100-continue\r\nContent-Length: 99999999\r\n\r\n",

@@ -120,7 +120,7 @@ def test_a_conversation_leaves_a_draining_ring_in_time_to_finish():
     rig.report(2, "a", wait_s=1.5)
     assert route(rig, "w" + LONG, "answer", "more", max_tokens=1000).generation == 2
     assert route(rig, "x" + LONG, "answer", "more", max_tokens=None).generation == 2
-    for index in range(140):
+    for index in range(160):
         rig.give(rig.opens[0], index)
         rig.wait(1)
     assert route(rig, "y" + LONG, "answer", "more").generation == 2

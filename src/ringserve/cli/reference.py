@@ -12,13 +12,14 @@ from ringserve.api.request import parse
 from ringserve.api.response import Heading, whole
 from ringserve.api.text import AnswerText
 from ringserve.backends.reference import Reference
+from ringserve.backends.registry import resolve_model
 from ringserve.errors import RingserveError
 from ringserve.gateway.tenants import ANYONE
 from ringserve.plan.schema import Limits
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("model", type=Path, metavar="MODEL_DIR")
+    parser.add_argument("model", metavar="MODEL_DIR")
     parser.add_argument(
         "--context-tokens",
         type=int,
@@ -30,14 +31,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    reference = Reference(args.model)
+    reference = Reference(resolve_model(args.model, Path.cwd()))
     context_tokens = min(args.context_tokens, reference.pin.context_tokens or args.context_tokens)
     refusals = []
     for number, line in enumerate(sys.stdin.buffer, 1):
         if not line.strip():
             continue
         try:
-            response = _answer(reference, line, context_tokens, args.model.resolve().name)
+            response = _answer(reference, line, context_tokens, args.model)
         except ApiError as error:
             response = error.body()
             refusals.append(f"line {number}: {error}")

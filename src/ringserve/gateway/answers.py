@@ -238,7 +238,8 @@ class Answers:
                 request.prompts[load_id] = prepare(*work)
             else:
                 request.tokenizing = True
-                self._out.append(Tokenize(request.arrival.client, load_id, *work))
+                who = request.arrival.client, request.arrival.tenant
+                self._out.append(Tokenize(*who, load_id, *work))
         return request.prompts.get(load_id)
 
     def _open(self, request: Request, ring: RingView, prompt: Prompt) -> None:

@@ -263,7 +263,7 @@ class Connection(asyncio.Protocol):
     def on_message_begin(self) -> None:
         if not self._upgrading:
             self._reading, self._in_head = Exchange(), True
-            self._unparsed_bytes, self._read_by = 0, clock.now() + HEAD_S
+            self._read_by = clock.now() + HEAD_S
 
     def on_url(self, url: bytes) -> None:
         if self._in_head and self._reading:

@@ -60,6 +60,7 @@ class Tokenize(Struct, frozen=True):
     """Run `prepare` away from the streams, and answer with `tokenized`."""
 
     client: int
+    tenant: str
     load_id: int
     ask: Ask
     tokenizer: Tokenizer

@@ -28,8 +28,9 @@ WAIT_SHARE = 0.25
 """The share of the first token's aim that may be spent on waiting, for a cache or for a move."""
 GUESS_S = 20.0
 """For this long into a drain, an unknown later turn most likely began on the draining ring."""
-DRAIN_SHARE = 0.8
-"""A conversation stays on a draining ring only if it would end within this share of the drain."""
+GAP_SLACK = 2.0
+"""Two generations that share their places may double the gap between tokens. A turn stays on a
+draining ring only if it would end in time even then."""
 
 
 class Pool:
@@ -199,10 +200,10 @@ class Router:
         aim_s = limits.first_token_s + limits.first_token_row_ms * rows / 1000
         if new.wait_s + new.seconds_for(rows) <= WAIT_SHARE * aim_s:
             return None
-        gap_s = max(old.report.lap_s, limits.token_gap_ms / 1000)
+        gap_s = GAP_SLACK * max(old.report.lap_s, limits.token_gap_ms / 1000)
         ends_at = now + old.wait_s + aim_s + ask.max_tokens * gap_s
         drain_s = min(load.plan.reload.drain_s, new.generation.load.plan.reload.drain_s)
-        in_time = ends_at < old.draining_since + DRAIN_SHARE * drain_s
+        in_time = ends_at < old.draining_since + drain_s
         return old if in_time and old.wait_s < new.wait_s + new.seconds_for(rows) else None
 
     def _predecessor(self, now: float, new: RingView) -> RingView | None:

@@ -6,6 +6,7 @@ import logging
 import socket
 import ssl
 import sys
+from collections import defaultdict
 from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -83,6 +84,7 @@ class Shell:
         self._diallers: dict[str, asyncio.Task[None]] = {}
         self._tasks: dict[asyncio.Task[None], None] = {}
         self._tokenizing = ThreadPoolExecutor(1, "tokenize")
+        self._turns: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._acting = False
         self._crashed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -148,6 +150,7 @@ class Shell:
         self._core.leave()
         self._act()
         self._loader = None
+        await self._outcomes.flush()
         with suppress(TimeoutError):
             async with asyncio.timeout(FLUSH_S):
                 await asyncio.sleep(TICK_S / 5)
@@ -284,15 +287,15 @@ class Shell:
         self._act()
 
     async def _tokenize(self, job: Tokenize) -> None:
-        def work() -> Prompt | ApiError | None:
-            if job.client not in self._core.answers.requests:
-                return None
+        def work() -> Prompt | ApiError:
             try:
                 return prepare(job.ask, job.tokenizer, job.context_tokens, job.request)
             except ApiError as error:
                 return error.with_traceback(None)
 
-        result = await asyncio.get_running_loop().run_in_executor(self._tokenizing, work)
-        if result is not None:
-            self._core.tokenized(clock.now(), job.client, job.load_id, result)
-            self._act()
+        # One job a tenant in the thread's queue, so that tenants take turns.
+        async with self._turns[job.tenant]:
+            if job.client in self._core.answers.requests:
+                result = await asyncio.get_running_loop().run_in_executor(self._tokenizing, work)
+                self._core.tokenized(clock.now(), job.client, job.load_id, result)
+                self._act()
