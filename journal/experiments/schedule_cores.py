@@ -134,8 +134,9 @@ if __name__ == "__main__":
         for words in sys.argv[2:]:
             runs = list(itertools.islice(results, len(seeds)))
             print(
-                "{:44} good {:6.1%} of {:4.0f} long {:6.1%} late {:5.1%} slow {:5.1%} refused {:5.1%}"
-                " first {:4.0f} gap {:3.0f} ms, {:4.0f} tokens/s {:5.0f} rows/s".format(
+                "{:44} good {:6.1%} of {:4.0f} long {:6.1%} late {:5.1%} slow {:5.1%}"
+                " refused {:5.1%} first {:4.0f} gap {:3.0f} ms,"
+                " {:4.0f} tokens/s {:5.0f} rows/s".format(
                     words, *map(statistics.mean, zip(*runs, strict=True))
                 ),
                 f"(worst {min(runs)[0]:.1%})",

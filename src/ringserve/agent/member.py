@@ -46,7 +46,7 @@ class Member:
         self.lease = Lease()
         self.head = None
         if ring.head == host:
-            self.head = Head(self.id, ring, load.plan.limits, incarnation, places[0].schedule)
+            self.head = Head(self.id, ring, load.plan.limits, incarnation)
         self.places = places
         self.workers = {
             index: Worker(self.id, index, self.lease, None if index else self.head)

@@ -25,7 +25,7 @@ class Place:
         self.workers: list[Worker] = []
         """The one that has waited longest comes first."""
         self.slowdown = 1.0
-        self.schedule = Schedule()
+        self._schedule = Schedule()
         self._out = out
         self._gap_at = 0.0
         """When the last express turn ended."""
@@ -63,9 +63,9 @@ class Place:
             if epoch.probes and not epoch.in_flight:
                 return self._fill(worker, [epoch.send_probe(now)])
         serving = [epoch for epoch in epochs if epoch.pace]
-        if serving and (turn := self.schedule.next_turn(serving, now)):
+        if serving and (turn := self._schedule.next_turn(serving, now)):
             return self._fill(epochs[turn.epoch], turn.epoch.send(turn, now))
-        self._sleep_until(self.schedule.wake_at, now)
+        self._sleep_until(self._schedule.wake_at, now)
         return None
 
     def _fill(self, worker: Worker, batches: list[tuple[Batch, bytes]]) -> Worker:

@@ -2,7 +2,7 @@
 
 Replays go first, shortest first, because their clients are in the middle of an answer. Then the
 tenant that has had the fewest rows goes next, so that a flood delays only its sender. A tenant's
-own prompts go by deadline. One that can no longer meet its deadline steps back, once and by a
+own prompts go by deadline. One that can no longer meet its deadline steps back, by a
 bounded time, so that it does not make those behind it late as well.
 """
 
@@ -40,6 +40,10 @@ class Waiting:
 
     def __iter__(self) -> Iterator[Session]:
         return iter(self._counted)
+
+    @property
+    def replay_rows(self) -> int:
+        return self._replays.rows
 
     @property
     def first_due(self) -> float:
@@ -92,7 +96,7 @@ class Waiting:
         """About how many rows would run before a new prompt of this tenant, or of the busiest."""
         rows = {name: queue.rows for name, queue in self._queues.items() if name is not None}
         own = max(rows.values(), default=0) if tenant is None else rows.get(tenant, 0)
-        return self._replays.rows + sum(min(own, theirs) for theirs in rows.values())
+        return self.replay_rows + sum(min(own, theirs) for theirs in rows.values())
 
 
 def _key(session: Session) -> str | None:

@@ -16,6 +16,7 @@ from collections.abc import Sequence
 from ringserve.head.epoch import Epoch, Turn
 from ringserve.head.pace import Pace, bulk_rows
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Hint, Lane
+from ringserve.rows import MAX_BATCH_ROWS
 
 EARLY_S = 0.001
 """Timers are no finer than this."""
@@ -29,6 +30,7 @@ PRESSURE_KEPT = 0.8
 """Prompts take several periods to go round, so the room made for them must last as long."""
 BULK_BATCH_ROWS = 96
 FEWEST_BULK_ROWS = 16
+MAX_BULK_BATCHES = MAX_BATCHES_IN_FLIGHT * 3 // 4
 
 
 class Convoy:
@@ -80,10 +82,12 @@ class Convoy:
 
     def _car(self, epoch: Epoch, now: float) -> Turn | None:
         pace, work = self._pace, epoch.work
+        if epoch.in_flight > MAX_BATCHES_IN_FLIGHT - math.ceil(self._rows / MAX_BATCH_ROWS):
+            return None
         spans = work.take_decodes(self._rows)
         if not spans:
             return None
-        spans += work.take_prompts(self._rows - len(spans), Lane.EXPRESS, now, whole=True)
+        spans += work.take_prompts(self._rows - len(spans), Lane.EXPRESS, pace, now, whole=True)
         rows, slot_s = sum(end - start for _, start, end in spans), self._slot_s
         # A late car could never catch up, so the next convoy waits for it and leaves closed up.
         closed_at = now - self._cars * slot_s + self._period_s - pace.margin_s
@@ -122,14 +126,11 @@ class Convoy:
         turns = pace.bulk_turns * max(1, len(wanting))
         longest_s = max((self.next_at - self._gap_at) / turns, self._slot_s)
         rows = int(bulk_rows(slowest, left_s, longest_s))
+        batches = min(pace.bulk_window_rows // BULK_BATCH_ROWS + 1, MAX_BULK_BATCHES)
         for epoch in sorted(wanting, key=lambda epoch: epoch.work.waiting.first_due):
-            batches = min(
-                MAX_BATCHES_IN_FLIGHT * 3 // 4,
-                math.ceil(pace.limits.first_token_s / slowest.row_s / BULK_BATCH_ROWS / 2),
-            )
             room = min(rows, (batches - len(epoch.flights[Lane.BULK])) * BULK_BATCH_ROWS)
             if room >= FEWEST_BULK_ROWS and (
-                spans := epoch.work.take_prompts(room, Lane.BULK, now)
+                spans := epoch.work.take_prompts(room, Lane.BULK, pace, now)
             ):
                 self._occupy(sum(end - start for _, start, end in spans), now)
                 hint = self._hint(self._rows)

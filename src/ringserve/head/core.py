@@ -8,8 +8,8 @@ A lapsed lease loses nothing. A closed epoch loses the cache, and gateways repla
 from ringserve.head.costs import RingCosts
 from ringserve.head.epoch import Epoch
 from ringserve.head.pace import Pace
-from ringserve.head.schedule import Schedule
 from ringserve.head.session import Session
+from ringserve.head.work import Work
 from ringserve.plan.schema import Limits, Ring
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import Lane, Lap, Returned
@@ -19,16 +19,13 @@ from ringserve.rows import blocks_for, cache_blocks
 IDLE_PROBE_S = 3.0
 """An idle ring is probed this often, so that a hung or slow stage shows before a request comes."""
 SLOW_PROBE_S = 0.5
-STEP_BACK = 0.5
-"""A prompt that is late anyway lets others pass for this many times `queue_s`."""
+CROWDED = 0.9
 OVERDUE_QUEUE = 1.5
 """A prompt that has waited this many times `queue_s` is refused after all."""
 
 
 class Head:
-    def __init__(
-        self, ring_id: RingId, ring: Ring, limits: Limits, incarnation: int, schedule: Schedule
-    ) -> None:
+    def __init__(self, ring_id: RingId, ring: Ring, limits: Limits, incarnation: int) -> None:
         self.id = ring_id
         self.limits = limits
         self.out: list[tuple[int, HeadToGateway]] = []
@@ -39,7 +36,6 @@ class Head:
         self.laps_sent = 0
         self.wants_lap = False
         """Progress waits for a lap, so the next tick is too late."""
-        self._schedule = schedule
         self._layers = [len(stage.layers) for stage in ring.stages]
         self._incarnation = incarnation
         self._last_epoch = 0
@@ -69,14 +65,10 @@ class Head:
         else:
             if lap.busy:
                 self._quiet_s = 0
-            if epoch.pace or not (epoch.probes or epoch.in_flight):
-                self._set_pace(epoch, RingCosts(lap.costs, self._layers))
-
-    def _set_pace(self, epoch: Epoch, costs: RingCosts) -> None:
-        epoch.pace = pace = epoch.pace or Pace(self.limits, costs)
-        pace.update(self.limits, costs)
-        epoch.work.transit_s = {Lane.EXPRESS: pace.period_s, Lane.BULK: pace.bulk_transit_s}
-        epoch.work.step_back_s = self.limits.queue_s * STEP_BACK
+            if epoch.pace:
+                epoch.pace.update(self.limits, RingCosts(lap.costs, self._layers))
+            elif not epoch.probes and not epoch.in_flight:
+                epoch.pace = Pace(self.limits, RingCosts(lap.costs, self._layers))
 
     def _open_epoch(self, lap: Lap) -> None:
         # The low bits keep two incarnations of this head from ever opening the same epoch.
@@ -103,6 +95,7 @@ class Head:
         if epoch and epoch.in_flight and self._quiet_s > self.limits.hung_s:
             self.close_epoch()  # No stage has the batches, and they have not come back.
         elif epoch and epoch.pace:
+            self._judge_load(epoch.work, epoch.pace, served_s)
             oldest = self._served_s - self.limits.queue_s * OVERDUE_QUEUE
             for session in list(epoch.work.waiting):
                 if session.opened_at < oldest and not session.started and not session.replay:
@@ -111,6 +104,13 @@ class Head:
             idle_s = SLOW_PROBE_S if epoch.pace.costs.slow_stages else IDLE_PROBE_S
             if self._quiet_s > idle_s and not epoch.in_flight and not epoch.probes:
                 epoch.probes.append((Lane.EXPRESS, 1))
+
+    def _judge_load(self, work: Work, pace: Pace, served_s: float) -> None:
+        # Replays pass quickly, and must not slow the streams that are already here.
+        rows = work.waiting.rows - work.waiting.replay_rows
+        # Slower streams stay longer, so a ring that is short of room gains nothing by stretching.
+        crowded = work.cache_full or len(work.sessions) > CROWDED * self.limits.sessions
+        pace.observe_wait(0 if crowded else rows / pace.prompt_rows_per_s(work.decoding), served_s)
 
     def open(self, gateway: int, request: Open, now: float) -> None:
         if not (self.epoch and self.epoch.pace):
@@ -123,7 +123,7 @@ class Head:
         if not 0 < blocks_for(session.prompt_rows) <= work.cache.size:
             self.out.append((gateway, Ended(self.id, session.id, "too_large")))
             return
-        rows_per_s = self._schedule.prompt_rows_per_s(self.epoch.pace, work.decoding)
+        rows_per_s = self.epoch.pace.prompt_rows_per_s(work.decoding)
         wait_s = work.waiting.rows_ahead(session.tenant) / rows_per_s
         if len(work.sessions) >= self.limits.sessions or (
             wait_s > self.limits.queue_s and not session.replay
@@ -168,7 +168,7 @@ class Head:
         work, pace = self.epoch.work, self.epoch.pace
         waiting, rows_per_s = (
             len(work.waiting),
-            self._schedule.prompt_rows_per_s(pace, work.decoding),
+            pace.prompt_rows_per_s(work.decoding),
         )
         return RingReport(
             self.id,

@@ -5,13 +5,17 @@ aim for the gap between tokens limits the rows in a *car*, which is a turn in th
 Prompts have a far longer allowance, and may go in the bulk lane, in turns large enough to make the
 fixed cost small. A bulk turn advances one stage, so the aim for the first token sets how many of
 them each stage must fit between two convoys.
+
+A ring that stays too far behind to meet its first-token aim has no good answers left to protect. It
+then stretches its aims, bit by bit, since larger cars waste less, until it keeps up or wastes
+little.
 """
 
 import math
 
 from ringserve.head.costs import Cost, RingCosts
 from ringserve.plan.schema import Limits
-from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT
+from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Lane
 from ringserve.rows import MAX_BATCH_ROWS
 
 GAP_SHARE = 0.985
@@ -20,12 +24,16 @@ MARGIN_SHARE = 0.01
 """Of the gap: how long before its next departure a car should be back."""
 TRANSIT_SHARE = 0.67
 """Of the first token's allowance: the most that a prompt may spend on its way round."""
-EFFICIENT = 7.5
+EFFICIENT = 9
 """A turn whose rows take this many times its fixed cost gains little from growing."""
 FEWEST_USEFUL = 0.1
 """An aim that leaves a car's rows less than this part of its fixed cost is out of reach."""
 MAX_TURN_ROWS = 16 * MAX_BATCH_ROWS
-FLAT_OUT_GAPS = 6
+MOST_STRETCH = 6
+STRETCH_S = 10.0
+"""Prompts that wait twice their allowance stretch the gap e-fold in this time."""
+PATIENCE = 0.5
+"""How much of such stretching is held back, so that a passing burst causes none."""
 _GAIN = 0.03
 _FIRST_HOP_S = 0.0003
 
@@ -37,43 +45,54 @@ class Pace:
         self._trips = 0
         self._slip_s = 0.0
         """How far convoys fall behind their timetable."""
+        self._overload = -PATIENCE
+        """The logarithm of the stretch, when it is positive."""
         self.update(limits, costs)
 
     def update(self, limits: Limits, costs: RingCosts) -> None:
         self.limits, self.costs = limits, costs
-        self.gap_s = limits.token_gap_ms / 1000
-        self.margin_s = self.gap_s * MARGIN_SHARE
+        aim_s, stretch = limits.token_gap_ms / 1000, math.exp(max(0, self._overload))
+        self.gap_s, self.margin_s = aim_s * stretch, aim_s * MARGIN_SHARE
         slowest, depth = costs.slowest, len(costs.stages)
         even_rows = math.ceil(slowest.turn(0) / slowest.row_s)
-        efficient = min(max(int(EFFICIENT * even_rows), MAX_BATCH_ROWS), MAX_TURN_ROWS)
-        rows = self._rows_within(self.gap_s * GAP_SHARE - self._slip_s)
+        rows = self._rows_within(aim_s)
         self.in_reach = rows >= FEWEST_USEFUL * even_rows
-        self.rows = min(rows if self.in_reach else max(even_rows, MAX_BATCH_ROWS), efficient)
+        if not self.in_reach:
+            rows = max(even_rows, MAX_BATCH_ROWS)
+        efficient = min(max(EFFICIENT * even_rows, MAX_BATCH_ROWS), MAX_TURN_ROWS)
+        self.rows = min(max(rows, self._rows_within(self.gap_s)), efficient)
         """The most rows in a car."""
-        self.flat_out_rows = max(
-            self.rows, min(self._rows_within(self.gap_s * FLAT_OUT_GAPS), efficient)
-        )
         self.period_s = self.period_of(self.rows)
-        periods = limits.first_token_s * TRANSIT_SHARE / self.period_s - 0.5
-        self.bulk_turns = math.ceil(depth / max(periods, 0.01))
-        self.bulk_transit_s = depth / self.bulk_turns * self.period_s
+        transit_s = limits.first_token_s * TRANSIT_SHARE * min(stretch, 2)
+        self.bulk_turns = math.ceil(depth / max(transit_s / self.period_s - 0.5, 0.01) - 0.2)
+        self.transit_s = {
+            Lane.EXPRESS: self.period_s,
+            Lane.BULK: depth / self.bulk_turns * self.period_s,
+        }
+        """About the least time that a prompt's last row takes to go round."""
+        self.bulk_window_rows = int(transit_s / slowest.row_s)
+        trip_s, batches = self.period_s - self.margin_s, math.ceil(self.rows / MAX_BATCH_ROWS)
+        cars = (math.ceil if stretch > 1 else math.floor)(trip_s / slowest.turn(self.rows))
+        self.cars = max(1, min(cars, 2 * depth, MAX_BATCHES_IN_FLIGHT // batches))
+        """How many cars the ring holds before they queue at its slowest stage."""
 
     def period_of(self, rows: int) -> float:
         return self.costs.lap.turn(rows) + self._hops_s + self.margin_s
 
-    def _rows_within(self, period_s: float) -> int:
-        return int((period_s - self.period_of(0)) / self.costs.lap.row_s)
+    def _rows_within(self, gap_s: float) -> int:
+        spare_s = gap_s * GAP_SHARE - self._slip_s - self.period_of(0)
+        return int(spare_s / self.costs.lap.row_s)
 
-    def cars(self, rows: int) -> float:
-        """How many cars of this size the ring holds before they queue at its slowest stage."""
-        trip_s = self.period_of(rows) - self.margin_s
-        batches = math.ceil(rows / MAX_BATCH_ROWS)
-        most = min(2 * len(self.costs.stages), MAX_BATCHES_IN_FLIGHT // batches)
-        return min(trip_s / self.costs.slowest.turn(rows), most)
+    def prompt_rows_per_s(self, streams: int) -> float:
+        """How fast waiting prompts could start. Streams end, so some room always comes."""
+        rates = self.spread_rows_per_s(streams), self.convoy_rows_per_s(streams)
+        return max(*rates, self.spread_rows_per_s(0) / 4)
 
     def spread_rows_per_s(self, streams: int) -> float:
         """The prompt rows that can ride beside the streams in a ring full of cars."""
-        return (self.cars(self.rows) * self.rows - streams) / self.period_s
+        return (self.cars * self.rows - streams) / max(
+            self.period_s, self.cars * self.costs.slowest.turn(self.rows)
+        )
 
     def convoy_rows_per_s(self, streams: int) -> float:
         """The prompt rows that fit between convoys."""
@@ -87,6 +106,11 @@ class Pace:
         error_s = seconds - self.costs.lap.turn(rows) - self._hops_s
         step_s = min(error_s, self.period_s / 10) * max(_GAIN, 1 / (self._trips + 1))
         self._hops_s = max(0, self._hops_s + step_s)
+
+    def observe_wait(self, wait_s: float, elapsed_s: float) -> None:
+        excess = min(wait_s / self.limits.first_token_s - 1, 4)
+        overload = self._overload + (excess if excess > 0 else 3 * excess) * elapsed_s / STRETCH_S
+        self._overload = min(max(overload, -PATIENCE), math.log(MOST_STRETCH))
 
     def observe_slip(self, seconds: float) -> None:
         self._slip_s += (min(max(0, seconds), self.gap_s / 5) - self._slip_s) * _GAIN

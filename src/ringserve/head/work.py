@@ -5,10 +5,15 @@ from operator import attrgetter
 
 from ringserve.head.admission import Waiting
 from ringserve.head.cache import Cache
+from ringserve.head.pace import Pace
 from ringserve.head.session import Session
 from ringserve.head.tables import Span
 from ringserve.protocol.ring import Lane
 
+STEP_BACK = 0.5
+"""A prompt that will be late anyway lets others pass for this many times `queue_s`."""
+LATE_SHARE = 0.5
+"""After that it may take this much of the room for prompts."""
 _TOKEN_DUE = attrgetter("token_due")
 
 
@@ -22,9 +27,8 @@ class Work:
         """Sessions whose newest token has yet to be sent round."""
         self.decoding = 0
         """Sessions that have their first token."""
-        self.transit_s = dict.fromkeys(Lane, 0.0)
-        """The least time that a prompt takes to go round."""
-        self.step_back_s = 0.0
+        self.cache_full = False
+        """The last prompt that was to start found no room."""
         self._seats = 0
         self._free_seats: list[int] = []
 
@@ -46,33 +50,40 @@ class Work:
                     session.sent += 1
         return spans
 
-    def take_prompts(self, rows: int, lane: Lane, now: float, whole: bool = False) -> list[Span]:
+    def take_prompts(
+        self, rows: int, lane: Lane, pace: Pace, now: float, whole: bool = False
+    ) -> list[Span]:
         """Take up to `rows` rows of waiting prompts. With `whole`, only of those that then end."""
         spans: list[Span] = []
-        cache_full = False
+        blocked = False
 
         def suits(session: Session) -> bool:
             return (
                 (session.lane == lane or session.returned == session.sent)
                 and (not whole or session.unsent_prompt_rows <= rows)
-                and (session.started or not cache_full)
+                and (session.started or not blocked)
             )
 
         while rows and (session := self.waiting.first(suits)):
-            if session.rank == session.token_due < now + self.transit_s[lane]:
-                self.waiting.step_back(session, self.step_back_s)
+            row_s = 1 / pace.prompt_rows_per_s(self.decoding)
+            first_token_at = now + session.unsent_prompt_rows * row_s + pace.transit_s[lane]
+            if session.rank == session.token_due < first_token_at:
+                self.waiting.step_back(session, pace.limits.queue_s * STEP_BACK)
             elif session.started or self._start(session):
                 start, session.sent = session.sent, min(session.sent + rows, session.prompt_rows)
                 session.lane = lane
                 spans.append((session, start, session.sent))
                 rows -= session.sent - start
+                if session.rank > session.token_due:
+                    self.waiting.step_back(session, (session.sent - start) * row_s / LATE_SHARE)
                 self.waiting.served(session, session.sent - start)
             else:
-                cache_full = True  # Later prompts must not take the room that this one waits for.
+                blocked = True  # Later prompts must not take the room that this one waits for.
         return spans
 
     def _start(self, session: Session) -> bool:
-        if not self.cache.admit(session):
+        self.cache_full = not self.cache.admit(session)
+        if self.cache_full:
             return False
         if not self._free_seats:
             self._free_seats.append(self._seats)
