@@ -29,6 +29,7 @@ from ringserve.monitor import metrics, tokens
 from ringserve.protocol.operator import Status
 
 MAX_CONNECTIONS = 128
+MAX_REQUEST_BYTES = 64 << 10
 FRESH_S = 0.5
 """However many readers there are, each reply is made at most once in this time."""
 PAGE, STATUS, METRICS = b"/", b"/status.json", b"/metrics"
@@ -90,10 +91,12 @@ class Monitor:
             raise ApiError("method_not_allowed", "only GET is served here")
 
     def charge(self, exchange: Exchange, size: int) -> None:
-        raise ApiError("malformed_request", "a request here has no body")
+        exchange.charged_bytes += size
+        if exchange.charged_bytes > MAX_REQUEST_BYTES:
+            raise ApiError("body_too_large", f"a request may have {MAX_REQUEST_BYTES} bytes")
 
     def forget(self, exchange: Exchange) -> None:
-        """Nothing is charged."""
+        """No budget is shared between requests."""
 
     def resumed(self, connection: Connection) -> None:
         """Nothing is streamed."""

@@ -40,7 +40,9 @@ function patch(parent, children) {
 function draw() {
   patch(byId("cluster"), latest ? view(latest, choices) : []);
   byId("filter").hidden = !latest;
-  byId("whose").textContent = latest ? `${latest.loader} · term ${latest.term} · ${latest.version}` : "";
+  byId("whose").textContent = latest
+    ? `${latest.loader} · term ${latest.term} · ${latest.version}`
+    : "";
   const problems = latest?.problems.length;
   document.title = problems ? `${plural(problems, "problem")} · ringserve` : "ringserve";
 }

@@ -22,14 +22,21 @@ const sum = (rows, read) => rows.reduce((total, row) => total + read(row), 0);
 const keyOf = (row) => `${row.generation} ${row.ring}`;
 const hue = (generation) => HUES[(generation + HUES.length - 1) % HUES.length];
 const chip = (kind, text) => h("span", `chip ${kind}`, text);
-const isDown = (ring) => ["serving", "draining"].includes(ring.state) && !ring.healthy;
+const isInService = (ring) => ["serving", "draining"].includes(ring.state);
+const isDown = (ring) => isInService(ring) && !ring.healthy;
 const isAtFault = (stage) => FAULTS.includes(stage.state);
 
 function view(status, choices) {
   const rings = new Map(status.rings.map((ring) => [keyOf(ring), { ...ring, stages: [] }]));
   for (const stage of status.stages) rings.get(keyOf(stage))?.stages.push(stage);
   const all = [...rings.values()];
-  return [problems(status), figures(status, all), loads(status, all), ringList(all, choices), nodes(status)];
+  return [
+    problems(status),
+    figures(status, all),
+    loads(status, all),
+    ringList(all, choices),
+    nodes(status),
+  ];
 }
 
 function problems({ problems }) {
@@ -41,24 +48,38 @@ function problems({ problems }) {
     { id: "problems", class: problems.every((p) => p.kind === "stage_slow") ? "mild" : "grave" },
     h("h2", {}, plural(problems.length, "problem")),
     h("ul", {}, items.slice(0, MAX_PROBLEMS)),
-    rest.length && h("details", {}, h("summary", {}, `${number(rest.length)} more`), h("ul", {}, rest)),
+    rest.length &&
+      h("details", {}, h("summary", {}, `${number(rest.length)} more`), h("ul", {}, rest)),
   );
 }
 
 function figures(status, rings) {
   const figure = (name, value, of) =>
-    h("div", {}, h("dt", {}, name), h("dd", {}, value, of !== undefined && h("small", {}, ` / ${number(of)}`)));
+    h(
+      "div",
+      {},
+      h("dt", {}, name),
+      h("dd", {}, value, of !== undefined && h("small", {}, ` / ${number(of)}`)),
+    );
   const share = (name, rows, test) => figure(name, number(rows.filter(test).length), rows.length);
   const role = (name) => status.nodes.filter((node) => node.role === name);
   const running = sum(rings, (ring) => ring.running);
+  const inService = rings.filter(isInService); // A reload's new rings are not yet expected to work.
   return h(
     "dl",
     "figures card",
     figure("Sessions running", number(running)),
     figure("Waiting", number(sum(rings, (ring) => ring.waiting))),
-    figure("Token gap", running ? duration(sum(rings, (ring) => ring.lap_s * ring.running) / running) : "–"),
-    share("Rings healthy", rings, (ring) => ring.healthy),
-    share("Stages ready", rings.flatMap((ring) => ring.stages), (stage) => stage.state === "ready"),
+    figure(
+      "Token gap",
+      running ? duration(sum(rings, (ring) => ring.lap_s * ring.running) / running) : "–",
+    ),
+    share("Rings healthy", inService, (ring) => ring.healthy),
+    share(
+      "Stages ready",
+      inService.flatMap((ring) => ring.stages),
+      (stage) => stage.state === "ready",
+    ),
     share("Hosts", role("agent"), (node) => node.connected),
     share("Gateways", role("gateway"), (node) => node.connected),
   );
@@ -66,12 +87,29 @@ function figures(status, rings) {
 
 function loads(status, rings) {
   const live = status.loads.filter((load) => !["retired", "failed"].includes(load.state));
-  const cards = live.map((load) => loadCard(load, rings.filter((r) => r.generation === load.generation)));
+  const cards = live.map((load) =>
+    loadCard(
+      load,
+      rings.filter((r) => r.generation === load.generation),
+    ),
+  );
   return h(
     "section",
     { id: "loads" },
     h("h2", {}, "Generations", status.progress && h("span", "progress", status.progress)),
-    h("div", "loads", cards.length ? cards : h("p", "quiet", "Nothing is loaded. ", h("code", {}, "ringserve load PLAN"), " starts a model.")),
+    h(
+      "div",
+      "loads",
+      cards.length
+        ? cards
+        : h(
+            "p",
+            "quiet",
+            "Nothing is loaded. ",
+            h("code", {}, "ringserve load PLAN"),
+            " starts a model.",
+          ),
+    ),
   );
 }
 
@@ -83,7 +121,12 @@ function loadCard(load, rings) {
   const loaded = placing.filter((stage) => ["ready", "suspended"].includes(stage.state)).length;
   const words = counts.map(([state, count]) => `${plural(count, "ring")} ${state}`);
   if (placing.length) words.push(`${number(loaded)} of ${plural(placing.length, "stage")} loaded`);
-  words.push(plural(sum(rings, (ring) => ring.running), "session"));
+  words.push(
+    plural(
+      sum(rings, (ring) => ring.running),
+      "session",
+    ),
+  );
   return h(
     "article",
     { class: "load card", "--hue": hue(load.generation) },
@@ -93,9 +136,19 @@ function loadCard(load, rings) {
       h("b", {}, `Generation ${load.generation}`),
       chip("own", load.state),
       load.share !== null && chip("own", `canary at ${+(load.share * 100).toFixed(2)}%`),
-      h("span", { class: "quiet", title: load.model }, [load.name, load.reason].filter(Boolean).join(" · ")),
+      h(
+        "span",
+        { class: "quiet", title: load.model },
+        [load.name, load.reason].filter(Boolean).join(" · "),
+      ),
     ),
-    h("div", "meter", counts.map(([state, count]) => h("i", { class: state, "--size": count, "--done": loaded / (placing.length || 1) }))),
+    h(
+      "div",
+      "meter",
+      counts.map(([state, count]) =>
+        h("i", { class: state, "--size": count, "--done": loaded / (placing.length || 1) }),
+      ),
+    ),
     h("p", "quiet", words.join(" · ")),
   );
 }
@@ -107,11 +160,15 @@ function urgency(ring) {
 
 function ringList(rings, { filter, opened }) {
   const matches = (name) => name.toLowerCase().includes(filter);
-  const found = rings.filter((ring) => matches(ring.ring) || ring.stages.some((stage) => matches(stage.host)));
+  const found = rings.filter(
+    (ring) => matches(ring.ring) || ring.stages.some((stage) => matches(stage.host)),
+  );
   // A ring that waits for its turn has nothing to draw, and its generation's card counts it.
   const drawn = found.filter((ring) => ring.stages.length);
   const byName = new Intl.Collator("en", { numeric: true }).compare;
-  drawn.sort((a, b) => urgency(b) - urgency(a) || byName(a.ring, b.ring) || a.generation - b.generation);
+  drawn.sort(
+    (a, b) => urgency(b) - urgency(a) || byName(a.ring, b.ring) || a.generation - b.generation,
+  );
   const few = sum(drawn, (ring) => ring.stages.length) <= FEW_STAGES;
   const cards = drawn.map((ring, index) => {
     const urgent = urgency(ring) > 0 && index < MAX_UNFOLDED && ring.stages.length <= FEW_STAGES;
@@ -121,8 +178,24 @@ function ringList(rings, { filter, opened }) {
   return h(
     "section",
     { id: "rings" },
-    h("h2", {}, "Rings", h("span", "legend", key("busy", "busy share"), key("queued", "queued rows"), key("slow", "slow"), key("fault", "failed or silent"))),
-    h("div", "rings", cards.length ? cards : h("p", "quiet", filter ? "No ring or host has that name." : "None.")),
+    h(
+      "h2",
+      {},
+      "Rings",
+      h(
+        "span",
+        "legend",
+        key("busy", "busy share"),
+        key("queued", "queued rows"),
+        key("slow", "slow"),
+        key("fault", "failed or silent"),
+      ),
+    ),
+    h(
+      "div",
+      "rings",
+      cards.length ? cards : h("p", "quiet", filter ? "No ring or host has that name." : "None."),
+    ),
   );
 }
 
@@ -134,7 +207,9 @@ function ringCard(ring, open, filter) {
   }
   const wide = open || ring.stages.length > 24;
   const fact = (value, name) => h("span", {}, h("b", {}, value), ` ${name}`);
-  const noted = ring.stages.filter((stage) => stage.error || (wide && !open && (stage.slow || isAtFault(stage))));
+  const noted = ring.stages.filter(
+    (stage) => stage.error || (wide && !open && (stage.slow || isAtFault(stage))),
+  );
   return h(
     "article",
     {
@@ -146,19 +221,40 @@ function ringCard(ring, open, filter) {
       { "data-ring": keyOf(ring), "aria-expanded": String(open) },
       h("b", { class: "name", title: ring.ring }, ring.ring),
       chip("own", `${wide ? "generation" : "gen"} ${ring.generation}`),
-      isDown(ring) ? chip("fault", "down") : (wide || ring.state !== "serving") && chip("", ring.state),
+      isDown(ring)
+        ? chip("fault", "down")
+        : (wide || ring.state !== "serving") && chip("", ring.state),
       ring.drained && chip("", "drained"),
       !open && urgency(ring) === 1 && chip("slow", "slow"),
       h(
         "span",
         "facts",
         wide
-          ? [fact(number(ring.running), "running"), fact(number(ring.waiting), "waiting"), fact(duration(ring.lap_s), "token gap"), fact(percent(ring.cache_used), "cache")]
+          ? [
+              fact(number(ring.running), "running"),
+              fact(number(ring.waiting), "waiting"),
+              fact(duration(ring.lap_s), "token gap"),
+              fact(percent(ring.cache_used), "cache"),
+            ]
           : h("span", { title: "Sessions running" }, number(ring.running)),
       ),
     ),
-    h("div", "loop", h("ol", "hosts", hosts.map((stages) => hostBox(stages, open, filter))), open && h("span", "back", "◂ next tokens")),
-    noted.length && h("ul", "notes", noted.slice(0, MAX_NOTES).map((stage) => h("li", {}, describe(stage)))),
+    h(
+      "div",
+      "loop",
+      h(
+        "ol",
+        "hosts",
+        hosts.map((stages) => hostBox(stages, open, filter)),
+      ),
+      open && h("span", "back", "◂ next tokens"),
+    ),
+    noted.length &&
+      h(
+        "ul",
+        "notes",
+        noted.slice(0, MAX_NOTES).map((stage) => h("li", {}, describe(stage))),
+      ),
   );
 }
 
@@ -169,13 +265,21 @@ function hostBox(stages, open, filter) {
     "li",
     { class: `host ${marked ? "marked" : ""}`, "--size": stages.length },
     open && h("h4", { title: host }, h("span", {}, host), index === 0 && h("small", {}, "head")),
-    h("div", "stages", stages.map((stage) => stageCell(stage, open))),
+    h(
+      "div",
+      "stages",
+      stages.map((stage) => stageCell(stage, open)),
+    ),
   );
 }
 
 function describe(stage) {
-  const state = stage.state === "unknown" ? "host silent" : stage.state + (stage.slow ? ", slow" : "");
-  const work = stage.state === "ready" ? `, ${percent(stage.busy)} busy, ${plural(stage.queued_rows, "row")} queued` : "";
+  const state =
+    stage.state === "unknown" ? "host silent" : stage.state + (stage.slow ? ", slow" : "");
+  const work =
+    stage.state === "ready"
+      ? `, ${percent(stage.busy)} busy, ${plural(stage.queued_rows, "row")} queued`
+      : "";
   return `Stage ${stage.index} on ${stage.host}, layers ${stage.layers}: ${state}${work}${stage.error && `. ${stage.error}`}`;
 }
 
@@ -192,20 +296,37 @@ function stageCell(stage, open) {
   return h(
     "div",
     properties,
-    h("span", "layers", h("span", {}, stage.layers.replace("-", "–")), h("small", {}, stage.slow ? "slow" : `#${stage.index}`)),
-    ready ? h("b", {}, percent(stage.busy)) : h("b", "word", stage.state === "unknown" ? "silent" : stage.state),
+    h(
+      "span",
+      "layers",
+      h("span", {}, stage.layers.replace("-", "–")),
+      h("small", {}, stage.slow ? "slow" : `#${stage.index}`),
+    ),
+    ready
+      ? h("b", {}, percent(stage.busy))
+      : h("b", "word", stage.state === "unknown" ? "silent" : stage.state),
     h("span", "queue", ready && `${number(stage.queued_rows)} queued`),
   );
 }
 
 function nodes(status) {
-  const odd = status.nodes.filter((node) => !node.connected || node.drained || node.version !== status.version);
-  const words = (node) =>
-    [!node.connected && "silent", node.drained && "drained", node.connected && node.version !== status.version && `runs ${node.version}`];
+  const odd = status.nodes.filter(
+    (node) => !node.connected || node.drained || node.version !== status.version,
+  );
+  const words = (node) => [
+    !node.connected && "silent",
+    node.drained && "drained",
+    node.connected && node.version !== status.version && `runs ${node.version}`,
+  ];
   return h(
     "section",
     { id: "nodes" },
     odd.length && h("h2", {}, "Nodes that differ"),
-    odd.map((node) => chip(node.connected || node.drained ? "" : "fault", `${node.role} ${node.name}: ${words(node).filter(Boolean).join(", ")}`)),
+    odd.map((node) =>
+      chip(
+        node.connected || node.drained ? "" : "fault",
+        `${node.role} ${node.name}: ${words(node).filter(Boolean).join(", ")}`,
+      ),
+    ),
   );
 }
