@@ -231,15 +231,14 @@ class Answers:
             self.fail(request, error.with_traceback(None))
 
     def _prompt(self, request: Request, generation: Generation) -> Prompt | None:
-        ask, load_id, tokenizer = request.arrival.ask, generation.load.load_id, generation.tokenizer
+        arrival, load_id, tokenizer = request.arrival, generation.load.load_id, generation.tokenizer
         if load_id not in request.prompts and tokenizer:
-            work = ask, tokenizer, generation.context_tokens, request.id
-            if ask.size <= INLINE_SIZE:
+            work = arrival.ask, tokenizer, generation.context_tokens, request.id
+            if arrival.ask.size <= INLINE_SIZE:
                 request.prompts[load_id] = prepare(*work)
             else:
                 request.tokenizing = True
-                who = request.arrival.client, request.arrival.tenant
-                self._out.append(Tokenize(*who, load_id, *work))
+                self._out.append(Tokenize(arrival.client, arrival.tenant, load_id, *work))
         return request.prompts.get(load_id)
 
     def _open(self, request: Request, ring: RingView, prompt: Prompt) -> None:
