@@ -199,6 +199,16 @@ def test_a_load_that_never_told_its_number_explains_only_one_set_of_weights(mode
     assert rules(events) == {(1, "wrong answer")}
 
 
+def test_a_key_may_be_forgotten_with_the_stores_disk_but_an_id_may_not(honest, models):
+    honest = {name: event for name, event in honest.items() if "usage" not in name}
+    by_key = {"resend": answer(models, 16, 2, "c9", key="k")}
+    by_id = {"again": answer(models, 16, 2, "c9", key="c2")}
+    lost = {"lost": Fault(15, 15.5, "old-disk", "loader", "loader")}
+    killed = {"killed": Fault(15, 15.5, "kill", "loader", "loader")}
+    assert rules(honest | by_key | lost) == set()
+    assert rules(honest | by_key | killed) == rules(honest | by_id | lost) == {(4, "two answers")}
+
+
 def test_an_amendment_changes_what_is_planned(honest, models):
     west = (StageProcess(2, "west", 0, "h3", 30),)
     honest["amend"] = LoadCommand(20, 21, models[2], (ring("west", "h3", 4),), 2, True, amends=True)

@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 
@@ -14,6 +15,7 @@ import msgspec
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import backend_named
 from ringserve.backends.stand_in.weights import MODEL_TYPE
+from ringserve.errors import RingserveError
 from ringserve.plan.schema import Plan, Ring
 from ringserve.proof.history import Fault, now
 from ringserve.proof.local import HANG_S, LocalCluster
@@ -21,12 +23,13 @@ from ringserve.proof.mix import Mix
 from ringserve.proof.plans import PlanFile
 from ringserve.proof.schedule import Strike, draw
 from ringserve.proof.trial import Trial
-from ringserve.proof.watch import resources, settle
+from ringserve.proof.watch import resources, settle, usage
 
 SPARE = "drill-spare"
 MODELS = 3
 """A stand-in's reloads go round this many sets of weights. Other models reload their own."""
 RESOURCES_S = 2.0
+AUDIT_S = 5.0
 TENANTS = ("north", "south", "west")
 
 
@@ -72,6 +75,7 @@ class Drill:
         waiting = draw(self._seed, seconds, gap_s, kinds, victims)[::-1]
         self.trial.traffic.start_clients(clients, Mix())
         began_at, sampled_at = now(), 0.0
+        threading.Thread(target=self._audit, daemon=True).start()
         running: list[tuple[Strike, Future[None]]] = []
         pool = ThreadPoolExecutor(64)
         try:
@@ -96,6 +100,17 @@ class Drill:
         # Whatever the faults left, the operator's own plan must load and answer.
         cluster.load(self._first, within_s=self._load_s)
         self.trial.answers(clients)
+
+    def _audit(self) -> None:
+        """Ask for usage in the midst of the faults: the totals, and the latest slowest request."""
+        exchanges, seen = self.trial.traffic.exchanges, 0
+        while not self._stop.wait(AUDIT_S):
+            answered = [each for each in exchanges[seen:] if each.chunks]
+            seen = len(exchanges)
+            slowest = max(answered, key=lambda each: each.ended_at - each.at, default=None)
+            with suppress(RingserveError):  # The loader may be down.
+                usage(self.cluster, slowest.completion if slowest else None)
+                usage(self.cluster)
 
     def _write(self, rings: Sequence[Ring], model: Path, strategy: str) -> PlanFile:
         plan = self._plan

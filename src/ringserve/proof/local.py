@@ -1,13 +1,14 @@
 """A throw-away cluster of real processes, driven only through the public interface."""
 
 import json
+import re
 import shutil
 import signal
 import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from itertools import count
 from pathlib import Path
@@ -160,7 +161,8 @@ class LocalCluster:
         said = json.loads(done.stdout or "{}")
         error = (done.stderr or "failed") if done.returncode else ""
         complete = not error and not {"--no-wait", "--hold"} & set(options)
-        generation, amends = said.get("generation"), "--amend" in options
+        saved = [None, *map(int, re.findall(r"generation (\d+) is saved", done.stderr))]
+        generation, amends = said.get("generation", saved[-1]), "--amend" in options
         command = LoadCommand(
             at, now(), str(plan.model), plan.rings, generation, complete, error, amends
         )
@@ -228,7 +230,7 @@ class LocalCluster:
     def copy_disk(self, which: Node | str) -> Path:
         """Copy a node's state folder as a crash would have left it."""
         node, copy = self.node(which), self.root / f"disk-{next(self._numbers)}"
-        with self.paused(node):
+        with nullcontext() if "kill" in node.faults else self.paused(node):
             shutil.copytree(node.state_dir, copy, ignore=_no_state, ignore_dangling_symlinks=True)
         return copy
 

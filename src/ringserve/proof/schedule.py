@@ -50,13 +50,14 @@ def draw(
         if not deck:
             deck = [kind for kind in kinds for _ in range(KINDS[kind][1])]
             random.shuffle(deck)
-        role = KINDS[deck[-1]][0]
         busy = [each.victim for each in strikes if each.victim and each.at_s + each.lasts_s >= at_s]
-        free = [name for name in victims[role] if name not in busy] if role else [""]
-        if free and len(busy) < AT_ONCE:
-            lasts_s = min(random.choice(LENGTHS_S), seconds - at_s)
-            lasts_s *= deck[-1] != "kill-stage"
-            victim = random.choice(free)
-            strikes.append(Strike(at_s, lasts_s, deck.pop(), victim, random.getrandbits(32)))
+        free = {role: [name for name in victims[role] if name not in busy] for role in victims}
+        free[""] = [""]
+        kind = next((kind for kind in deck if free[KINDS[kind][0]]), None)
+        if kind and len(busy) < AT_ONCE:
+            deck.remove(kind)
+            lasts_s = 0 if kind == "kill-stage" else min(random.choice(LENGTHS_S), seconds - at_s)
+            victim = random.choice(free[KINDS[kind][0]])
+            strikes.append(Strike(at_s, lasts_s, kind, victim, random.getrandbits(32)))
         at_s += random.expovariate(1 / gap_s)
     return strikes

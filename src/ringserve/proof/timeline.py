@@ -1,7 +1,7 @@
 """A history as one SVG picture: faults, generations, latency and resources, against time."""
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from html import escape
 from itertools import pairwise
@@ -41,7 +41,7 @@ def draw(events: Sequence[Event], verdict: Verdict) -> str:
         broken[f"promise {violation.promise}"].append((at, at, RED, violation.explanation))
     picture.lanes("Violations", broken, {})
     picture.lanes("Faults", _fault_lanes(events), FAULT_COLOURS)
-    picture.lanes("Generations with stages", _generation_lanes(events), {"unload": RED})
+    picture.lanes("Generations with stages", _generation_lanes(events), {})
     _draw_requests(picture, exchanges)
     roles = sorted({role for sample in samples for role in sample.memory_bytes})
     memory = {r: [(s.at, s.memory_bytes.get(r, 0) / MIB) for s in samples] for r in roles}
@@ -95,12 +95,14 @@ def _draw_requests(picture: "_Picture", exchanges: Sequence[Exchange]) -> None:
         "longest gap": picture.gather(gaps, max),
     }
     picture.lines("Latency, seconds", latency, logarithmic=True)
+    outcomes = {each.outcome for each in exchanges}
     zeros = [(picture.start + picture.step * (n + 0.5), 0.0) for n in range(BUCKETS)]
     endings: dict[str, Line] = {
         outcome: picture.gather(
             zeros + [(e.ended_at, 1 / picture.step) for e in exchanges if e.outcome == outcome], sum
         )
-        for outcome, _ in Counter(each.outcome for each in exchanges).most_common()
+        for outcome in ("complete", "refused", "hung_up", "error", "broken", "cut", "hung")
+        if outcome in outcomes or outcome not in ("cut", "hung")
     }
     picture.lines("Requests ended a second", endings)
 
@@ -183,8 +185,11 @@ class _Picture:
         for mark in marks:
             self.text(LEFT - 8, y(mark) + 4, f"{mark:,g}", 'text-anchor="end"')
         for name, line in lines.items():
-            points = " ".join(f"{self.x(at)},{y(value):.1f}" for at, value in line)
-            self._parts.append(f'<polyline points="{points}" stroke="{colours[name]}"/>')
+            # Latency has no value while nothing is answered, so it is drawn as dots.
+            moves = (f"{self.x(at)},{y(value):.1f}" for at, value in line)
+            path = "".join(f"M{move}h0" for move in moves) if logarithmic else "M" + "L".join(moves)
+            style = f'stroke="{colours[name]}" stroke-width="{3.5 if logarithmic else 1.3}"'
+            self._parts.append(f'<path d="{path}" {style}/>')
 
     def finish(self) -> str:
         for tick in self._ticks():
@@ -194,7 +199,7 @@ class _Picture:
             [
                 f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {height}" '
                 'font-family="sans-serif" font-size="12">',
-                "<style>.b{font-weight:bold} polyline{fill:none;stroke-width:1.3}</style>",
+                "<style>.b{font-weight:bold} path{fill:none;stroke-linecap:round}</style>",
                 f'<rect width="{WIDTH}" height="{height}" fill="white"/>',
                 *self._parts,
                 "</svg>\n",

@@ -42,7 +42,9 @@ def _find_model(facts: Facts, generation: int, exchange: Exchange) -> str | None
     """Settle the weights of a generation whose `load` never told its number."""
     for load in facts.loads:
         began = load.at <= exchange.ended_at + facts.slack.skew_s
-        if load.generation is None and began and not _difference(facts, load.model, exchange):
+        # A store that forgets a load makes its command save it again, under another number.
+        untold = load.generation is None or facts.store_lost(load.at, load.ended_at)
+        if untold and began and not _difference(facts, load.model, exchange):
             if len(exchange.text) > 12:  # Less could match other weights by chance.
                 facts.models[generation] = load.model
             return load.model

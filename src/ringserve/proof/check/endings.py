@@ -27,6 +27,11 @@ def check(facts: Facts, verdict: Verdict) -> None:
             continue
         first = answered[0]
         for resend in answered[1:]:
+            if first.key and facts.store_lost(first.at, resend.ended_at):
+                # A stated limit: only the store knows a key's generation.
+                verdict.evidence[4]["keys lost with the store's disk"] += 1
+                first = resend
+                continue
             verdict.evidence[4]["answered resends"] += 1
             if resend.body != first.body:
                 why = "a key was answered for two different bodies"
@@ -34,6 +39,7 @@ def check(facts: Facts, verdict: Verdict) -> None:
             elif (resend.completion, resend.generation) != (first.completion, first.generation):
                 why = "a resend got another id or generation"
                 verdict.convict(4, "two answers", why, first, resend)
+        first = answered[0]
         if (owner := owners.setdefault(first.chunks[0].completion, first)) is not first:
             verdict.convict(4, "shared id", "two requests got one completion id", owner, first)
 

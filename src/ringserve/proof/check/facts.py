@@ -39,6 +39,11 @@ class Facts:
         self.loads = self.all(LoadCommand)
         self.unloads = self.all(UnloadCommand)
         self.faults = self.all(Fault)
+        self.store_losses = [
+            fault
+            for fault in self.faults
+            if fault.role in ("loader", "store") and fault.kind in ("wipe", "old-disk")
+        ]
         self.lists = self.all(Processes)
         self.first_load: dict[int, LoadCommand] = {}
         for load in self.loads:
@@ -70,6 +75,10 @@ class Facts:
     def retired_at(self, generation: int) -> float:
         command = self.retirement(generation)
         return command.ended_at + self.slack.skew_s if command else math.inf
+
+    def store_lost(self, start: float, end: float) -> bool:
+        """Whether the store's only disk was lost, or replaced by an old copy, within the span."""
+        return any(fault.at <= end and start <= fault.ended_at for fault in self.store_losses)
 
     def faults_during(self, start: float, end: float) -> list[Fault]:
         """The faults that were in force at some time in the span, or had only just been healed."""

@@ -68,7 +68,7 @@ def _check_report(
     shares = [share for share in shares if share.request[0].at < report.ended_at + skew_s]
     ended = [s for s in shares if max(e.ended_at for e in s.request) + skew_s < report.at]
     if not report.complete:
-        ended = _on_some_disk(facts, generation, ended) if _at_rest(facts, report) else []
+        ended = _on_some_disk(facts, report, generation, ended) if _at_rest(facts, report) else []
     least = sum(share.least for share in ended)
     repeats = any(each.repeated_rows for each in report.stages if each.generation == generation)
     most = sum(share.most if repeats else share.most_in_one_attempt for share in shares)
@@ -97,7 +97,9 @@ def _at_rest(facts: Facts, report: UsageReport) -> bool:
     )
 
 
-def _on_some_disk(facts: Facts, generation: int, shares: list[_Share]) -> list[_Share]:
+def _on_some_disk(
+    facts: Facts, report: UsageReport, generation: int, shares: list[_Share]
+) -> list[_Share]:
     """The requests whose rows even a report that may lack some must have.
 
     Every host of a ring records a delivered token's rows, so only the loss of all their disks, or
@@ -105,13 +107,13 @@ def _on_some_disk(facts: Facts, generation: int, shares: list[_Share]) -> list[_
     """
     load = facts.first_load.get(generation)
     losses = [fault for fault in facts.faults if fault.kind in DISK_LOSSES]
-    ledger_lost_at = max((f.ended_at for f in losses if f.role in ("loader", "store")), default=0)
 
     def kept(share: _Share) -> bool:
         start, end = share.request[0].at, share.request[-1].ended_at + REPORTED_S
         lost = {fault.name for fault in losses if fault.at < end and fault.ended_at > start}
         rings = load.rings if load else ()
-        return start > ledger_lost_at and not any(lost.issuperset(ring.hosts) for ring in rings)
+        everywhere = any(lost.issuperset(ring.hosts) for ring in rings)
+        return not everywhere and not facts.store_lost(start, report.ended_at)
 
     return [share for share in shares if kept(share)]
 

@@ -1,0 +1,186 @@
+"""Promises 3 and 5 when a node comes back with an old disk, or with none."""
+
+import time
+
+import pytest
+
+from ringserve.proof.check.usage import rows_by_layer
+from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
+from ringserve.proof.watch import settle, usage
+from tests.faults.scenario import BRISK, COUNTABLE, EAST, KEYLESS, WEST, completion
+
+
+def reload(cluster, seed, *rings, **tables):
+    plan = cluster.plan(*rings or [EAST], model=cluster.model(seed), stand_in=BRISK, **tables)
+    return cluster.load(plan).generation
+
+
+def generations_since(run, at):
+    return {s.generation for each in run.process_lists() if each.at > at for s in each.stages}
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+@pytest.mark.parametrize("node", ["h1", "h2", "gw1"])
+def test_a_node_with_a_bad_disk_catches_up_before_it_serves(cluster, start, node, disk):
+    run = start(cluster.plan(EAST, stand_in=BRISK), "--gateways", 2)
+    run.load_up(30, KEYLESS)
+    old_disk = cluster.copy_disk(node) if disk == "old" else None
+    reload(cluster, 2)
+    run.answers(generation=2)
+    wait_for(lambda: not run.stages(1), "the old stages to go")
+    cluster.kill("loader")
+    cluster.wipe(node, old_disk)
+    cluster.restart(node)
+    wiped_at = cluster.history[-1].at
+    time.sleep(4)
+    assert run.stages(host=node) == [] and run.health(0) == 503
+    cluster.restart("loader")
+    run.answers(generation=2)
+    run.judge(may_fail=["broken", "no_ring"])
+    assert generations_since(run, wiped_at) == {2}
+
+
+@pytest.mark.parametrize("journal", ["old", "lost"])
+def test_a_journal_that_forgot_reuses_and_revives_nothing(cluster, start, journal):
+    run = start(cluster.plan(EAST, stand_in=BRISK), "--spare-hosts", "h9")
+    run.load_up(30, KEYLESS)
+    old_disk = cluster.copy_disk("loader") if journal == "old" else None
+    reload(cluster, 2)
+    moved = ring("east", "h1 h9 h3", 12)
+    assert reload(cluster, 3, moved) == 3
+    wait_for(lambda: len(cluster.stages()) == 3, "the old stages to go")
+    stages = cluster.stages()
+    cluster.wipe("loader", old_disk)
+    cluster.restart("loader")
+    forgot_at = cluster.history[-1].at
+    if journal == "lost":
+        refusal = cluster.run(*cluster.node("loader").argv[4:], check=False)
+        assert refusal.returncode and "recover" in refusal.stderr
+        cluster.kill("loader")
+        cluster.run("recover", "--state-dir", cluster.node("loader").state_dir)
+        cluster.restart("loader")
+    settle(cluster)
+    assert cluster.stages() == stages
+    run.answers(generation=3)
+    newest = reload(cluster, 4)
+    assert newest > 3
+    run.answers(generation=newest)
+    run.judge()
+    assert generations_since(run, forgot_at) == {3, newest}
+
+
+def test_an_old_journal_does_not_revive_what_a_paused_host_still_holds(cluster, start):
+    """The loader and one host agree on the past. The other hosts know better."""
+    run = start(cluster.plan(EAST, stand_in=BRISK), "--spare-hosts", "h9")
+    run.load_up(30, KEYLESS)
+    old_disk = cluster.copy_disk("loader")
+    cluster.pause("h2")
+    time.sleep(4)
+    reload(cluster, 2, ring("east", "h1 h9 h3", 12), reload={"drain_s": 1})
+    cluster.wipe("loader", old_disk)
+    for node in ("h1", "h3", "h9", "gw1"):
+        cluster.pause(node)
+    cluster.resume("h2")
+    cluster.restart("loader")
+    time.sleep(8)
+    for node in ("h1", "h3", "h9", "gw1"):
+        cluster.resume(node)
+    run.answers(generation=2)
+    run.judge(may_fail=["generation_retired"])
+    assert {stage.generation for stage in cluster.stages()} == {2}
+
+
+def test_an_unload_survives_an_old_journal(cluster, start):
+    run = start(cluster.plan(EAST, stand_in=BRISK))
+    assert run.ask(completion()).outcome == "complete"
+    old_disk = cluster.copy_disk("loader")
+    unloaded_at = cluster.unload(1).ended_at
+    cluster.wipe("loader", old_disk)
+    cluster.restart("loader")
+    run.judge()
+    assert generations_since(run, unloaded_at) == set()
+    assert reload(cluster, 1) > 1
+
+
+@pytest.mark.parametrize("host", ["h1", "h2", "h3"], ids=["head", "middle", "last"])
+def test_rows_that_a_lost_disk_had_passed_on_are_still_counted(cluster, start, host):
+    run = start(cluster.plan(EAST, WEST, stand_in=BRISK))
+    cluster.kill("loader")  # So that the disk holds the only record of its rows.
+    run.load_up(40, COUNTABLE)
+    run.answers(60)
+    cluster.wipe(host)
+    cluster.restart("loader")
+    cluster.restart(host)
+    run.answers()
+    run.judge()
+    assert not run.assert_exact_usage().complete, "it cannot know that it has every repeat"
+
+
+def test_usage_outlives_a_loader_outage_and_the_deaths_within_it(cluster, start):
+    run = start(cluster.plan(EAST, WEST, stand_in=BRISK))
+    run.load_up(40, COUNTABLE)
+    usage(cluster)
+    cluster.kill("loader")
+    run.answers(40)
+    cluster.signal_stage(run.stages(1, "h1")[1])
+    cluster.kill("h3", whole_host=True)
+    run.answers(40)
+    cluster.restart("h3")
+    cluster.restart("loader")
+    run.answers()
+    run.judge()
+    assert run.assert_exact_usage().complete
+
+
+def test_repeated_and_reordered_reports_change_no_count(cluster, start):
+    """An old disk reports closed sessions again, and open ones as they were long before."""
+    run = start(cluster.plan(EAST, stand_in=BRISK))
+    cluster.kill("loader")
+    run.load_up(40, COUNTABLE)
+    run.answers(40)
+    disks = {host: cluster.copy_disk(host) for host in ("h1", "h2", "h3")}
+    cluster.restart("loader")
+    run.answers(40)
+    run.judge()
+    before = run.assert_exact_usage()
+    for host, disk in disks.items():
+        cluster.wipe(host, disk)
+        cluster.restart(host)
+    run.judge()
+    assert usage(cluster).stages == before.stages
+
+
+def test_a_late_report_is_booked_to_its_retired_generation(cluster, start):
+    run = start(cluster.plan(EAST, stand_in=BRISK), "--spare-hosts", "h9")
+    cluster.kill("loader")
+    run.load_up(30, COUNTABLE)
+    run.answers(60)
+    run.traffic.finish()
+    cluster.kill("h2", whole_host=True)
+    cluster.restart("loader")
+    newer = reload(cluster, 2, ring("east", "h1 h9", 12))
+    run.load_up(30, COUNTABLE)
+    run.answers(generation=newer)
+    assert not usage(cluster).complete
+    cluster.restart("h2")
+    run.judge()
+    report = run.assert_exact_usage(1)
+    assert report.complete and rows_by_layer(report, 1)[6] > 0
+    run.assert_exact_usage(newer)
+
+
+@pytest.mark.parametrize("ledger", ["old", "lost"])
+def test_a_ledger_that_forgot_says_that_it_may_lack_rows(cluster, start, ledger):
+    run = start(cluster.plan(EAST, stand_in=BRISK))
+    old_disk = cluster.copy_disk("loader")
+    if ledger == "lost":
+        for path in old_disk.glob("ledger*"):
+            path.unlink()
+    run.load_up(30, COUNTABLE)
+    run.answers(60)
+    run.judge()
+    cluster.wipe("loader", old_disk)
+    cluster.restart("loader")
+    run.judge()
+    assert not usage(cluster).complete

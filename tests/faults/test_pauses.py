@@ -1,0 +1,182 @@
+"""Promise 2: a host that wakes from a pause does nothing with what it held."""
+
+import signal
+import time
+
+import pytest
+
+from ringserve.proof.history import now
+from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
+from ringserve.usage.record import Mapping
+from tests.faults.scenario import (
+    BRISK,
+    COUNTABLE,
+    EAST,
+    LEISURELY,
+    ONCE,
+    STREAMS,
+    WEST,
+    completion,
+    in_background,
+)
+
+PAUSE_S = 20
+# An orthogonal array: each pair of choices appears together.
+CASES = [
+    ("inside", "head", 1, "overlap", "short"),
+    ("inside", "head", 2, "swap", "long"),
+    ("inside", "middle", 1, "swap", "short"),
+    ("inside", "middle", 2, "overlap", "long"),
+    ("outside", "head", 1, "overlap", "long"),
+    ("outside", "head", 2, "swap", "short"),
+    ("outside", "middle", 1, "swap", "long"),
+    ("outside", "middle", 2, "overlap", "short"),
+]
+
+
+class Records:
+    """The files in which a host's stages note each batch, readable even after they are deleted."""
+
+    def __init__(self, node):
+        self._mappings = [Mapping(path) for path in node.state_dir.rglob("*.record")]
+        assert self._mappings
+
+    def marks(self):
+        return [mapping.marks.tobytes() for mapping in self._mappings]
+
+    def wait_until_still(self):
+        def still():
+            before = self.marks()
+            time.sleep(0.25)
+            return self.marks() == before
+
+        wait_for(still, "the stages to run out of batches")
+
+
+def pause_with_batches_waiting(run, victim):
+    """Catch the host's stages between two batches, with the whole ring's work queued for them."""
+    cluster, records = run.cluster, Records(run.cluster.node(victim))
+    with cluster.paused("h3"):
+        records.wait_until_still()
+        stages = run.stages(1, victim)
+        for stage in stages:
+            cluster.signal_stage(stage, signal.SIGSTOP)
+    time.sleep(0.4)
+    cluster.pause(victim)
+    return stages, records
+
+
+@pytest.mark.parametrize(("new_plan", "host", "rings", "strategy", "drain"), CASES)
+def test_a_host_paused_across_a_reload_starts_no_batch(
+    cluster, start, record_property, new_plan, host, rings, strategy, drain
+):
+    victim = {"head": "h1", "middle": "h2"}[host]
+    reload = {"strategy": strategy, "drain_s": {"short": 4, "long": 60}[drain]}
+    tables = {"stand_in": LEISURELY, "reload": reload}
+    run = start(cluster.plan(*(EAST, WEST)[:rings], **tables), "--spare-hosts", "h9")
+    east = ring("east", "h1 h1 h2 h3".replace(victim, "h9"), 12) if new_plan == "outside" else EAST
+    new = cluster.plan(*(east, WEST)[:rings], model=cluster.model(2), **tables)
+    run.traffic.start_clients(440, STREAMS)
+    run.streams(400)
+
+    stages, records = pause_with_batches_waiting(run, victim)
+    paused_at, marks = now(), records.marks()
+    assert len(run.traffic.calls) >= 400
+    loading = in_background(cluster.load, new, within_s=300)
+    time.sleep(PAUSE_S)
+    # With one ring and time to spare, the old answers are worth waiting for.
+    if new_plan == "outside" and (drain == "short" or rings == 2):
+        assert loading.result().complete
+    live = {(r["generation"], r["ring"]) for r in cluster.json("status")["rings"]}
+    retired = (1, "east") not in live
+    assert retired or not loading.done()
+    current = run.stages(2)
+
+    for stage in stages:
+        cluster.signal_stage(stage, signal.SIGCONT)
+    time.sleep(1)
+    assert records.marks() == marks, "a stage with no lease ran a batch"
+    cluster.resume(victim)
+    woke_at = now()
+    if retired:
+        wait_for(lambda: not run.stages(1, victim), "the old stages to stop")
+        record_property("seconds to stop (aim 1)", round(now() - woke_at, 2))
+        assert records.marks() == marks, "a retired stage ran a batch"
+
+    assert loading.result().generation == 2
+    run.answers(50, generation=2)
+    one_ring_swaps = (rings, strategy) == (1, "swap")
+    cut_short = ["generation_retired"] if drain == "short" else []
+    run.judge(may_fail=cut_short + ["no_ring"] * one_ring_swaps)
+    assert set(current) <= set(cluster.stages())
+    assert len(run.across(paused_at)) >= 300
+
+
+@pytest.mark.parametrize("victim", ["h1", "h2"], ids=["head", "middle"])
+def test_on_one_ring_a_pause_costs_only_its_own_length(cluster, start, record_property, victim):
+    run = start(cluster.plan(EAST, stand_in=BRISK))
+    run.load_up(40, ONCE)
+    stages = cluster.stages()
+    with cluster.paused(victim):
+        paused_at = now()
+        time.sleep(PAUSE_S)
+        assert run.health() == 503
+    woke_at = now()
+    run.answers()
+    run.judge()
+    assert cluster.stages() == stages
+    assert not any(stage.repeated_rows for stage in run.assert_exact_usage().stages)
+    resumed = [next(c.at for c in e.chunks if c.at > woke_at) for e in run.across(paused_at + 5)]
+    record_property("seconds until every stream ran again", round(max(resumed) - woke_at, 2))
+
+
+def test_with_no_loader_a_woken_host_learns_of_retirement_from_its_peers(
+    cluster, start, record_property
+):
+    tables = {"stand_in": BRISK, "reload": {"drain_s": 1}}
+    run = start(cluster.plan(EAST, **tables), "--spare-hosts", "h9")
+    run.load_up(30, COUNTABLE)
+    cluster.pause("h2")
+    time.sleep(5)  # The loader gives the link up, so no news waits in it.
+    cluster.load(cluster.plan(ring("east", "h1 h1 h9 h3", 12), model=cluster.model(2), **tables))
+    cluster.kill("loader")
+    assert len(run.stages(1, "h2")) == 1
+    cluster.resume("h2")
+    woke_at = now()
+    wait_for(lambda: not run.stages(1), "the old stage to stop")
+    record_property("seconds to stop (aim 1)", round(now() - woke_at, 2))
+    run.answers(generation=2)
+    cluster.restart("loader")
+    run.judge(may_fail=["generation_retired"])
+
+
+def test_a_hung_stage_is_restarted_and_its_streams_resume(cluster, start):
+    run = start(cluster.plan(EAST, stand_in=BRISK, limits={"hung_s": 3}))
+    run.load_up(30, COUNTABLE)
+    (hung,) = run.stages(1, "h2")
+    cluster.signal_stage(hung, signal.SIGSTOP)
+    hung_at = now()
+    wait_for(lambda: hung not in cluster.stages(), "the hung stage to be killed")
+    run.answers()
+    run.judge()
+    assert run.across(hung_at + 1)
+    run.assert_exact_usage()
+
+
+def test_a_stage_that_stalls_in_mid_batch_for_longer_than_a_lease_just_carries_on(cluster, start):
+    """Its agent withholds laps while it is overdue, and without a lease it holds its output."""
+    run = start(cluster.plan(ring("east", "h1 h2 h3", [1, 94, 1]), stand_in={"batch_ms": 1}))
+    stream = run.send(completion(answer=60))
+    run.streams(1)
+    stages = cluster.stages()
+    for _ in range(2):  # It is in mid-batch for 98% of the time.
+        time.sleep(0.25)
+        cluster.signal_stage(stages[1], signal.SIGSTOP)
+        wait_for(lambda: cluster.json("status")["stages"][1]["state"] == "hung", "it to be named")
+        time.sleep(3)
+        cluster.signal_stage(stages[1], signal.SIGCONT)
+        wait_for(lambda: run.health() == 200, "the ring to answer again")
+        assert cluster.stages() == stages
+    assert stream.result().outcome == "complete"
+    run.judge()
