@@ -20,9 +20,8 @@ if len(convoys):
     print(f"period {np.median(np.diff(convoys[:, 0])) * 1000:.0f}", end=" ")
     print("cars {:.1f} rows {:.0f}/{:.0f} pressure {:.1f}".format(*counts), end=" ")
     print(
-        "ms: plan {:.0f} hops {:.1f} slip {:.1f} handover {:.1f} fixed {:.1f} 200 rows {:.1f}".format(
-            *times
-        )
+        "ms: plan {:.0f} hops {:.1f} slip {:.1f} handover {:.1f}"
+        " fixed {:.1f} 200 rows {:.1f}".format(*times)
     )
 left = {(turn[0] + 1, *turn[1:4]): turn[7] for turn in turns}
 for lane, name in enumerate(("express", "bulk")):
@@ -30,7 +29,8 @@ for lane, name in enumerate(("express", "bulk")):
     hops = [hop for turn in own if (hop := turn[5] - left.get(tuple(turn[:4]), turn[5])) > 0]
     if hops:
         print(
-            f"{name} {len(own) / (turns[:, 0].max() + 1) / (end - begin):.1f}/s of {own[:, 4].mean():.0f},"
+            f"{name} {len(own) / (turns[:, 0].max() + 1) / (end - begin):.1f}/s"
+            f" of {own[:, 4].mean():.0f},"
             f" hop {np.mean(hops) * 1000:.1f} wait {(own[:, 6] - own[:, 5]).mean() * 1000:.1f}",
             end="; ",
         )

@@ -64,7 +64,8 @@ class Pace:
         """The most rows in a car."""
         self.period_s = self.period_of(self.rows)
         transit_s = limits.first_token_s * TRANSIT_SHARE * min(stretch, 2)
-        self.bulk_turns = math.ceil(depth / max(transit_s / self.period_s - 0.5, 0.01) - 0.2)
+        periods = max(transit_s / self.period_s - 0.5, 0.01)
+        self.bulk_turns = max(1, math.ceil(depth / periods - 0.2))
         self.transit_s = {
             Lane.EXPRESS: self.period_s,
             Lane.BULK: depth / self.bulk_turns * self.period_s,
