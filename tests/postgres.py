@@ -7,7 +7,6 @@ import os
 import pwd
 import shutil
 import signal
-import socket
 import subprocess
 import tempfile
 from contextlib import contextmanager, suppress
@@ -18,6 +17,7 @@ import psutil
 import psycopg
 import pytest
 
+from ringserve.cli.local.ports import reserve
 from ringserve.proof.local import wait_for
 
 
@@ -26,11 +26,6 @@ def _binaries():
     if not found[-1]:
         pytest.skip("PostgreSQL's server is not installed (Debian: apt install postgresql)")
     return Path(found[-1]).parent
-
-
-def _free_port():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return probe.getsockname()[1]
 
 
 class Postgres:
@@ -45,7 +40,8 @@ class Postgres:
             self._user = {"user": user.pw_uid, "group": user.pw_gid, "extra_groups": []}
         self._names = count(1)
         self._server = None
-        self.port = _free_port()
+        self._reservation = reserve(0)
+        self.port = self._reservation.getsockname()[1]
         if replica_of:
             source = replica_of.url("postgres")
             self._run("pg_basebackup", "-D", "data", "-R", "-N", "-c", "fast", "-d", source)
@@ -111,6 +107,7 @@ class Postgres:
 
     def close(self):
         self.crash()
+        self._reservation.close()
         shutil.rmtree(self._root)
 
 

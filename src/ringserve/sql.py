@@ -97,7 +97,7 @@ class Database:
         try:
             import psycopg
         except ImportError as error:
-            raise RingserveError("PostgreSQL needs `pip install 'ringserve[postgres]'`") from error
+            raise RingserveError("for PostgreSQL, install ringserve's postgres extra") from error
         self._errors = (psycopg.Error, OSError)
         try:
             psycopg.conninfo.conninfo_to_dict(self._url or "")

@@ -65,6 +65,7 @@ def test_an_added_ring_that_fails_harms_nothing_and_can_be_taken_out(world):
         (op.Unload(1, if_generation=5), "nothing was changed"),
         (op.Save(9, replace(plan("b"), rings=()), PIN), "a plan needs rings"),
         (op.Amend(replace(plan("a"), limits=Limits(cache_rows=64)), PIN), "cache_rows"),
+        (op.Amend(replace(plan("a"), limits=Limits(context_tokens=9)), PIN), "context_tokens"),
         (op.Unload(0), "a number from 1"),
         (op.Abort(1), "is not held"),
         (op.Share(1, 0.5), "is not held"),

@@ -145,6 +145,8 @@ def amend(review: Review, request: operator.Amend) -> Saved:
         ("model name", plan.name, old.plan.name),
         ("back end's settings", plan.settings, old.plan.settings),
         ("weights", request.pin, old.pin),
+        # An answer may run to the end of the context, and a resend must end at the same place.
+        ("context_tokens", plan.limits.context_tokens, old.plan.limits.context_tokens),
         ("cache_rows of running stages", plan.limits.cache_rows, old.plan.limits.cache_rows),
     )
     for what, new, current in fixed:
