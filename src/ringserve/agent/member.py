@@ -262,7 +262,8 @@ class Member:
             case Ready():
                 worker.life, worker.error, worker.bad_model = "ready", "", False
             case Held():
-                worker.phase = "held"
+                # Were it still overdue, no lap could bring the lease that it waits for.
+                worker.phase, worker.turn_s = "held", 0
             case NotStarted():
                 worker.phase = "free"
                 if not self._in_epoch(worker.turn[0]):
