@@ -26,42 +26,36 @@ batches = st.builds(
 )
 
 
-def sealed(batch, body):
-    frame = memoryview(bytearray(HEADER_BYTES) + body)
-    frames.seal(batch, frame)
-    return frame[:HEADER_BYTES], frame[HEADER_BYTES:]
+def sealed(batch):
+    header = memoryview(bytearray(HEADER_BYTES))
+    frames.seal(batch, header)
+    return header
 
 
-@given(batches, st.binary(min_size=1))
-def test_a_frame_arrives_as_it_was_sent(batch, body):
-    header, rest = sealed(batch, body)
-    assert msgspec.structs.astuple(frames.parse(header)) == msgspec.structs.astuple(batch)
-    frames.verify(header, rest)
-    assert header != frames.KEEPALIVE
+@given(batches)
+def test_a_header_arrives_as_it_was_sent(batch):
+    assert msgspec.structs.astuple(frames.parse(sealed(batch))) == msgspec.structs.astuple(batch)
+    assert sealed(batch) != frames.KEEPALIVE
 
 
-@given(batches, st.binary(min_size=1), st.data())
-def test_a_flipped_bit_is_refused_or_was_padding(batch, body, data):
-    header, rest = sealed(batch, body)
-    whole = header.obj
-    whole[data.draw(st.integers(0, len(whole) - 1))] ^= 1 << data.draw(st.integers(0, 7))
+@given(batches, st.dictionaries(st.integers(0, 120), st.integers(0, 255), min_size=1))
+def test_a_garbled_header_is_refused_or_fits_its_buffer(batch, changes):
+    header = sealed(batch)
+    for offset, value in changes.items():
+        header[offset] = value
     with contextlib.suppress(LinkError):
-        parsed = frames.parse(header)
-        frames.verify(header, rest)
-        assert msgspec.structs.astuple(parsed) == msgspec.structs.astuple(batch)
-        assert rest == body
+        assert 0 < frames.parse(header).rows <= MAX_BATCH_ROWS
 
 
 @given(st.binary(min_size=HEADER_BYTES, max_size=HEADER_BYTES))
 def test_noise_is_refused(noise):
     with pytest.raises(LinkError):
         frames.parse(memoryview(noise))
-        frames.verify(memoryview(noise), memoryview(b"rows"))
 
 
 @pytest.mark.parametrize("rows", [0, -1, MAX_BATCH_ROWS + 1, 2**40])
 def test_a_frame_that_would_overrun_its_buffer_is_refused(rows):
-    header, _ = sealed(Batch(RingId(1, 1, "east"), 1, Lane.BULK, 0, rows), b"x")
+    header = sealed(Batch(RingId(1, 1, "east"), 1, Lane.BULK, 0, rows))
     with pytest.raises(LinkError, match="limit"):
         frames.parse(header)
 

@@ -1,9 +1,9 @@
 """The links that carry rows between hosts, each end on a thread of its own.
 
-Threads only copy and checksum, which they do without the interpreter lock. They tell the event loop
-what happened, and decide nothing. A link starts as mutual TLS, and drops the encryption only if
-both ends see that it never leaves the machine. Nothing is ever sent twice: when a link breaks, the
-ring's epoch ends.
+Threads only copy, which they do without the interpreter lock. They tell the event loop what
+happened, and decide nothing. A link starts as mutual TLS, and drops the encryption only if both
+ends see that it is one connection inside one kernel. Nothing is ever sent twice: when a link
+breaks, the ring's epoch ends.
 """
 
 import logging
@@ -37,13 +37,15 @@ from ringserve.protocol.ring import Batch, Route
 from ringserve.stage.arena import HEADER_BYTES
 
 KEEPALIVE_S = 1.0
+Address = tuple[str, int]
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 
 class Offer(msgspec.Struct, frozen=True, tag=True):
     route: Route
-    same_machine: bool
+    ends: tuple[Address, Address]
+    """The dialler's and the listener's address, as the dialler sees them."""
 
 
 class Accepted(msgspec.Struct, frozen=True, tag=True):
@@ -134,7 +136,7 @@ class Sender(_End):
         tune(plain)
         plain.sendall(ROWS)
         sock = self._secure(plain, server=False)
-        offer = Offer(self._route, _same_machine(sock))
+        offer = Offer(self._route, (sock.getsockname()[:2], sock.getpeername()[:2]))
         sock.sendall(frame(self._identity.hello("rows")) + frame(offer))
         peer = self._identity.check(_read(sock, GREETING), sock.getpeercert(), dialled="rows")
         if peer.name != self.host:
@@ -143,7 +145,7 @@ class Sender(_End):
         if isinstance(reply, Refused):
             self._events.refused(reply)
             return None
-        return _settle(sock, offer.same_machine and reply.same_machine)
+        return _settle(sock, reply.same_machine and _is_local(offer.ends))
 
     def _pump(self, sock: socket.socket) -> None:
         while not self._closed.is_set():
@@ -178,7 +180,9 @@ class Receiver(_End):
             if isinstance(leg, Refused):
                 sock.sendall(frame(leg))
                 return
-            same_machine = offer.same_machine and _same_machine(sock)
+            # A proxy or a tunnel would show each end other ports, and may lead anywhere.
+            ends = sock.getpeername()[:2], sock.getsockname()[:2]
+            same_machine = ends == offer.ends and _is_local(ends)
             sock.sendall(frame(Accepted(same_machine)))
             flags = socket.MSG_WAITALL if same_machine else 0  # TLS takes no flags.
             self._pump(_settle(sock, same_machine), offer.route, leg, flags)
@@ -200,17 +204,15 @@ class Receiver(_End):
             batch = frames.parse(header)
             batch.buffer = leg.take(batch.rows)
             try:
-                body = leg.arena.frame(batch.buffer, batch.rows)[HEADER_BYTES:]
-                _fill(sock, body, flags)
-                frames.verify(header, body)
+                _fill(sock, leg.arena.frame(batch.buffer, batch.rows)[HEADER_BYTES:], flags)
             except BaseException:
                 leg.free(batch.buffer)
                 raise
             self._events.arrived(self, route, leg, batch)
 
 
-def _same_machine(sock: socket.socket) -> bool:
-    return bool(sock.getsockname()[0] == sock.getpeername()[0])
+def _is_local(ends: tuple[Address, Address]) -> bool:
+    return ends[0][0] == ends[1][0]
 
 
 def _settle(sock: ssl.SSLSocket, same_machine: bool) -> socket.socket:

@@ -16,6 +16,14 @@
 #define FOR_EACH_PROCESSOR
 #endif
 
+/* Another core wrote the rows last. Claiming the next one early, for writing, hides that wait. */
+#define STRIDE_LANES 256
+#ifdef __x86_64__
+#define CLAIM(address) __asm__("prefetchw %0" : : "m"(*(address)))
+#else
+#define CLAIM(address) __builtin_prefetch(address, 1)
+#endif
+
 typedef struct {
     Py_ssize_t entry_bytes, position, token, slot, previous, block_rows;
 } Layout;
@@ -30,11 +38,15 @@ static uint32_t field(const char *entry, Py_ssize_t offset) {
 FOR_EACH_PROCESSOR
 static void run_row(const void *input, uint32_t add, uint32_t mask, void *output,
                     const uint32_t *restrict weights, Py_ssize_t layers, const uint32_t *before,
-                    uint32_t *after) {
+                    uint32_t *after, const char *next) {
     typedef uint32_t Loose __attribute__((aligned(1)));
     _Alignas(64) uint32_t x[LANES];
-    for (int lane = 0; lane < LANES; lane++)
-        x[lane] = ((const Loose *)input)[lane] + add;
+    for (int first = 0; first < LANES; first += STRIDE_LANES) {
+        for (int line = 0; line < 4 * STRIDE_LANES; line += 64)
+            CLAIM(next + 4 * first + line);
+        for (int lane = first; lane < first + STRIDE_LANES; lane++)
+            x[lane] = ((const Loose *)input)[lane] + add;
+    }
     for (Py_ssize_t layer = 0; layer < layers; layer++, weights += LANES) {
         uint32_t sums[4] = {0};
         for (int lane = 0; lane < LANES / 4; lane++)
@@ -63,7 +75,7 @@ static void run_rows(Layout at, const char *table, char *rows, Py_ssize_t count,
             run_row(embed ? embed : row, embed ? position : 0, embed ? field(entry, at.token) : 0,
                     row, weights + first * LANES, group,
                     position ? memory + source * layers + first : NULL,
-                    memory + target * layers + first);
+                    memory + target * layers + first, index + 1 < count ? row + ROW_BYTES : row);
         }
     }
 }
