@@ -13,7 +13,7 @@ import msgspec
 from ringserve.errors import RingserveError
 from ringserve.protocol.handshake import LENGTH, frame
 from ringserve.stage.messages import Failed, Inspect, Launch, StageMessage
-from ringserve.stage.spawner import PID
+from ringserve.stage.spawner import ENDED, NEWS, NOT_BORN
 
 _MESSAGE = msgspec.msgpack.Decoder(StageMessage)
 _READ_BYTES = 1 << 16
@@ -49,7 +49,6 @@ class Child:
     def born(self, pid: int, pidfd: int) -> None:
         self._pidfd = pidfd
         self._loop.add_reader(self._channel.fileno(), self._read)
-        self._loop.add_reader(pidfd, self._ended, pidfd)
         self._spawned(pid)
         if self._doomed:
             self.kill()
@@ -80,14 +79,18 @@ class Child:
             self._said(message)
         return True
 
-    def _ended(self, pidfd: int) -> None:
+    def ended(self, status: int) -> None:
         while self._read():  # Its last words say why.
             pass
         self._loop.remove_reader(self._channel.fileno())
-        self._loop.remove_reader(pidfd)
         self._channel.close()
-        os.close(pidfd)
-        self._pidfd = None
+        if self._pidfd is not None:
+            os.close(self._pidfd)
+            self._pidfd = None
+        if status < 0 and not self._doomed:
+            self._said(Failed(f"killed by signal {-status} ({signal.strsignal(-status)})"))
+        elif status > 0:
+            self._said(Failed(f"exited with status {status}"))
         self._exited()
 
 
@@ -96,6 +99,7 @@ class Children:
         self._spawner = spawner
         self._requests: asyncio.Queue[tuple[Child, list[int]]] = asyncio.Queue()
         self._unborn: deque[Child] = deque()
+        self._living: dict[int, Child] = {}
 
     def spawn(
         self,
@@ -131,13 +135,18 @@ class Children:
             await answered.wait()
 
     def _hear(self, answered: asyncio.Event) -> None:
-        reply, descriptors, _, _ = socket.recv_fds(self._spawner, PID.size, 1)
+        reply, descriptors, _, _ = socket.recv_fds(self._spawner, NEWS.size, 1)
         if not reply:
             asyncio.get_running_loop().remove_reader(self._spawner.fileno())
             raise RingserveError("the process that starts stages has died, and all stages with it")
-        (pid,), child = PID.unpack(reply), self._unborn.popleft()
+        what, pid, number = NEWS.unpack(reply)
+        if what == ENDED:
+            self._living.pop(pid).ended(number)
+            return
+        child = self._unborn.popleft()
         answered.set()
-        if pid > 0:
-            child.born(pid, descriptors[0])
+        if what == NOT_BORN:
+            child.stillborn(os.strerror(number))
         else:
-            child.stillborn(os.strerror(-pid))
+            self._living[pid] = child
+            child.born(pid, descriptors[0])

@@ -86,9 +86,12 @@ class Routes:
         """Give back memory after a burst, a buffer at a time so that no batch waits for it."""
         while True:
             await asyncio.sleep(TRIM_S)
-            for leg in {leg for own in self._rings.values() for leg in own.legs.values()}:
-                while not leg.trim(at_most=1):
-                    await asyncio.sleep(TRIM_STEP_S)
+            await self._trim_each()  # A variable here would keep a closed ring's memory mapped.
+
+    async def _trim_each(self) -> None:
+        for leg in {leg for own in self._rings.values() for leg in own.legs.values()}:
+            while not leg.trim(at_most=1):
+                await asyncio.sleep(TRIM_STEP_S)
 
     # These are called from the links' threads, and each hands its work to the event loop.
 

@@ -119,7 +119,7 @@ class Worker:
         self._backoff_s = 0 if self.age_s > STABLE_S else doubled
         self.start_at = now + self._backoff_s
         self.failures += 1
-        self.error = self.error or "the process died"
+        self.error = self.error or "it was stopped"
         self.life, self.phase, self.pid, self.cost = "down", "free", None, Cost()
 
     def status(self, now: float) -> StageStatus:

@@ -20,8 +20,14 @@ from ringserve.backends.registry import preload
 from ringserve.stage import process
 from ringserve.stage.linux import die_with
 
-PID = struct.Struct("<i")
-"""The reply to a request, sent with a pidfd. A negative one is an errno, and comes alone."""
+NEWS = struct.Struct("<Bii")
+"""What happened, a pid and a number. The first two answer a request."""
+BORN = 0
+"""It comes with a pidfd."""
+NOT_BORN = 1
+"""The number is an errno."""
+ENDED = 2
+"""The number is an exit status, or minus a signal."""
 
 
 def start() -> socket.socket:
@@ -59,7 +65,8 @@ def _serve(requests: socket.socket) -> NoReturn:
             if key.fileobj is requests:
                 _spawn(requests, selector)
             else:
-                os.waitid(os.P_PIDFD, key.fd, os.WEXITED)
+                _, status = os.waitpid(key.data, 0)
+                requests.send(NEWS.pack(ENDED, key.data, os.waitstatus_to_exitcode(status)))
                 selector.unregister(key.fd)
                 os.close(key.fd)
 
@@ -71,11 +78,11 @@ def _spawn(requests: socket.socket, selector: selectors.BaseSelector) -> None:
     try:
         pid = _fork(lambda: process.main(*descriptors), keep=descriptors)
     except OSError as error:
-        requests.send(PID.pack(-(error.errno or 1)))
+        requests.send(NEWS.pack(NOT_BORN, 0, error.errno or 0))
     else:
         # Nothing has reaped the child yet, so the pid cannot belong to another process.
         pidfd = os.pidfd_open(pid)
-        selector.register(pidfd, selectors.EVENT_READ)
-        socket.send_fds(requests, [PID.pack(pid)], [pidfd])
+        selector.register(pidfd, selectors.EVENT_READ, pid)
+        socket.send_fds(requests, [NEWS.pack(BORN, pid, 0)], [pidfd])
     for descriptor in descriptors:
         os.close(descriptor)

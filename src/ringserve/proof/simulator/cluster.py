@@ -19,7 +19,7 @@ class Cluster:
         def names(prefix: str, least: int, most: int) -> list[str]:
             return [f"{prefix}{n + 1}" for n in range(world.random.randint(least, most))]
 
-        layer_s = world.random.choice([0.002, 0.01, 0.03])
+        layer_s = world.random.choice([0.00001, 0.002, 0.01, 0.03])
         self.world = world
         self.site = site = Site(
             world, Network(world), Usage(world), models, names("l", 1, 2), layer_s

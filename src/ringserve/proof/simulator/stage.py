@@ -69,7 +69,10 @@ class Stage(Process):
         self._require_unfenced("started a batch")
         rows = sum(rows for _, rows in turn.batches)
         seconds = len(self._layers) * self._site.layer_s * (1 + rows / 100) * turn.slowdown
-        self.after(seconds, lambda: self._release(seconds, tokens, first_try=True))
+        # A busy machine makes some turns far longer than others, which the costs must survive.
+        seconds += self.world.random.expovariate(self.world.random.choice([1e4] * 9 + [1e2]))
+        began = self.clock
+        self.after(seconds, lambda: self._release(self.clock - began, tokens, first_try=True))
 
     def _release(self, seconds: float, tokens: list[list[Token]], *, first_try: bool) -> None:
         if leased(self._lease_until(), self.clock):
