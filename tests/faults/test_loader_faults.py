@@ -249,6 +249,25 @@ def test_a_standby_finishes_the_load_of_a_killed_leader(cluster, start, store):
     run.judge(may_fail=["store_unavailable"])
 
 
+def test_a_store_that_crashes_in_mid_reload_loses_no_load_key_or_row(cluster, start, postgres):
+    run = start(cluster.plan(EAST, stand_in=BRISK), "--store", postgres.database(), "--loaders", 2)
+    run.load_up(30, COUNTABLE)
+    keyed = run.ask(completion(), key="bound")
+    new = cluster.plan(EAST, model=cluster.model(2), stand_in=BRISK | {"load_s": 2})
+    assert cluster.load(new, "--no-wait").generation == 2
+    postgres.crash()
+    unloading = in_background(cluster.unload, 1)
+    run.answers(60, generation=1)
+    assert not unloading.done()
+    postgres.start()
+    assert not unloading.result().error
+    assert cluster.load(new).generation == 2
+    again = run.ask(completion(), key="bound")
+    assert again.status == 410 or again.completion == keyed.completion
+    run.answers(generation=2)
+    run.judge(may_fail=UNLOADED)
+
+
 @pytest.mark.parametrize("frozen", ["loader", "store"])
 def test_streams_do_not_notice_a_control_plane_frozen_for_30_s(
     cluster,

@@ -180,3 +180,35 @@ def test_a_stage_that_stalls_in_mid_batch_for_longer_than_a_lease_just_carries_o
         assert cluster.stages() == stages
     assert stream.result().outcome == "complete"
     run.judge()
+
+
+def test_a_stale_gateway_and_a_stale_head_that_agree_answer_nothing(cluster, start):
+    tables = {"stand_in": BRISK, "reload": {"drain_s": 1}}
+    run = start(cluster.plan(EAST, **tables), "--gateways", 2, "--spare-hosts", "h9")
+    for node in ("gw2", "h1", "h2"):
+        cluster.pause(node)
+    time.sleep(5)  # The loader gives their links up, so no news waits in them.
+    cluster.load(cluster.plan(ring("east", "h9", 12), model=cluster.model(2), **tables))
+    cluster.kill("loader")
+    sent = [run.send(completion(seed=n), gateway=n % 2) for n in range(10)]
+    for node in ("gw2", "h1", "h2"):
+        cluster.resume(node)
+    wait_for(lambda: not run.stages(1), "the news to spread from the one host that has it")
+    assert {each.result().generation for each in sent} == {2, None}
+    cluster.restart("loader")
+    run.judge(may_fail=["no_ring", "model_not_found"])
+
+
+def test_a_load_is_not_complete_while_a_ring_and_a_gateway_have_both_missed_it(cluster, start):
+    tables = {"stand_in": BRISK, "reload": {"drain_s": 1, "place_s": 10}}
+    run = start(
+        cluster.plan(ring("east", "h1", 12), **tables), "--gateways", 2, "--spare-hosts", "h9"
+    )
+    new = cluster.plan(ring("east", "h9", 12), model=cluster.model(2), **tables)
+    with cluster.paused("gw2"), cluster.paused("h1"):
+        time.sleep(5)
+        error = cluster.load(new, check=False).error
+        assert "gw2" in error and "h1" in error
+    generation = cluster.load(new).generation
+    assert [run.ask(completion(), gateway=n).generation for n in (0, 1)] == [generation] * 2
+    run.judge()

@@ -95,6 +95,19 @@ def test_new_weights_under_the_same_path_are_a_new_generation(cluster, start):
     run.judge()
 
 
+def test_a_stage_that_restarts_on_other_bytes_never_serves(cluster, start):
+    folder = shutil.copytree(cluster.model(1), cluster.root / "current")
+    run = start(replace(cluster.plan(EAST, model=folder, stand_in=BRISK), model=cluster.model(1)))
+    run.load_up()
+    shutil.copytree(cluster.model(2), folder, dirs_exist_ok=True)
+    cluster.signal_stage(run.stages(1, "h2")[0])
+    wait_for(lambda: "layers.6" in cluster.json("status")["stages"][2]["error"], "the refusal")
+    assert run.health() == 503
+    shutil.copytree(cluster.model(1), folder, dirs_exist_ok=True)
+    run.answers(generation=1)
+    run.judge(may_fail=["no_ring"])
+
+
 @pytest.mark.parametrize("strategy", ["overlap", "swap"])
 def test_a_host_with_missing_cut_or_different_weights_fails_the_load_by_name(
     cluster, start, strategy
