@@ -1,8 +1,15 @@
 """Times SmolLM2-135M on ringserve, llama.cpp and transformers, on the same cores.
 
-Needs the `compare` extra and llama.cpp's `llama-server`. Every system gets the same prompts, as
-token ids that share no prefix, and answers greedily. Rounds alternate between the systems, so that
-a busy machine slows them alike. `same` counts the answers that equal the reference's.
+Needs the `compare` extra, and llama.cpp's programs in build/llama.cpp/BUILD/bin. The build `conda`
+is conda-forge's, and `source` is compiled on this machine with GGML_RPC=ON. A system is one of:
+
+    ringserve:STAGES[:ENGINE[:THREADS]]
+    llama.cpp:BUILD:PRECISION[:RPC_SERVERS]
+    transformers:PRECISION
+
+Every system gets the same prompts, as token ids that share no prefix, and answers greedily. Rounds
+alternate between the systems, so that a busy machine slows them alike. `same` counts the answers
+that equal the reference's.
 """
 
 import argparse
@@ -21,13 +28,15 @@ from ringserve.backends.reference import Reference
 from ringserve.backends.registry import resolve_model
 
 DEFAULT_SYSTEMS = (
-    "ringserve:3 ringserve:1 ringserve:3:torch llama.cpp:f32 llama.cpp:bf16 "
-    "transformers:f32 transformers:bf16"
+    "ringserve:3 ringserve:1 ringserve:3:torch llama.cpp:source:f32 llama.cpp:source:bf16 "
+    "llama.cpp:source:f32:3 llama.cpp:conda:f32 transformers:f32 transformers:bf16"
 )
 
 
 def parse_arguments():
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
     parser.add_argument("systems", nargs="*", default=DEFAULT_SYSTEMS.split())
     parser.add_argument("--cores", type=int, nargs="+", default=sorted(os.sched_getaffinity(0))[:8])
     parser.add_argument("--streams", type=int, nargs="+", default=[1, 64])
@@ -36,7 +45,7 @@ def parse_arguments():
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--check", type=int, default=64, help="answers checked in each round")
     parser.add_argument("--seed", type=int, default=int.from_bytes(os.urandom(2)))
-    parser.add_argument("--llama-server", default="llama-server")
+    parser.add_argument("--llama-builds", type=Path, default=Path("build/llama.cpp"))
     parser.add_argument("--llama-options", default="")
     args = parser.parse_args()
     args.model = resolve_model("HuggingFaceTB/SmolLM2-135M-Instruct", Path(__file__).parent)

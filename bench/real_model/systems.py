@@ -13,7 +13,8 @@ import socket
 import subprocess
 import time
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 
 import httpx
 from to_gguf import write_gguf
@@ -48,34 +49,50 @@ def ringserve(args, scratch, stages="3", engine="native", threads=None):
 
 
 @contextmanager
-def llama_cpp(args, scratch, precision):
-    write_gguf(args.model, scratch / "model.gguf", precision)
+def server(args, scratch, program, options):
+    """Run one of llama.cpp's servers on a free port of the loopback, and give its address."""
     with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
-    cache = "f32" if precision == "f32" else "f16"
-    slots, threads = max(args.streams), len(args.cores)
-    options = (
-        f"--offline --no-ui --host 127.0.0.1 --port {port} --threads {threads} --cache-ram 0 "
-        f"--parallel {slots} --ctx-size {slots * (args.prompt_tokens + args.answer_tokens + 256)} "
-        f"--cache-type-k {cache} --cache-type-v {cache} --threads-http {slots + 4} "
-        f"{args.llama_options}"
-    )
-    command = [args.llama_server, "--model", scratch / "model.gguf", *options.split()]
-    with on(args.cores), (scratch / "llama.log").open("w") as log:
-        server = subprocess.Popen(command, stdout=log, stderr=log)
+        host, port = probe.getsockname()
+    options += f" --host {host} --port {port} --threads {len(args.cores)}"
+    with on(args.cores), (scratch / f"{port}.log").open("w") as log:
+        process = subprocess.Popen([program, *options.split()], cwd=scratch, stdout=log, stderr=log)
 
-    def healthy():
-        if server.poll() is not None:
-            raise SystemExit((scratch / "llama.log").read_text())
-        with suppress(httpx.TransportError):
-            return httpx.get(f"http://127.0.0.1:{port}/health", trust_env=False).is_success
+    def listening():
+        if process.poll() is not None:
+            raise SystemExit(Path(log.name).read_text())
+        with suppress(ConnectionRefusedError), socket.create_connection((host, port)):
+            return True
 
     try:
-        wait_for(healthy, "llama-server")
-        yield functools.partial(over_http, f"http://127.0.0.1:{port}")
+        wait_for(listening, program.name)
+        yield f"{host}:{port}"
     finally:
-        server.kill()
-        server.wait()
+        process.kill()
+        process.wait()
+
+
+@contextmanager
+def llama_cpp(args, scratch, build, precision, hosts="0"):
+    """`hosts` is the number of RPC servers that hold the layers."""
+    programs = args.llama_builds.absolute() / build / "bin"
+    write_gguf(args.model, scratch / "model.gguf", precision)
+    cache = "f32" if precision == "f32" else "f16"
+    slots = max(args.streams)
+    options = (
+        f"--model model.gguf --offline --no-webui --cache-ram 0 --threads-http {slots + 4} "
+        f"--parallel {slots} --ctx-size {slots * (args.prompt_tokens + args.answer_tokens + 16)} "
+        f"--cache-type-k {cache} --cache-type-v {cache} {args.llama_options}"
+    )
+    with ExitStack() as stack:
+
+        def start(name, options=""):
+            return stack.enter_context(server(args, scratch, programs / name, options))
+
+        if addresses := [start("ggml-rpc-server") for _ in range(int(hosts))]:
+            options += f" --rpc {','.join(addresses)} --n-gpu-layers 99"
+        url = f"http://{start('llama-server', options)}"
+        wait_for(lambda: httpx.get(f"{url}/health", trust_env=False).is_success, "the model")
+        yield functools.partial(over_http, url)
 
 
 @contextmanager
