@@ -64,10 +64,10 @@ def test_plain_completions_take_text_or_ids(client):
 
 
 def test_a_long_prompt_is_cached_the_second_time(client):
-    ask = {"model": "m", "prompt": "many words " * 2500, "max_tokens": 2}
+    ask = {"model": "m", "prompt": "many wordswordswordswordswordswords " * 2500, "max_tokens": 2}
     first, second = (client.completions.create(**ask) for _ in range(2))
     assert first.choices == second.choices and first.usage.prompt_tokens_details.cached_tokens == 0
-    assert second.usage.prompt_tokens_details.cached_tokens > 4900
+    assert second.usage.prompt_tokens_details.cached_tokens > 7400
 
 
 def test_resends_are_the_same_request(client):

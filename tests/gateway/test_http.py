@@ -79,6 +79,8 @@ REFUSED = {
     "body_too_large, chunked": POST
     + b"Transfer-Encoding: chunked\r\n\r\nFFFFFFF\r\n"
     + bytes(2 * MAX_BODY_BYTES),
+    "body_too_large, values": post({"prompt": [[]] * 300_000}),
+    "invalid_value, large": post({"messages": [{"role": "user"}] * 50_000}),
     "context_length_exceeded": post({"messages": [{"role": "user", "content": "a " * 40_000}]}),
     "not_found": b"POST /tokenize HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}",
     "method_not_allowed": b"GET /v1/completions HTTP/1.1\r\n\r\n",

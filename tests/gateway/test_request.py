@@ -104,7 +104,7 @@ def test_a_refusal_names_the_field(body, param):
         b'{"prompt": "x", "seed": ' + b"9" * 5000 + b"}",
         b'{"prompt": "x", "temperature": 1e999}',
         b'{"prompt": "x", "n": 1e999}',
-        b'{"prompt": "x", "other": ' + b"[" * 1_000_000,
+        b'{"prompt": "x", "other": ' + b"[" * 400_000,
         b'{"prompt": "x", "tools": ' + b"[" * 100_000 + b"]" * 100_000 + b"}",
         '{"prompt": "x"}'.encode("utf-16"),
     ],

@@ -19,16 +19,26 @@ class Prompt(Struct, frozen=True):
     """The seed, if the request left the choice to us. The response reports it."""
 
 
+def check_size(ask: Ask, context_tokens: int) -> None:
+    """Refuse what cannot fit, as far as that shows without tokenizing."""
+    if isinstance(ask.prompt, tuple):
+        if ask.size > context_tokens:
+            raise _too_long(ask, context_tokens, str(ask.size))
+    elif ask.size > context_tokens * MAX_CHARACTERS_A_TOKEN:
+        raise _too_long(ask, context_tokens, f"{ask.size} characters")
+
+
+def _too_long(ask: Ask, context_tokens: int, size: str) -> ApiError:
+    limit = f"this model's maximum context length is {context_tokens} tokens"
+    message = f"{limit}, but the prompt has {size}"
+    return ApiError("context_length_exceeded", message, param="messages" if ask.chat else "prompt")
+
+
 def prepare(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes) -> Prompt:
     """Tokenize a request and settle its options, or raise `ApiError`."""
     field = "messages" if ask.chat else "prompt"
 
-    def too_long(size: str) -> ApiError:
-        message = f"this model's maximum context length is {context_tokens} tokens, but {size}"
-        return ApiError("context_length_exceeded", message, param=field)
-
-    if ask.size > context_tokens * MAX_CHARACTERS_A_TOKEN:
-        raise too_long(f"the prompt has {ask.size} characters")
+    check_size(ask, context_tokens)
     try:
         if ask.chat:
             tokens = tokenizer.chat(ask.messages)
@@ -44,7 +54,8 @@ def prepare(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes)
         raise ApiError("invalid_value", f"`{field}` has no tokens", param=field)
     max_tokens = ask.max_tokens or max(1, ask.min_tokens, context_tokens - len(tokens))
     if len(tokens) + max_tokens > context_tokens:
-        raise too_long(f"the prompt has {len(tokens)} and the answer may take {max_tokens}")
+        size = f"{len(tokens)} and the answer may take {max_tokens}"
+        raise _too_long(ask, context_tokens, size)
     if ask.min_tokens > max_tokens:
         message = f"`min_tokens` is {ask.min_tokens}, above the answer's limit of {max_tokens}"
         raise ApiError("invalid_value", message, param="min_tokens")

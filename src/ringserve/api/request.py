@@ -17,6 +17,8 @@ from ringserve.api.ids import digest
 
 MAX_BODY_BYTES = 4 << 20
 MAX_MESSAGES = 8192
+MAX_VALUES = 1 << 19
+"""About how many values a body may hold. Each costs time and memory, however short it is."""
 MAX_STOPS = 32
 MAX_STOP_BYTES = 256
 COMPLETION_TOKENS = 16
@@ -151,6 +153,8 @@ _decode = msgspec.json.Decoder(_Body).decode
 
 def parse(data: bytes | bytearray, *, chat: bool | None) -> Ask:
     """Return what the body asks for, or raise `ApiError`. With `chat=None` the body decides."""
+    if len(data) > MAX_VALUES and sum(map(data.count, (b",", b"[", b"{"))) > MAX_VALUES:
+        raise ApiError("body_too_large", f"the body has over {MAX_VALUES} commas and brackets")
     try:
         body = _decode(data.removeprefix(BOM_UTF8))
     except msgspec.ValidationError as error:

@@ -13,7 +13,7 @@ from random import Random
 
 from ringserve.api.errors import ApiError
 from ringserve.api.ids import ID_BYTES, key_nonce, parse_completion_id
-from ringserve.api.prompt import Prompt, prepare
+from ringserve.api.prompt import Prompt, check_size, prepare
 from ringserve.api.response import Heading, finish_reason
 from ringserve.api.text import AnswerText
 from ringserve.gateway.conversation import recognise
@@ -234,11 +234,12 @@ class Answers:
         arrival, load_id, tokenizer = request.arrival, generation.load.load_id, generation.tokenizer
         if load_id not in request.prompts and tokenizer:
             work = arrival.ask, tokenizer, generation.context_tokens, request.id
+            check_size(arrival.ask, generation.context_tokens)
             if arrival.ask.size <= INLINE_SIZE:
                 request.prompts[load_id] = prepare(*work)
             else:
                 request.tokenizing = True
-                self._out.append(Tokenize(arrival.client, arrival.tenant, load_id, *work))
+                self._out.append(Tokenize(arrival.client, load_id, *work))
         return request.prompts.get(load_id)
 
     def _open(self, request: Request, ring: RingView, prompt: Prompt) -> None:

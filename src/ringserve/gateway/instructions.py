@@ -60,7 +60,6 @@ class Tokenize(Struct, frozen=True):
     """Run `prepare` away from the streams, and answer with `tokenized`."""
 
     client: int
-    tenant: str
     load_id: int
     ask: Ask
     tokenizer: Tokenizer

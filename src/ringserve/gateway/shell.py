@@ -6,9 +6,7 @@ import logging
 import socket
 import ssl
 import sys
-from collections import defaultdict
 from collections.abc import Coroutine
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -19,8 +17,6 @@ from typing import Any
 from msgspec.msgpack import Decoder
 
 from ringserve import clock
-from ringserve.api.errors import ApiError
-from ringserve.api.prompt import Prompt, prepare
 from ringserve.backends.interface import Tokenizer
 from ringserve.backends.registry import backend_named
 from ringserve.errors import RingserveError
@@ -83,8 +79,6 @@ class Shell:
         self._heads: dict[str, Link] = {}
         self._diallers: dict[str, asyncio.Task[None]] = {}
         self._tasks: dict[asyncio.Task[None], None] = {}
-        self._tokenizing = ThreadPoolExecutor(1, "tokenize")
-        self._turns: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._acting = False
         self._crashed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -106,14 +100,12 @@ class Shell:
         log.info("listening on %s", settings.address)
         self._start(stay_with_loader(self._identity, "control", self._talk_to_loader))
         self._start(self._outcomes.run())
+        self._start(self._site.chores.run())
         self._start(self._keep_time())
         serving = self._start(self._serve_until(stop, server))
-        try:
-            await asyncio.wait([serving, self._crashed], return_when="FIRST_COMPLETED")
-            if self._crashed.done():
-                self._crashed.result()
-        finally:
-            self._tokenizing.shutdown(wait=False, cancel_futures=True)
+        await asyncio.wait([serving, self._crashed], return_when="FIRST_COMPLETED")
+        if self._crashed.done():
+            self._crashed.result()
 
     def _start(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run `work`. An exception there is a bug, and stops the gateway."""
@@ -213,7 +205,7 @@ class Shell:
             case LoadTokenizer(load):
                 self._start(self._load_tokenizer(load))
             case Tokenize():
-                self._start(self._tokenize(instruction))
+                self._site.tokenize(instruction)
             case _:
                 self._outcomes.add(instruction)
 
@@ -285,17 +277,3 @@ class Shell:
             log.error("no tokenizer: %s", result, extra={"generation": load.generation})
         self._core.tokenizer_loaded(clock.now(), load, result)
         self._act()
-
-    async def _tokenize(self, job: Tokenize) -> None:
-        def work() -> Prompt | ApiError:
-            try:
-                return prepare(job.ask, job.tokenizer, job.context_tokens, job.request)
-            except ApiError as error:
-                return error.with_traceback(None)
-
-        # One job a tenant in the thread's queue, so that tenants take turns.
-        async with self._turns[job.tenant]:
-            if job.client in self._core.answers.requests:
-                result = await asyncio.get_running_loop().run_in_executor(self._tokenizing, work)
-                self._core.tokenized(clock.now(), job.client, job.load_id, result)
-                self._act()

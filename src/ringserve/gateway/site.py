@@ -5,6 +5,7 @@ import logging
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from ipaddress import ip_address
 from urllib.parse import unquote
 
@@ -12,17 +13,21 @@ from msgspec.json import encode
 
 from ringserve import clock
 from ringserve.api.errors import ApiError
+from ringserve.api.prompt import Prompt, prepare
 from ringserve.api.request import parse
 from ringserve.api.response import Events, Heading, error_event, whole
 from ringserve.gateway import metrics
+from ringserve.gateway.chores import Chores
 from ringserve.gateway.core import Gateway
 from ringserve.gateway.http import Connection, Exchange
-from ringserve.gateway.instructions import Begin, Fail, Text
+from ringserve.gateway.instructions import Begin, Fail, Text, Tokenize
 from ringserve.gateway.requests import Arrival
 from ringserve.gateway.tenants import ANYONE, REQUEST_BYTES, ApiKeys, Budget
 from ringserve.protocol.control import Load
 
 MAX_KEY_BYTES = 255
+INLINE_BYTES = 64 << 10
+"""A larger body is parsed away from the streams."""
 FREE_HEAD_BYTES = 1024
 """A small request for a page costs no budget, so probes are answered under any load."""
 ERROR_LOG_S = 1.0
@@ -58,6 +63,7 @@ class Site:
         self._clients: dict[int, _Client] = {}
         self._numbers = itertools.count(1)
         self._budget = Budget()
+        self.chores = Chores()
         self._logged_at: dict[str, float] = {}
 
     # The connections' events.
@@ -77,6 +83,7 @@ class Site:
     def closed(self, connection: Connection) -> None:
         if client := self.connections.pop(connection, None):
             del self._clients[client.arrival.client]
+            self.chores.drop(client.arrival.tenant, client)
             self._core.hung_up(clock.now(), client.arrival.client)
             self._act()
 
@@ -100,6 +107,7 @@ class Site:
     def forget(self, exchange: Exchange) -> None:
         self._budget.give_back(exchange.tenant, exchange.charged_bytes)
         exchange.charged_bytes = 0
+        self.chores.drop(exchange.tenant, exchange)
 
     def handle(self, connection: Connection, exchange: Exchange) -> None:
         try:
@@ -158,9 +166,19 @@ class Site:
         else:
             self._refuse(client.connection, error, about)
 
+    def tokenize(self, job: Tokenize) -> None:
+        def done(result: Prompt | ApiError) -> None:
+            self._core.tokenized(clock.now(), job.client, job.load_id, result)
+            self._act()
+
+        client = self._clients[job.client]
+        work = partial(prepare, job.ask, job.tokenizer, job.context_tokens, job.request)
+        self.chores.add(client.arrival.tenant, client, work, done)
+
     def _dismiss(self, client: _Client) -> None:
         del self._clients[client.arrival.client], self.connections[client.connection]
         self.connections[client.connection] = None
+        self.chores.drop(client.arrival.tenant, client)
 
     def _refuse(
         self, connection: Connection, error: ApiError, about: dict[str, object] | None = None
@@ -197,15 +215,18 @@ class Site:
         self._check_running(connection)
         if exchange.headers.get(b"content-encoding", b"identity") != b"identity":
             raise ApiError("malformed_request", "a body with a Content-Encoding is not supported")
-        arrival = Arrival(
-            next(self._numbers),
-            exchange.tenant,
-            parse(exchange.body, chat=exchange.target == CHAT),
-            time.time(),
-            _idempotency_key(exchange.headers.get(b"idempotency-key", b"")),
-            _generation(exchange.headers.get(b"ringserve-generation", b"")),
-        )
-        exchange.body.clear()
+        if len(exchange.body) <= INLINE_BYTES:
+            self._submit(connection, _read(next(self._numbers), exchange))
+        else:
+            work = partial(_read, next(self._numbers), exchange)
+            self.chores.add(exchange.tenant, exchange, work, partial(self._submit, connection))
+
+    def _submit(self, connection: Connection, arrival: Arrival | ApiError) -> None:
+        if connection not in self.connections or self._core.left:
+            return
+        if isinstance(arrival, ApiError):
+            self._refuse(connection, arrival)
+            return
         self._clients[arrival.client] = self.connections[connection] = _Client(connection, arrival)
         self._core.arrived(clock.now(), arrival)
         self._act()
@@ -239,6 +260,18 @@ class Site:
             "owned_by": "ringserve",
             "max_model_len": self._core.rings.generations[load.generation].context_tokens,
         }
+
+
+def _read(client: int, exchange: Exchange) -> Arrival:
+    body, exchange.body = exchange.body, bytearray()
+    return Arrival(
+        client,
+        exchange.tenant,
+        parse(body, chat=exchange.target == CHAT),
+        time.time(),
+        _idempotency_key(exchange.headers.get(b"idempotency-key", b"")),
+        _generation(exchange.headers.get(b"ringserve-generation", b"")),
+    )
 
 
 def _names(heading: Heading) -> bytes:
