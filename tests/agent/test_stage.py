@@ -16,7 +16,7 @@ class Stage:
         self.ran, self.recorded = [], []
         self.core = StageCore(RING, self, 8, self.recorded.append)
 
-    def run(self, batches, slowdown):
+    def run(self, batches):
         self.ran += batches
         return [[] for _ in batches]
 

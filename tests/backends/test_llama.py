@@ -59,7 +59,7 @@ def logits_of(folder, prompts, threads=2):
     found = []
     for prompt in prompts:
         rows = np.empty((len(prompt), pin.row_bytes), np.uint8)
-        whole.run([(sequence_table(prompt, Options(1), list(range(blocks))), rows)], 1)
+        whole.run([(sequence_table(prompt, Options(1), list(range(blocks))), rows)])
         found.append(whole.logits(rows.view(np.float32)[-200:]).copy())
     return found
 

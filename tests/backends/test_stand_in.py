@@ -1,5 +1,4 @@
 import json
-import time
 from pathlib import Path
 from unittest.mock import patch
 
@@ -10,6 +9,7 @@ import safetensors.numpy
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from ringserve import clock
 from ringserve.answer import Finish, Options
 from ringserve.backends.conformance import Conformance
 from ringserve.backends.interface import ModelError, PromptError
@@ -101,7 +101,7 @@ def test_the_native_kernel_equals_numpy(depth, first, lengths, seed):
 
 def test_a_slot_outside_the_cache_is_refused(model):
     with pytest.raises(IndexError):
-        load(model, range(2), blocks=1).run([batch(17)], 1)
+        load(model, range(2), blocks=1).run([batch(17)])
 
 
 def test_answers_of_one_reference_can_be_interleaved(model):
@@ -114,18 +114,19 @@ def test_answers_of_one_reference_can_be_interleaved(model):
 
 
 def test_batches_and_loading_take_at_least_their_delay(model):
-    started = time.monotonic()
-    stage = load(model, range(4), batch_ms=2, row_us=500, load_s=0.05)
-    loaded = time.monotonic()
-    stage.run([batch(4), batch(6)], 3)
-    assert loaded - started >= 0.05
-    assert time.monotonic() - loaded >= 4 * (0.002 + 10 * 0.0005) * 3
+    started = clock.now()
+    stage = load(model, range(4), batch_ms=0.2, row_us=50, load_s=0.05)
+    assert clock.now() >= started + 0.05
+    for _ in range(100):  # Enough to learn the oversleep, and so to wake early.
+        started = clock.now()
+        stage.wait(started, 10, 3)
+        assert clock.now() >= started + 4 * (0.0002 + 10 * 0.00005) * 3
 
 
 def test_an_unused_cache_takes_no_memory(model):
     before = psutil.Process().memory_info().rss
     stage = load(model, range(30), blocks=10_000_000)
-    stage.run([batch(32, [0, 9_999_999])], 1)
+    stage.run([batch(32, [0, 9_999_999])])
     assert psutil.Process().memory_info().rss - before < 50e6
 
 

@@ -120,7 +120,7 @@ class Conformance:
         rows = np.zeros((len(table), self._pin.row_bytes), np.uint8)
         tokens = []
         for at in range(len(table)):
-            tokens += self._whole.run([(table[at : at + 1], rows[at : at + 1])], 1)[0]
+            tokens += self._whole.run([(table[at : at + 1], rows[at : at + 1])])[0]
         _require(
             [token[:2] for token in tokens] == [token[:2] for token in answer],
             "a prompt gives other tokens when it runs a row at a time",
@@ -146,8 +146,8 @@ class Conformance:
         for table in tables:
             table.flags.writeable = False
         for model_slice in slices[:-1]:
-            _require(model_slice.run(batches, 1) == [[]] * len(groups), "an early slice samples")
-        results = slices[-1].run(batches, 1)
+            _require(model_slice.run(batches) == [[]] * len(groups), "an early slice samples")
+        results = slices[-1].run(batches)
         for group, (table, rows), tokens in zip(groups, batches, results, strict=True):
             expected = np.concatenate([session.expected_rows[part] for session, part in group])
             _require(np.array_equal(rows, expected), "a row's bits depend on its batch or split")

@@ -57,12 +57,18 @@ class Tokenizer(Protocol):
 class Slice(Protocol):
     """Contiguous layers with their cache."""
 
-    def run(self, batches: Sequence[tuple[Table, Rows]], slowdown: float) -> list[list[Token]]:
+    def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
         """Run the batches together, in order, as one pass through the layers.
 
         Rows are transformed in place, and the first slice fills them from the tables' tokens. A
         row's result must not depend on the other rows. The result has a list for each batch: empty
         but in the last slice, where it has a token for each row that is flagged `SAMPLE`.
+        """
+
+    def wait(self, started: float, rows: int, slowdown: float) -> None:
+        """Return once the last `run`'s output may leave. Only a simulated device has to wait.
+
+        The stage took the batches at `started`, by `clock.now`, and has since recorded them.
         """
 
 

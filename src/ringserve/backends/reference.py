@@ -84,7 +84,7 @@ class Reference:
 
     def _run(self, table: Table) -> list[Token]:
         with self._lock:
-            return self._slice.run([(table, self._rows[: len(table)])], 1.0)[0]
+            return self._slice.run([(table, self._rows[: len(table)])])[0]
 
     def _take(self, blocks: list[int], count: int) -> None:
         with self._lock:

@@ -43,7 +43,7 @@ class StageCore:
         self._epoch = turn.epoch
         for table, _ in batches:
             self._advance(table)
-        tokens = self._layers.run(batches, turn.slowdown)
+        tokens = self._layers.run(batches)
         for table, _ in batches:
             self._record(table)
         return tokens

@@ -76,6 +76,7 @@ def _serve(job: Launch, channel: socket.socket, arena: Arena) -> None:
             if tokens is None:
                 channel.sendall(frame(NotStarted()))
                 continue
+            layers.wait(started, sum(len(table) for table, _ in batches), turn.slowdown)
             finished = clock.now()
             done = frame(Done(finished - started, tokens))
             if not leased(arena.lease_until, clock.now()):

@@ -46,7 +46,7 @@ class LlamaSlice:
             config, map(checkpoint.layer, layers), head, self._cache, rotary_table(config), threads
         )
 
-    def run(self, batches: Sequence[tuple[Table, Rows]], slowdown: float) -> list[list[Token]]:
+    def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
         # Joined batches share one pass over the weights, which is most of a small batch's cost.
         table = np.concatenate([table for table, _ in batches])
         if self._embedding is None:
@@ -67,6 +67,9 @@ class LlamaSlice:
             results.append(tokens[:count])
             del tokens[:count]
         return results
+
+    def wait(self, started: float, rows: int, slowdown: float) -> None:
+        pass
 
     def logits(self, x: Floats) -> Floats:
         return self._engine.logits(x)

@@ -8,6 +8,7 @@ from typing import Annotated, Any
 import numpy as np
 from msgspec import Meta, Struct
 
+from ringserve import clock
 from ringserve.backends import folder as files
 from ringserve.backends.interface import Pin, Token
 from ringserve.backends.memory import untouched_memory
@@ -24,6 +25,10 @@ from ringserve.backends.stand_in.weights import (
 from ringserve.rows import Rows, Table
 
 ARITHMETIC = "stand-in 1"
+MAX_SPIN_S = 250e-6
+MAX_SPIN_SHARE = 1 / 32
+"""Of a delay, so that hundreds of small stages on one machine do not spin each other out."""
+OVERSLEEP_STEP_S = 5e-6
 
 
 class Config(Struct, frozen=True):
@@ -48,17 +53,26 @@ class StandInSlice:
         self._last = last
         self._batch_s = count * delay.batch_ms / 1e3
         self._row_s = count * delay.row_us / 1e6
+        self._oversleep_s = 0.0
 
-    def run(self, batches: Sequence[tuple[Table, Rows]], slowdown: float) -> list[list[Token]]:
-        started = time.monotonic()
+    def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
         tokens = []
-        count = 0
         for table, rows in batches:
             run_layers(table, rows, self._embed, self._weights, self._memory)
             tokens.append(next_tokens(table, rows) if self._last else [])
-            count += len(table)
-        _sleep_until(started + (self._batch_s + count * self._row_s) * slowdown)
         return tokens
+
+    def wait(self, started: float, rows: int, slowdown: float) -> None:
+        """Ask to wake early by the median oversleep, and spin for whatever is then left."""
+        delay = (self._batch_s + rows * self._row_s) * slowdown
+        deadline = started + delay
+        wake = deadline - min(self._oversleep_s, delay * MAX_SPIN_SHARE)
+        if _sleep_until(wake):
+            late = clock.now() - wake > self._oversleep_s
+            moved = self._oversleep_s + (OVERSLEEP_STEP_S if late else -OVERSLEEP_STEP_S)
+            self._oversleep_s = min(max(moved, 0), MAX_SPIN_S)
+        while clock.now() < deadline:
+            pass
 
 
 class StandIn:
@@ -92,7 +106,7 @@ class StandIn:
         device: str,
         settings: Mapping[str, Any],
     ) -> StandInSlice:
-        started = time.monotonic()
+        started = clock.now()
         delay = self._delay(settings)
         tensors = _read_pinned(folder, pin, layers)
         loaded = StandInSlice(tensors, layers, layers.stop == pin.layers, blocks, delay)
@@ -115,6 +129,8 @@ def _read_pinned(folder: Path, pin: Pin, layers: range) -> Lanes:
     return tensors
 
 
-def _sleep_until(deadline: float) -> None:
-    if (left := deadline - time.monotonic()) > 0:
+def _sleep_until(deadline: float) -> bool:
+    """Return whether there was any time left."""
+    if (left := deadline - clock.now()) > 0:
         time.sleep(left)
+    return left > 0
