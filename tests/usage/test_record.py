@@ -1,5 +1,6 @@
 import errno
 import itertools
+import math
 import multiprocessing
 import os
 import random
@@ -29,7 +30,7 @@ def reap(harvest, ends, *, running_too=True, confirm=True):
     """Merge what is owed into `ends`. Every session here starts at its number modulo 7."""
     dropped = False
     for window in harvest.windows():
-        if sheaf := harvest.take(window, running_too=running_too):
+        if sheaf := harvest.take(window, math.inf if running_too else 0):
             for request, session, _, _, start, end in np.frombuffer(
                 sheaf.part.ranges, RANGE
             ).tolist():

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import time
 from contextlib import asynccontextmanager
 
 import pytest
@@ -15,6 +16,7 @@ from ringserve.protocol.link import advertised, bind, serve
 from ringserve.protocol.usage import Outcome, Query
 from ringserve.sql import Database
 from ringserve.usage import disk, line, losses, service
+from ringserve.usage.ledger import Ledger
 from ringserve.usage.outcomes import OutcomeReporter
 from ringserve.usage.record import Record
 from ringserve.usage.reporter import Reporter
@@ -96,6 +98,27 @@ def test_a_backlog_outlives_its_agent_and_a_loader_outage(story):
             await reporter.flush()
             assert not world.records()
 
+    story(tell)
+
+
+def test_a_ledger_that_is_behind_is_waited_for_and_not_dialled_again(story, monkeypatch, caplog):
+    booked, book = [], Ledger.book
+
+    def slowly(ledger, arrivals):
+        booked.extend(arrival.message.number for arrival in arrivals)
+        time.sleep(3 if len(booked) == 1 else 0)
+        return book(ledger, arrivals)
+
+    async def tell(world):
+        async with world.loader(), world.agent() as reporter:
+            reporter.close(run_stage(reporter, [(1, 0, 0, 5)]))
+            assert await world.usage() == (5, "")
+        assert "went silent" not in caplog.text
+
+    monkeypatch.setattr(Ledger, "book", slowly)
+    monkeypatch.setattr(line, "CONFIRM_S", 2)
+    monkeypatch.setattr(service, "PENDING_S", 0.05)
+    caplog.set_level("INFO")
     story(tell)
 
 

@@ -30,7 +30,7 @@ MAX_OUTCOMES = 1024
 """In one message."""
 HEARTBEAT_S = 4.0
 CONFIRM_S = 10.0
-"""A node that waits this long for the ledger dials again, in case another loader leads now."""
+"""A node that waits this long and hears nothing dials again, in case another loader leads now."""
 
 Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Count = Annotated[int, Meta(ge=0, lt=2**32)]
@@ -80,6 +80,10 @@ class Collect(Struct, frozen=True, tag=True):
 class Confirmed(Struct, frozen=True, tag=True):
     refused: tuple[RingId, ...] = ()
     """No load has these rings on this host. The loader may be behind, so the agent keeps them."""
+
+
+class Pending(Struct, frozen=True, tag=True):
+    """The message is waiting its turn. To send it again would only lengthen the queue."""
 
 
 Result = Literal["refused", "failed", "cancelled", "completed"]
@@ -144,5 +148,5 @@ class Unanswerable(Struct, frozen=True, tag=True):
 
 AgentToLedger = Report | Heartbeat
 GatewayToLedger = Outcomes | Heartbeat
-LedgerToNode = Confirmed | Collect
+LedgerToNode = Confirmed | Pending | Collect
 LedgerToOperator = Lines | Answer | Unanswerable

@@ -1,5 +1,6 @@
 """The agent's end of a record. `record` has the rules."""
 
+import math
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -52,9 +53,12 @@ class Harvest:
             self.mapping.remap()
         return range(FIRST, max(min(used, len(self.mapping.entries)), FIRST + 1), WINDOW)
 
-    def take(self, window: int, *, running_too: bool) -> Sheaf | None:
-        """What a window owes. Stages are not told when a session ends, so one counts as running
-        until its mark has stood still from one look to the next."""
+    def take(self, window: int, began_before: float = math.inf) -> Sheaf | None:
+        """What a window owes, less the running sessions that began since `began_before`.
+
+        Stages are not told when a session ends, so one counts as running until its mark has stood
+        still from one look to the next.
+        """
         mapping = self.mapping
         marks = mapping.marks[window : window + WINDOW].copy()
         owed = marks != mapping.confirmed[window : window + WINDOW]
@@ -64,9 +68,9 @@ class Harvest:
         if not np.count_nonzero(owed) and not newly_dropped:
             return None
         self._seen[window] = marks
-        if not running_too:
-            owed[len(seen) :] = False
-            owed[: len(seen)] &= marks[: len(seen)] == seen
+        due = mapping.entries["began"][window : window + WINDOW] < began_before
+        due[: len(seen)] |= marks[: len(seen)] == seen
+        owed &= due
         marks, slots = marks[owed], np.flatnonzero(owed) + window
         if not len(slots) and not newly_dropped:
             return None

@@ -16,6 +16,7 @@ from ringserve.protocol.usage import (
     Confirmed,
     Heartbeat,
     LedgerToNode,
+    Pending,
 )
 
 DECODER = msgspec.msgpack.Decoder(LedgerToNode)
@@ -30,7 +31,7 @@ class LedgerLine:
         self._link: Link | None = None
         self._sent_at = 0.0
         self._hurry = asyncio.Event()
-        self._replies: asyncio.Queue[Confirmed] = asyncio.Queue()
+        self._replies: asyncio.Queue[Confirmed | Pending] = asyncio.Queue()
         self._this_round, self._next_round = asyncio.Event(), asyncio.Event()
         """Each is set when its round of `talk` has ended."""
         self.question = 0
@@ -45,10 +46,12 @@ class LedgerLine:
         self._link.send(message)
         self._sent_at = clock.now()
         try:
-            async with asyncio.timeout(CONFIRM_S):
-                return await self._replies.get()
+            while True:
+                async with asyncio.timeout(CONFIRM_S):
+                    if isinstance(reply := await self._replies.get(), Confirmed):
+                        return reply
         except TimeoutError as error:
-            raise LinkError("the ledger confirmed nothing") from error
+            raise LinkError("the ledger went silent") from error
 
     async def rest(self, seconds: float) -> None:
         """Wait that long, or until the ledger collects."""

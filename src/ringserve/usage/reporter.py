@@ -2,11 +2,13 @@
 
 The records are the queue, so a dead agent or a long outage of the loader needs no other code: what
 is owed is still there when a link next comes up. Ended sessions are reported within two harvests,
-and running ones every `RUNNING_S` and when the ledger collects.
+long ones every `RUNNING_S`, and all when the ledger collects.
 """
 
 import asyncio
 import logging
+import math
+import random
 import secrets
 import time
 from contextlib import suppress
@@ -107,14 +109,17 @@ class Reporter:
         while True:
             question = self._line.question
             asked = question != collected
-            if everything := asked or clock.now() >= running_at:
-                running_at = clock.now() + RUNNING_S
+            began_before = -math.inf
+            if asked or clock.now() >= running_at:
+                began_before = math.inf if asked else time.time() - RUNNING_S
+                # Hosts that dialled together must not all send their long sessions together.
+                running_at = clock.now() + RUNNING_S * random.uniform(0.5, 1)
                 self._refused.clear()
-            await self._harvest(everything, question if asked else 0)
+            await self._harvest(began_before, question if asked else 0)
             collected = question
             await self._line.rest(HARVEST_S)
 
-    async def _harvest(self, everything: bool, question: int) -> None:
+    async def _harvest(self, began_before: float, question: int) -> None:
         sheaves: list[Sheaf] = []
         due = bool(question)
         ended = [harvest for harvest in self._records.values() if self._has_ended(harvest)]
@@ -122,7 +127,7 @@ class Reporter:
             if harvest.label.ring in self._refused:
                 continue
             for window in harvest.windows():
-                if sheaf := harvest.take(window, running_too=everything or harvest in ended):
+                if sheaf := harvest.take(window, math.inf if harvest in ended else began_before):
                     sheaves.append(sheaf)
                 if sum(len(sheaf.slots) for sheaf in sheaves) > MAX_REPORT_RANGES - WINDOW:
                     await self._report(sheaves, more=True)

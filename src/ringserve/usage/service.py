@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -23,6 +24,7 @@ from ringserve.usage.search import Search
 GATHER_S = 0.25
 """Reports wait this long to share a commit, unless a query or a backlog waits for them."""
 TICK_S = 1.0
+PENDING_S = 2.0
 MAX_BOOKED_AT_ONCE = 16_384
 """Ranges and outcomes in one transaction."""
 MAX_MESSAGE_BYTES = 4 << 20
@@ -62,8 +64,8 @@ class LedgerService:
         self._thread = ThreadPoolExecutor(1, "ledger")
         self._stopped = False
         self._nodes: dict[Name, _Node] = {}
-        self._waiting: dict[Name, tuple[_Node, Arrival]] = {}
-        """A node has one message unconfirmed at a time, which bounds this."""
+        self._waiting: list[tuple[Arrival, asyncio.Future[wire.Confirmed]]] = []
+        """One for each node at most, since its link is not read meanwhile."""
         self._work, self._hurry = asyncio.Event(), asyncio.Event()
         self._learnt: dict[int, object] = {}
         self._question = 0
@@ -110,12 +112,12 @@ class LedgerService:
             return
         node = self._nodes[name] = _Node(link)
         try:
-            await self._listen(name, node)
+            await self._listen(node)
         finally:
             del self._nodes[name]
             node.gone.set()
 
-    async def _listen(self, name: Name, node: _Node) -> None:
+    async def _listen(self, node: _Node) -> None:
         link = node.link
         decoder: msgspec.msgpack.Decoder[Any] = (
             FROM_AGENT if link.peer.role == "agent" else FROM_GATEWAY
@@ -128,12 +130,28 @@ class LedgerService:
                 continue
             if isinstance(message, wire.Report) and not all(map(_well_formed, message.parts)):
                 raise LinkError("a malformed usage report")
-            arrival = Arrival(link.peer.name, link.peer.incarnation, time.time(), message)
-            self._waiting[name] = node, arrival
-            node.busy_until = clock.now() + wire.CONFIRM_S
-            self._work.set()
-            if message.collected or _has_more(message):
-                self._hurry.set()
+            node.busy_until = math.inf
+            link.send(reply := await self._wait_for_booking(link, message))
+            node.collected = max(node.collected, message.collected)
+            node.busy_until = clock.now() + wire.CONFIRM_S if _has_more(message) else 0
+            if isinstance(message, wire.Report):
+                node.refused -= {part.ring for part in message.parts}
+                node.refused.update(reply.refused)
+
+    async def _wait_for_booking(
+        self, link: Link, message: wire.Report | wire.Outcomes
+    ) -> wire.Confirmed:
+        arrival = Arrival(link.peer.name, link.peer.incarnation, time.time(), message)
+        booked: asyncio.Future[wire.Confirmed] = asyncio.get_running_loop().create_future()
+        self._waiting.append((arrival, booked))
+        self._work.set()
+        if message.collected or _has_more(message):
+            self._hurry.set()
+        while not self._stopped and not (await asyncio.wait([booked], timeout=PENDING_S))[0]:
+            link.send(wire.Pending())
+        if not booked.done():
+            raise LinkError("this loader no longer leads")
+        return booked.result()
 
     async def _call(self, work: Callable[[], T]) -> T:
         if self._stopped:
@@ -154,24 +172,16 @@ class LedgerService:
             self._learnt.update(marks)
 
     async def _book(self) -> None:
-        batch, size = {}, 0
-        for name, (node, arrival) in self._waiting.items():
-            batch[name] = node, arrival
+        await self._learn()
+        arrivals, size = [], 0
+        for arrival, _ in self._waiting:
+            arrivals.append(arrival)
             if (size := size + _size(arrival.message)) >= MAX_BOOKED_AT_ONCE:
                 break
-        await self._learn()
-        arrivals = [arrival for _, arrival in batch.values()]
-        replies = await self._call(lambda: self._ledger.book(arrivals)) if batch else []
-        for (name, (node, arrival)), reply in zip(batch.items(), replies, strict=True):
-            message = arrival.message
-            if self._waiting[name][1] is arrival:
-                del self._waiting[name]
-            node.link.send(reply)
-            node.collected = max(node.collected, message.collected)
-            node.busy_until = clock.now() + COLLECT_S if _has_more(message) else 0
-            if isinstance(message, wire.Report):
-                node.refused -= {part.ring for part in message.parts}
-                node.refused.update(reply.refused)
+        replies = await self._call(lambda: self._ledger.book(arrivals)) if arrivals else []
+        for (_, booked), reply in zip(self._waiting, replies, strict=False):
+            booked.set_result(reply)
+        del self._waiting[: len(replies)]
         if self._waiting:
             self._work.set()
         if size >= MAX_BOOKED_AT_ONCE:
