@@ -184,3 +184,26 @@ def test_a_ledger_that_forgot_says_that_it_may_lack_rows(cluster, start, ledger)
     cluster.restart("loader")
     run.judge()
     assert not usage(cluster).complete
+
+
+@pytest.mark.parametrize("hosts", ["up", "paused"])
+def test_a_ledger_that_missed_a_whole_generation_does_not_call_its_zero_complete(
+    cluster, start, hosts
+):
+    run = start(cluster.plan(EAST, stand_in=BRISK))
+    old_disk = cluster.copy_disk("loader")
+    reload(cluster, 2)
+    answer = run.ask(completion())
+    cluster.unload(2)
+    assert run.assert_exact_usage(2).complete
+    paused = cluster.role("agent") if hosts == "paused" else []
+    for node in paused:
+        cluster.pause(node)
+    cluster.wipe("loader", old_disk)
+    cluster.restart("loader")
+    wait_for(lambda: not cluster.run("status", check=False).returncode, "the loader")
+    assert not usage(cluster, answer.completion).complete
+    for node in paused:
+        cluster.resume(node)
+    run.judge()
+    assert not usage(cluster, answer.completion).complete

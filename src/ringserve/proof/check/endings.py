@@ -27,17 +27,16 @@ def check(facts: Facts, verdict: Verdict) -> None:
             continue
         first = answered[0]
         for resend in answered[1:]:
+            verdict.evidence[4]["answered resends"] += 1
+            same = (resend.completion, resend.generation) == (first.completion, first.generation)
+            if same and resend.body == first.body:
+                continue
             if first.key and facts.store_lost(first.at, resend.ended_at):
                 # A stated limit: only the store knows a key's generation.
-                verdict.evidence[4]["keys lost with the store's disk"] += 1
+                verdict.evidence[4]["answered anew after the store lost their key"] += 1
                 first = resend
-                continue
-            verdict.evidence[4]["answered resends"] += 1
-            if resend.body != first.body:
-                why = "a key was answered for two different bodies"
-                verdict.convict(4, "two answers", why, first, resend)
-            elif (resend.completion, resend.generation) != (first.completion, first.generation):
-                why = "a resend got another id or generation"
+            else:
+                why = "a resend got another id or generation, or had another body"
                 verdict.convict(4, "two answers", why, first, resend)
         first = answered[0]
         if (owner := owners.setdefault(first.chunks[0].completion, first)) is not first:
