@@ -116,6 +116,16 @@ def test_a_used_folder_resumes_from_the_journal_on_the_same_ports(cluster):
     assert answered_by(cluster) == 3
 
 
+def test_encrypt_rows_links_agents_between_different_addresses(cluster):
+    cluster.up(cluster.plan(EAST), "--encrypt-rows")
+    assert answered_by(cluster) == 1
+    own = addresses(cluster)["h2"]
+    links = [each for each in cluster.node("h2").process.net_connections() if each.raddr]
+    incoming = [each for each in links if "{}:{}".format(*each.laddr) == own]
+    assert incoming
+    assert all(each.laddr.ip != each.raddr.ip for each in incoming)
+
+
 def test_a_second_up_on_the_folder_is_refused_and_disturbs_nothing(cluster):
     plan = cluster.plan(EAST)
     cluster.up(plan)

@@ -227,5 +227,8 @@ def test_any_value_in_any_position_is_read_or_refused(data, value):
     st.integers(0, len(CLEAN)), st.integers(0, 8), st.binary(max_size=6) | st.text().map(str.encode)
 )
 def test_any_damage_to_the_file_is_read_or_refused(folder, at, cut, put):
-    damaged = CLEAN.encode()[:at] + put + CLEAN.encode()[at + cut :]
+    # The model's line stays whole: a damaged path could pass for a name on Hugging Face.
+    model = f'model = "{folder}/models/v1"\n'.encode()
+    rest = edited('model = "models/v1"\n', "").encode()
+    damaged = model + rest[:at] + put + rest[at + cut :]
     assert_read_or_refused(lambda: read(folder, damaged))

@@ -44,6 +44,7 @@ COMMANDS = {
     "bench": "run a benchmark workload",
     "simulate": "run the real cores through seeded faults, on a fake clock",
     "drill": "inject faults under load, and check every promise",
+    "simulate": "run the real cores through seeded faults on a fake clock",
 }
 
 

@@ -65,6 +65,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help="with --store: one leads and the others stand by (default: 1)",
     )
+    parser.add_argument(
+        "--encrypt-rows",
+        action="store_true",
+        help="encrypt the rows between agents, as between machines, to measure what that costs",
+    )
     options.add_cluster(parser)
     options.add_json(parser)
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from ringserve.cli.local.ports import HOST, reserve
+from ringserve.cli.local.ports import FAR_HOST, HOST, reserve
 from ringserve.cli.local.processes import Node
 from ringserve.errors import RingserveError
 from ringserve.files import write_durably
@@ -50,12 +50,12 @@ def lay_out(
 ) -> tuple[list[Node], list[socket.socket]]:
     """Return the nodes and their ports' reservations, and note the ports in `memory`."""
     names = _names(args, memory, hosts)
-    held = _reserve_all(names, args.port, memory)
+    held = _reserve_all(names, args.port, FAR_HOST if args.encrypt_rows else HOST, memory)
     memory.ports = {
         role: {name: held[role, name].getsockname()[1] for name in names[role]} for role in names
     }
     nodes = [
-        _node(folder, role, name, memory)
+        _node(folder, role, name, held[role, name].getsockname()[0], memory)
         for role in ("loader", "agent", "gateway")
         for name in names[role]
     ]
@@ -78,7 +78,7 @@ def _names(args: argparse.Namespace, memory: Memory, hosts: Iterable[str]) -> Na
 
 
 def _reserve_all(
-    names: Names, first_port: int, memory: Memory
+    names: Names, first_port: int, agents_host: str, memory: Memory
 ) -> dict[tuple[str, str], socket.socket]:
     """The ports that were asked for go first, then those of last time, and then any."""
     held: dict[tuple[str, str], socket.socket] = {}
@@ -92,15 +92,16 @@ def _reserve_all(
             ) from error
     asked = {reservation.getsockname()[1] for reservation in held.values()}
     others = [(role, name) for role in names for name in names[role] if (role, name) not in held]
+    hosts = dict.fromkeys(names, HOST) | {"agent": agents_host}
     for role, name in others:
         if (port := memory.ports.get(role, {}).get(name, 0)) not in (0, *asked):
             with suppress(OSError):
-                held[role, name] = reserve(port)
-    return held | {other: reserve(0) for other in others if other not in held}
+                held[role, name] = reserve(port, hosts[role])
+    return held | {other: reserve(0, hosts[other[0]]) for other in others if other not in held}
 
 
-def _node(folder: Path, role: str, name: str, memory: Memory) -> Node:
-    address, state_dir = f"{HOST}:{memory.ports[role][name]}", str(folder / f"{role}-{name}")
+def _node(folder: Path, role: str, name: str, host: str, memory: Memory) -> Node:
+    address, state_dir = f"{host}:{memory.ports[role][name]}", str(folder / f"{role}-{name}")
     # -P keeps the working directory off the import path, so that the command works from any.
     argv = [sys.executable, "-P", "-m", "ringserve", role, "--name", name, "--listen", address]
     argv += ["--cluster", str(folder), "--state-dir", state_dir]

@@ -7,15 +7,17 @@ kernel gives such a port to no outgoing connection, and to nobody who asks for a
 import socket
 
 HOST = "127.0.0.1"
+FAR_HOST = "127.0.0.2"
+"""Also loopback. But a link to it comes from `HOST`, so its ends take each other for far apart."""
 
 
-def reserve(port: int) -> socket.socket:
+def reserve(port: int, host: str = HOST) -> socket.socket:
     """Hold this port, or for 0 a free one. Raise `OSError` if something listens there."""
     reservation = socket.socket()
     try:
         # Asking for a free port with the option already set could share another's reservation.
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, port != 0)
-        reservation.bind((HOST, port))
+        reservation.bind((host, port))
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
     except OSError:
         reservation.close()
