@@ -44,7 +44,6 @@ COMMANDS = {
     "bench": "run a benchmark workload",
     "simulate": "run the real cores through seeded faults, on a fake clock",
     "drill": "inject faults under load, and check every promise",
-    "simulate": "run the real cores through seeded faults on a fake clock",
 }
 
 
