@@ -173,6 +173,11 @@ class LedgerService:
 
     async def _book(self) -> None:
         await self._learn()
+        # A ring's hosts report the same requests, so in one transaction each is written once.
+        turns: dict[RingId | None, int] = {}
+        for arrival, _ in self._waiting:
+            turns.setdefault(_ring_of(arrival.message), len(turns))
+        self._waiting.sort(key=lambda each: turns[_ring_of(each[0].message)])
         arrivals, size = [], 0
         for arrival, _ in self._waiting:
             arrivals.append(arrival)
@@ -251,6 +256,10 @@ def _well_formed(part: wire.Part) -> bool:
     """What the store cannot take would fail every transaction, and so stop all hosts' usage."""
     storable = 0 <= part.ring.generation <= LARGEST and "\0" not in part.ring.ring
     return storable and len(part.ranges) % wire.RANGE.itemsize == 0
+
+
+def _ring_of(message: wire.Report | wire.Outcomes) -> RingId | None:
+    return message.parts[0].ring if isinstance(message, wire.Report) and message.parts else None
 
 
 def _has_more(message: wire.Report | wire.Outcomes) -> bool:

@@ -1,0 +1,108 @@
+# Usage: exact counts without a log of rows
+
+Figures are from a 32-core machine that other work kept at a load of 10 to 75, so they are
+pessimistic and vary by a few tens of percent.
+
+## The problem
+
+Each row must count once through retries, resends, dead processes and lost disks. The fleet has
+768,000 open (session, stage) ranges and closes 17,000 a second, and a stage can spare microseconds.
+
+## The record is the queue
+
+The starting design had three stores on a host: a table of seats in the stage's mapping, a log of
+ranges displaced from it, and a spool of reports in the agent. It was dropped on paper. Each
+hand-over needed its own crash argument, the spool needed an fsync, and a table for all 16,384 seats
+reserves 1 GB for 1,000 idle stages.
+
+What was built is one growing array. An entry has a word that only the stage writes and one that
+only the agent writes, and it is owed while they differ. A loader outage and an agent's death then
+need no code at all, and there is no lock for a stopped process to hold.
+
+| Step | Cost |
+|---|---|
+| A batch of 256 rows, no new session | 4 µs |
+| With one new session | 18 µs |
+| With 256 new sessions, up to the limit of 4 million owed | 56 µs median, 54 ms at worst (the search for free entries) |
+| The agent takes or confirms 2,048 entries | 60 µs median, 0.2 ms at p99 |
+| 250 idle reporters with 1,000 records, and the ledger, in one process | 0.02 cores |
+
+A test harvests between every two bytecodes of the writer. It fails if marks lose their per-session
+high half, or if a seated entry may be reused: both were tried.
+
+On a full disk the stage could stop, or serve on and flag the loss. It serves on, because later
+stages usually prove the rows anyway.
+
+## An attempt is a staircase
+
+Rows pass layers in order, so a report from a late layer implies every earlier one. Keeping only the
+reports that nothing implies leaves one step for most attempts, at 12 stages or 1,000. Inference for
+a lost host is then no special case: it is the only way that anything is counted. Steps are in
+layers, not stage indexes, so rings with different splits compare directly. The head records what
+comes back as the last stage's rows, which covers the loss of the last host.
+
+The ledger never needs to know that a request has ended. Its contribution is a function of the facts
+known, and totals take the difference. Ties go to the attempt that began first, not the one that was
+reported first, so that the result does not depend on order. Four deliberate faults in the rule were
+each caught by the comparison with a row-by-row model.
+
+Two traps were found by thinking about expiry, before any test:
+
+- A repeat that arrives after its details have gone would count twice. Sequence numbers do not help,
+  since a host that was off for a week reports, for the first time, rows that its neighbours have
+  already proved. So ranges older than the expired details are refused, and the report says so.
+- A client that resends one request without end makes each report cost more. Attempts that hold no
+  credit move to a side table, and only their sum stays.
+
+## A thread, not a process
+
+The fear was that Python in the ledger would starve the loader through the GIL.
+`experiments/ledger_load.py` drives the real service over stub links, with SQLite and 100 tenants:
+
+| Load | Ledger thread | Loop's lag, p99 / worst | Confirmed within |
+|---|---|---|---|
+| Saturate, 6,000 stage-sessions/s | 8% | 6 / 32 ms | 0.4 s |
+| One ring of 1,000 stages, 17,000/s | 9% | 5 / 50 ms | 0.4 s |
+| 83 rings, 17,000/s | 35% | 9 / 66 ms | 0.7 s |
+| The same, loop half busy | 32% | 14 / 59 ms | 1.3 s |
+| The same, 5 million requests already kept | 39% | 10 / 68 ms | 1.2 s |
+| Three times the fleet, 51,000/s | 92% | 51 / 82 ms | 2.9 s |
+
+The loader's shortest deadline is over 2 s, so a child process, with its orphans and its memory, was
+not built. A request takes about 290 bytes. PostgreSQL's speed, and a ledger at its limit of 30
+million requests, were not measured.
+
+## The steady state was not the hard case
+
+A query at the fleet's peak collects all 768,000 open ranges at once. With 498 real reporters in one
+process, the last reports waited longer than the agents' 10 s limit. 289 links were dialled again,
+the answer was incomplete, and the next query could not even connect.
+
+- The ledger now says that a report is pending, so only silence ends a link: complete, in 23 s.
+- A profile showed each request read 6.7 times, because its ring's hosts fell in different
+  transactions. Waiting reports are now grouped by ring: 10 to 12 s.
+- The slow timer would have sent the same flood every minute. It is now jittered, and covers only
+  sessions over a minute old.
+
+## Knowing what is missing
+
+| Loss | How it shows |
+|---|---|
+| Empty disk | A new random disk id |
+| A folder copied into place | The change time of an anchor file, which no copy keeps |
+| An old snapshot | A report number that the ledger has already seen |
+| Power | A new boot id with no clean stop before it |
+| A volume that was cut off and mounted again | A new inode for its entry under `/sys/fs`. Checked on a loop device: the same in a new mount namespace, different after a remount |
+| An old or lost ledger | A host holds a confirmation that the ledger does not remember |
+
+Not noticed: a host and the ledger both losing the same reports, and a host that loses its disk
+before it has ever reached the ledger.
+
+Only rings that have served put their hosts in debt. Otherwise one failed load with a misspelt host
+would leave every later report incomplete.
+
+## A bug
+
+The link's two tasks first ran in an `asyncio.TaskGroup`. When a cancellation arrived together with a
+broken link, the group raised the link's error and dropped the cancellation, and the reporter dialled
+on for ever. Three tests hung, and a dump of the tasks showed one that was cancelling and dialling.
