@@ -33,5 +33,6 @@ def download(text: str, base: Path) -> Path:
             name, revision=revision or None, allow_patterns=_FILES, ignore_patterns="*/*"
         )
     except Exception as error:  # The hub's client and its HTTP library share no narrower class.
-        raise ModelError(f"{problem}: {error}") from error
+        cause = str(error).strip().partition("\n")[0]
+        raise ModelError(f"{problem}: {cause}") from error
     return Path(folder).absolute()
