@@ -43,10 +43,9 @@ class Chores:
     async def run(self) -> NoReturn:
         with ThreadPoolExecutor(1, "chores") as thread:
             while True:
-                due = (
-                    at for at, queue in self._queues.items() if queue and at not in self._resting
-                )
-                if (tenant := next(due, None)) is None:
+                asking = (tenant for tenant, queue in self._queues.items() if queue)
+                tenant = next((each for each in asking if each not in self._resting), None)
+                if tenant is None:
                     self._changed.clear()
                     await self._changed.wait()
                 else:

@@ -151,7 +151,7 @@ class Gateway:
     def leave(self) -> None:
         """End whatever still runs with an error, and tell the loader."""
         for request in list(self.answers.requests.values()):
-            self.answers.fail(request, _stopping())
+            self.answers.fail(request, stopping())
         self.left = True
         self.out.append(ToLoader(Leave()))
 
@@ -251,7 +251,7 @@ class Gateway:
         if self.stopping:
             for request in list(self.answers.waiting.values()):
                 if now - request.progress_at > STOPPING_WAIT_S:
-                    self.answers.fail(request, _stopping())
+                    self.answers.fail(request, stopping())
         for number, due_at in list(self._tokenizer_due.items()):
             if now >= due_at:
                 del self._tokenizer_due[number]
@@ -276,5 +276,5 @@ def _news(status: GatewayStatus) -> tuple[object, ...]:
     return status.sequence, status.drained, status.unready
 
 
-def _stopping() -> ApiError:
+def stopping() -> ApiError:
     return ApiError("gateway_stopping", "this gateway is stopping; send the request to another")

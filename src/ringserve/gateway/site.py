@@ -18,7 +18,7 @@ from ringserve.api.request import parse
 from ringserve.api.response import Events, Heading, error_event, whole
 from ringserve.gateway import metrics
 from ringserve.gateway.chores import Chores
-from ringserve.gateway.core import Gateway
+from ringserve.gateway.core import Gateway, stopping
 from ringserve.gateway.http import Connection, Exchange
 from ringserve.gateway.instructions import Begin, Fail, Text, Tokenize
 from ringserve.gateway.requests import Arrival
@@ -212,7 +212,9 @@ class Site:
             raise ApiError("method_not_allowed", f"this endpoint takes {methods[0].decode()}")
 
     def _complete(self, connection: Connection, exchange: Exchange) -> None:
-        self._check_running(connection)
+        if self._core.stopping:
+            connection.last_response = True
+            raise stopping()
         if exchange.headers.get(b"content-encoding", b"identity") != b"identity":
             raise ApiError("malformed_request", "a body with a Content-Encoding is not supported")
         if len(exchange.body) <= INLINE_BYTES:
@@ -222,19 +224,16 @@ class Site:
             self.chores.add(exchange.tenant, exchange, work, partial(self._submit, connection))
 
     def _submit(self, connection: Connection, arrival: Arrival | ApiError) -> None:
-        if connection not in self.connections or self._core.left:
+        if connection not in self.connections:
             return
+        if self._core.left:
+            arrival = stopping()
         if isinstance(arrival, ApiError):
             self._refuse(connection, arrival)
             return
         self._clients[arrival.client] = self.connections[connection] = _Client(connection, arrival)
         self._core.arrived(clock.now(), arrival)
         self._act()
-
-    def _check_running(self, connection: Connection) -> None:
-        if self._core.stopping:
-            connection.last_response = True
-            raise ApiError("gateway_stopping", "this gateway is stopping; use another")
 
     def _page(self, path: bytes) -> tuple[bytes, bytes]:
         if path == METRICS:
