@@ -29,6 +29,9 @@ times are noisy; memory repeated to within 2 MiB, and says more.
 - The cost: a node's `argv` is not what first starts it. Every restart in the fault tests runs it.
 - The gain belongs to one machine. A real host has one agent, and nothing to share it with.
 
+One ring of 1,000 stages on 100 hosts served after 10.5 s, in 5.9 GiB. At idle the 84 rings took 1.6 to
+2.9 cores, nearly all in the agents, which misses the aim of 2 in most runs.
+
 A wrong guess: that a stage's 4 MiB of private pages came from allocating in half-used pools of its
 parent's heap. Filling those holes before the fork, collecting first and warming the decoder each
 changed nothing (3.9 MiB in all four cases).
@@ -58,6 +61,7 @@ it last loaded, and loads again only if that differs or nothing is live.
 | A mistyped `--api-keys` was remembered, so every later `up` on the folder failed. It is now checked first, and a store is remembered only once a loader has answered. | A test that ran a good `up` after bad ones. |
 | `unload 77` for a number never used reported plain success. | Walking through the commands. |
 | `check` crashed on a name with accents under an ASCII locale. | Running it on variants of a plan file. |
+| The plan fuzzer damaged the model's path into something like a Hugging Face name, and so looked made-up names up. It now leaves that line whole. | The refusal had several lines, which failed an assertion. |
 | Rotation as root would have left files that the nodes' user cannot read. | Writing the deployment guide. |
 
 ## The deployment guide

@@ -1,10 +1,14 @@
 """An operator's daily work, on running clusters, while clients notice nothing."""
 
+import asyncio
 import json
 import signal
 
+from ringserve.cluster import Cluster
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import PlanFile, ring
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.link import advertised, bind, serve
 from tests.cli.clients import answered_by, ask, more_answers, placed, unharmed_traffic
 
 EAST, WEST = ring("east", "h1 h2", 12), ring("west", "h3", 12)
@@ -170,3 +174,17 @@ def test_plan_expand_writes_a_plan_that_loads(cluster):
         (1, "west", 0, "h2"),
     ]
     assert answered_by(cluster) == 1
+
+
+def test_status_gives_up_on_a_loader_that_drops_every_link(cluster):
+    async def ask_a_loader_that_hangs_up(listener):
+        identity = Identity(Cluster(cluster.folder), "loader", "loader")
+        serving = asyncio.create_task(serve(identity, listener, lambda link: asyncio.sleep(0)))
+        try:
+            return await asyncio.to_thread(refusal, cluster, "status")
+        finally:
+            serving.cancel()
+
+    with bind("127.0.0.1:0") as listener:
+        cluster.run("init", "--loaders", advertised(listener, None))
+        assert "no loader answers" in asyncio.run(ask_a_loader_that_hangs_up(listener))

@@ -148,8 +148,7 @@ def test_a_bad_plan_a_taken_port_and_bad_keys_fail_by_name(cluster):
 
     plan = cluster.plan(EAST)
     assert "the model has 13 layers" in refusal(cluster.plan(EAST, model=cluster.model(layers=13)))
-    assert not cluster.folder.exists()
-    cluster.folder.mkdir()
+    assert not list(cluster.folder.iterdir())
     (cluster.folder / "nodes.json").write_text("stale")
     with socket.create_server(("127.0.0.1", 0)) as taken:
         port = taken.getsockname()[1]

@@ -64,13 +64,13 @@ def _explained(cause: str) -> str:
 
 
 class Client:
-    def __init__(self, folder: Path, *, patient: bool = False) -> None:
+    def __init__(self, folder: Path, *, patient: bool = False, quiet_s: float = QUIET_S) -> None:
         """A patient client waits for a loader for as long as it takes, and says so."""
         self.cluster = Cluster(folder)
         self.cluster.tls("operator", server=False)
         self._identity = Identity(self.cluster, "operator", whoami())
         self._patient, self._told = patient, ""
-        self._tell_at = clock.now() + QUIET_S
+        self._tell_at = clock.now() + quiet_s
         self._highest = self.cluster.folder / "highest-generation"
 
     @property
@@ -95,6 +95,8 @@ class Client:
                     self._report(reply.text)
                 break
             except LinkError as error:
+                if not self._patient and clock.now() >= give_up_at:
+                    raise NoLoaderError(f"no loader answers: {error}") from error
                 self._report(f"waiting for a loader: {error}")
             finally:
                 link.abort()

@@ -29,6 +29,8 @@ from ringserve.plan.file import read_plan
 from ringserve.plan.schema import Plan
 from ringserve.protocol.operator import Status
 
+STARTING_S = 5.0
+"""For this long, a loader that does not answer yet is no news."""
 REPEAT_S = 0.5
 """A second signal skips the orderly stop, unless it comes this soon: wrappers often send two."""
 
@@ -75,13 +77,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    given = read_plan(args.plan) if args.plan else None
     folder = args.cluster.resolve()
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     start.lock_folder(folder)
     start.refuse_foreign(folder)
     start.refuse_leftovers(folder)
     (folder / "nodes.json").unlink(missing_ok=True)
+    given = read_plan(args.plan) if args.plan else None
     memory = Memory.read(folder)
     memory.store = args.store or memory.store
     memory.api_keys = str(args.api_keys.absolute()) if args.api_keys else memory.api_keys
@@ -116,7 +118,7 @@ async def _supervise(
 
     async def come_up() -> None:
         try:
-            client = Client(folder, patient=True)
+            client = Client(folder, patient=True, quiet_s=STARTING_S)
             await start.load_or_resume(client, memory, given)
             _announce(args, folder, memory, nodes, await start.wait_until_serving(client, nodes))
         except Exception:
