@@ -29,7 +29,14 @@ def traced_turn(self, worker, done, now):
 def traced_begin(self, epochs, pace, now):
     cars, lap = self._cars, pace.costs.lap
     begin(self, epochs, pace, now)
-    times = self._period_s, pace._hops_s, pace._slip_s, lap.handover_s, lap.fixed_s, lap.row_s * 200
+    times = (
+        self._period_s,
+        pace._hops.of(pace.rows),
+        pace._slip_s,
+        lap.handover_s,
+        lap.fixed_s,
+        lap.row_s * 200,
+    )
     print("convoy", now, cars, self._rows, pace.rows, self._pressure, *times, file=log())
 
 

@@ -36,6 +36,10 @@ class Cache:
     def used(self) -> float:
         return self._held / self.size
 
+    @property
+    def promised(self) -> float:
+        return (self._held + self._set_aside) / self.size
+
     def reusable_rows(self, session: Session) -> int:
         return sum(BLOCK_ROWS for _ in self._prefix(session))
 

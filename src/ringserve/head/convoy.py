@@ -15,6 +15,7 @@ from collections.abc import Sequence
 
 from ringserve.head.epoch import Epoch, Turn
 from ringserve.head.pace import Pace, bulk_rows
+from ringserve.head.tables import rows_of
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Hint, Lane
 from ringserve.rows import MAX_BATCH_ROWS
 
@@ -28,7 +29,7 @@ HEADROOM_ROWS = 3
 PRESSED = 1.0
 PRESSURE_KEPT = 0.8
 """Prompts take several periods to go round, so the room made for them must last as long."""
-BULK_BATCH_ROWS = 96
+BULK_BATCH_ROWS = 64
 FEWEST_BULK_ROWS = 16
 MAX_BULK_BATCHES = MAX_BATCHES_IN_FLIGHT * 3 // 4
 
@@ -59,6 +60,9 @@ class Convoy:
         streams = [epoch.work.decoding for epoch in self._order]
         backlog = sum(epoch.work.waiting.rows for epoch in epochs)
         room = max(pace.convoy_rows_per_s(sum(streams)) * pace.period_s, pace.rows)
+        # Rows that are slower than they should be on their way round are waiting too.
+        inside = sum(epoch.bulk_rows for epoch in epochs)
+        backlog += max(0, round(inside - room * pace.transit_s[Lane.BULK] / pace.period_s))
         self._pressure = max(backlog / room, self._pressure * PRESSURE_KEPT)
         self._pace, self._rows, self._next_rows = pace, self._next_rows, pace.rows
         if self._pressure < PRESSED and streams:
@@ -67,7 +71,7 @@ class Convoy:
         self._period_s = pace.period_of(self._rows)
         self._cars, self._most_cars = 0, sum(count // self._rows + 2 for count in streams)
         self._began = self._gap_at = now
-        self.next_at = self._planned_at = max(self.next_at, now - EARLY_S) + self._period_s
+        self.next_at = self._planned_at = max(self.next_at, now - pace.margin_s) + self._period_s
 
     def next_turn(self, epochs: Sequence[Epoch], now: float) -> Turn | None:
         while self._to_go:
@@ -87,8 +91,10 @@ class Convoy:
         spans = work.take_decodes(self._rows)
         if not spans:
             return None
-        spans += work.take_prompts(self._rows - len(spans), Lane.EXPRESS, pace, now, whole=True)
-        rows, slot_s = sum(end - start for _, start, end in spans), self._slot_s
+        # A rider would begin its answer in the last car, which then could not be spared.
+        if self._pressure < PRESSED:
+            spans += work.take_prompts(self._rows - len(spans), Lane.EXPRESS, pace, now, whole=True)
+        rows, slot_s = rows_of(spans), self._slot_s
         # A late car could never catch up, so the next convoy waits for it and leaves closed up.
         closed_at = now - self._cars * slot_s + self._period_s - pace.margin_s
         self.next_at = max(self.next_at, closed_at)
@@ -121,8 +127,10 @@ class Convoy:
     def _bulk(self, epochs: Sequence[Epoch], now: float) -> Turn | None:
         pace, slowest = self._pace, self._pace.costs.slowest
         wanting = [epoch for epoch in epochs if epoch.work.waiting.rows]
-        # The first stage may be faster than others, where what it sent would only pile up.
-        left_s = self.next_at - max(now, self._slowest_free_at - EARLY_S)
+        # The first stage may be faster than others, where what it sent would only pile up. So
+        # would the batch that they have no time for, since they cannot cut one to fit.
+        free_at = max(now, self._slowest_free_at - EARLY_S)
+        left_s = self.next_at - free_at - BULK_BATCH_ROWS * slowest.row_s
         turns = pace.bulk_turns * max(1, len(wanting))
         longest_s = max((self.next_at - self._gap_at) / turns, self._slot_s)
         rows = int(bulk_rows(slowest, left_s, longest_s))
@@ -132,7 +140,7 @@ class Convoy:
             if room >= FEWEST_BULK_ROWS and (
                 spans := epoch.work.take_prompts(room, Lane.BULK, pace, now)
             ):
-                self._occupy(sum(end - start for _, start, end in spans), now)
+                self._occupy(rows_of(spans), now)
                 hint = self._hint(self._rows)
                 return Turn(epoch, Lane.BULK, spans, hint, batch_rows=BULK_BATCH_ROWS)
         return None

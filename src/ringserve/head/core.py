@@ -5,6 +5,8 @@ brings the costs that they measured. From then on the ring is healthy for as lon
 A lapsed lease loses nothing. A closed epoch loses the cache, and gateways replay its sessions.
 """
 
+import itertools
+
 from ringserve.head.costs import RingCosts
 from ringserve.head.epoch import Epoch
 from ringserve.head.pace import Pace
@@ -19,7 +21,6 @@ from ringserve.rows import blocks_for, cache_blocks
 IDLE_PROBE_S = 3.0
 """An idle ring is probed this often, so that a hung or slow stage shows before a request comes."""
 SLOW_PROBE_S = 0.5
-CROWDED = 0.9
 OVERDUE_QUEUE = 1.5
 """A prompt that has waited this many times `queue_s` is refused after all."""
 
@@ -37,6 +38,7 @@ class Head:
         self.wants_lap = False
         """Progress waits for a lap, so the next tick is too late."""
         self._layers = [len(stage.layers) for stage in ring.stages]
+        self._links = sum(a.host != b.host for a, b in itertools.pairwise(ring.stages))
         self._incarnation = incarnation
         self._last_epoch = 0
         self._stale_laps = 0
@@ -68,7 +70,7 @@ class Head:
             if epoch.pace:
                 epoch.pace.update(self.limits, RingCosts(lap.costs, self._layers))
             elif not epoch.probes and not epoch.in_flight:
-                epoch.pace = Pace(self.limits, RingCosts(lap.costs, self._layers))
+                epoch.pace = Pace(self.limits, RingCosts(lap.costs, self._layers), self._links)
 
     def _open_epoch(self, lap: Lap) -> None:
         # The low bits keep two incarnations of this head from ever opening the same epoch.
@@ -108,9 +110,8 @@ class Head:
     def _judge_load(self, work: Work, pace: Pace, served_s: float) -> None:
         # Replays pass quickly, and must not slow the streams that are already here.
         rows = work.waiting.rows - work.waiting.replay_rows
-        # Slower streams stay longer, so a ring that is short of room gains nothing by stretching.
-        crowded = work.cache_full or len(work.sessions) > CROWDED * self.limits.sessions
-        pace.observe_wait(0 if crowded else rows / pace.prompt_rows_per_s(work.decoding), served_s)
+        fullness = max(work.cache.promised, len(work.sessions) / self.limits.sessions)
+        pace.observe_load(rows / pace.prompt_rows_per_s(work.decoding), fullness, served_s)
 
     def open(self, gateway: int, request: Open, now: float) -> None:
         if not (self.epoch and self.epoch.pace):

@@ -9,7 +9,7 @@ from ringserve.answer import Finish
 from ringserve.backends.interface import Token
 from ringserve.head.pace import Pace
 from ringserve.head.session import Session
-from ringserve.head.tables import Span, cut, probe_table, table_of
+from ringserve.head.tables import Span, cut, probe_table, rows_of, table_of
 from ringserve.head.work import Work
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import Batch, Hint, Lane, Returned
@@ -62,6 +62,8 @@ class Epoch:
         self.probes = deque(OPENING_PROBES)
         self.flights: dict[Lane, deque[Flight]] = {lane: deque() for lane in Lane}
         self.cars_in_flight = 0
+        self.bulk_rows = 0
+        """Those in flight."""
         self.pace: Pace | None = None
         """Set once the probes are done."""
         self.moved = False
@@ -83,7 +85,10 @@ class Epoch:
         for batch, _ in batches:
             batch.hint, batch.next_s, batch.arrived_at = turn.hint, turn.next_s, now
         self.flights[turn.lane][-1].ends = turn
-        self.cars_in_flight += turn.lane == Lane.EXPRESS
+        if turn.lane == Lane.EXPRESS:
+            self.cars_in_flight += 1
+        else:
+            self.bulk_rows += rows_of(turn.spans)
         return batches
 
     def away(self, before: float) -> Iterator[Session]:
@@ -117,6 +122,8 @@ class Epoch:
             self.moved = True
             if lane == Lane.EXPRESS:
                 self._time(flight, now - flight.sent_at)
+            else:
+                self.bulk_rows -= rows_of(flight.spans)
             self._settle(flight.spans, tokens, released, ended, now)
         return [*released.items(), *ended], in_order
 
@@ -125,7 +132,7 @@ class Epoch:
         if car := flight.ends:
             self.cars_in_flight -= 1
             if car.timed and self.pace:
-                self.pace.observe_trip(sum(end - start for _, start, end in car.spans), trip_s)
+                self.pace.observe_trip(rows_of(car.spans), trip_s)
 
     def _settle(
         self,

@@ -34,13 +34,16 @@ STRETCH_S = 10.0
 """Prompts that wait twice their allowance stretch the gap e-fold in this time."""
 PATIENCE = 0.5
 """How much of such stretching is held back, so that a passing burst causes none."""
+CROWDED = 0.85
 _GAIN = 0.03
-_FIRST_HOP_S = 0.0003
+_FIRST_HOP = Cost(0.0003, 0.000004)
+_USUAL_ROWS = 128
 
 
 class Pace:
-    def __init__(self, limits: Limits, costs: RingCosts) -> None:
-        self._hops_s = _FIRST_HOP_S * len(costs.stages)
+    def __init__(self, limits: Limits, costs: RingCosts, links: int) -> None:
+        self._links = max(links, 1)
+        self._hops = Cost(links * _FIRST_HOP.fixed_s, links * _FIRST_HOP.row_s)
         """What a trip takes beyond its turns."""
         self._trips = 0
         self._slip_s = 0.0
@@ -52,16 +55,20 @@ class Pace:
     def update(self, limits: Limits, costs: RingCosts) -> None:
         self.limits, self.costs = limits, costs
         aim_s, stretch = limits.token_gap_ms / 1000, math.exp(max(0, self._overload))
+        self.stretched = stretch > 1
         self.gap_s, self.margin_s = aim_s * stretch, aim_s * MARGIN_SHARE
         slowest, depth = costs.slowest, len(costs.stages)
-        even_rows = math.ceil(slowest.turn(0) / slowest.row_s)
+        self._row_s = max(slowest.row_s, self._hops.row_s / self._links)
+        """What a row costs the slowest stage or link."""
+        even_rows = math.ceil(slowest.fixed_s / self._row_s)
         rows = self._rows_within(aim_s)
-        self.in_reach = rows >= FEWEST_USEFUL * even_rows
-        if not self.in_reach:
+        in_reach = rows >= FEWEST_USEFUL * even_rows
+        if not in_reach:
             rows = max(even_rows, MAX_BATCH_ROWS)
         efficient = min(max(EFFICIENT * even_rows, MAX_BATCH_ROWS), MAX_TURN_ROWS)
         self.rows = min(max(rows, self._rows_within(self.gap_s)), efficient)
         """The most rows in a car."""
+        self.suits_convoy = in_reach and 2 * self.rows < efficient
         self.period_s = self.period_of(self.rows)
         transit_s = limits.first_token_s * TRANSIT_SHARE * min(stretch, 2)
         periods = max(transit_s / self.period_s - 0.5, 0.01)
@@ -71,18 +78,18 @@ class Pace:
             Lane.BULK: depth / self.bulk_turns * self.period_s,
         }
         """About the least time that a prompt's last row takes to go round."""
-        self.bulk_window_rows = int(transit_s / slowest.row_s)
+        self.bulk_window_rows = int(transit_s / self._row_s)
         trip_s, batches = self.period_s - self.margin_s, math.ceil(self.rows / MAX_BATCH_ROWS)
-        cars = (math.ceil if stretch > 1 else math.floor)(trip_s / slowest.turn(self.rows))
+        cars = (math.ceil if self.stretched else math.floor)(trip_s / slowest.turn(self.rows))
         self.cars = max(1, min(cars, 2 * depth, MAX_BATCHES_IN_FLIGHT // batches))
         """How many cars the ring holds before they queue at its slowest stage."""
 
     def period_of(self, rows: int) -> float:
-        return self.costs.lap.turn(rows) + self._hops_s + self.margin_s
+        return self.costs.lap.turn(rows) + self._hops.of(rows) + self.margin_s
 
     def _rows_within(self, gap_s: float) -> int:
         spare_s = gap_s * GAP_SHARE - self._slip_s - self.period_of(0)
-        return int(spare_s / self.costs.lap.row_s)
+        return int(spare_s / (self.costs.lap.row_s + self._hops.row_s))
 
     def prompt_rows_per_s(self, streams: int) -> float:
         """How fast waiting prompts could start. Streams end, so some room always comes."""
@@ -99,18 +106,23 @@ class Pace:
         """The prompt rows that fit between convoys."""
         slowest = self.costs.slowest
         taken_s = streams / self.rows * slowest.turn(self.rows) + self.bulk_turns * slowest.turn(0)
-        return (1 - taken_s / self.period_s) / slowest.row_s
+        return (1 - taken_s / self.period_s) / self._row_s
 
     def observe_trip(self, rows: int, seconds: float) -> None:
         """Take the trip of a car that no larger one held up. A pause counts for little."""
         self._trips += 1
-        error_s = seconds - self.costs.lap.turn(rows) - self._hops_s
-        step_s = min(error_s, self.period_s / 10) * max(_GAIN, 1 / (self._trips + 1))
-        self._hops_s = max(0, self._hops_s + step_s)
+        hops, size = self._hops, rows / _USUAL_ROWS
+        error_s = min(seconds - self.costs.lap.turn(rows) - hops.of(rows), self.period_s / 10)
+        step_s = error_s * max(_GAIN, 1 / (self._trips + 1)) / (1 + size**2)
+        hops.fixed_s = max(0, hops.fixed_s + step_s)
+        hops.row_s = max(0, hops.row_s + step_s * size / _USUAL_ROWS)
 
-    def observe_wait(self, wait_s: float, elapsed_s: float) -> None:
-        excess = min(wait_s / self.limits.first_token_s - 1, 4)
-        overload = self._overload + (excess if excess > 0 else 3 * excess) * elapsed_s / STRETCH_S
+    def observe_load(self, wait_s: float, fullness: float, elapsed_s: float) -> None:
+        """`fullness` is the share of the cache, or of the sessions, that is taken."""
+        excess = wait_s / self.limits.first_token_s - 1
+        # Slower streams stay longer, so stretching a ring that is short of room only fills it.
+        change = min(excess if excess > 0 else 3 * excess, 4, (CROWDED - fullness) * 4)
+        overload = self._overload + change * elapsed_s / STRETCH_S
         self._overload = min(max(overload, -PATIENCE), math.log(MOST_STRETCH))
 
     def observe_slip(self, seconds: float) -> None:

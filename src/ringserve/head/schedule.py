@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from ringserve.head.convoy import Convoy
 from ringserve.head.epoch import Epoch, Turn
 from ringserve.head.pace import Pace
+from ringserve.head.tables import rows_of
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Hint, Lane
 from ringserve.rows import MAX_BATCH_ROWS
 
@@ -54,14 +55,14 @@ class Schedule:
 
     def _choose(self, epochs: Sequence[Epoch], pace: Pace, now: float) -> None:
         streams = sum(epoch.work.decoding for epoch in epochs)
-        backlog = sum(epoch.work.waiting.rows for epoch in epochs)
+        backlog = sum(epoch.work.waiting.rows + epoch.bulk_rows for epoch in epochs)
         need = max(self._prompt_rows_per_s, 2 * backlog / pace.limits.first_token_s)
         spread, convoy = pace.spread_rows_per_s(streams), pace.convoy_rows_per_s(streams)
         if self.convoy:
             wanted = need > SPREAD_BELOW * spread and convoy > max(spread, 0)
         else:
             wanted = need > CONVOY_ABOVE * spread and convoy > CONVOY_GAIN * spread + 1
-        if wanted and streams and pace.in_reach and spread > 0:
+        if wanted and streams and pace.suits_convoy and spread > 0:
             self.convoy = self.convoy or Convoy(pace, now)
             self.convoy.begin(epochs, pace, now)
         else:
@@ -82,7 +83,9 @@ class Schedule:
             # Every car behind a large one is as slow as it is, so a prompt is spread out too.
             room = min(rows - len(spans), max(rows // SMALLEST_SHARE, work.waiting.rows // own))
             if spans := spans + work.take_prompts(room, Lane.EXPRESS, pace, now):
-                full = sum(end - start for _, start, end in spans) == rows
+                alone = len(epochs) == 1 and not pace.stretched and not epoch.bulk_rows
+                timed = alone and rows_of(spans) == rows
+                pace.observe_slip(0)
                 hint = Hint(rows, pace.bulk_turns, pace.period_s)
-                return Turn(epoch, Lane.EXPRESS, spans, hint, timed=full and len(epochs) == 1)
+                return Turn(epoch, Lane.EXPRESS, spans, hint, timed=timed)
         return None

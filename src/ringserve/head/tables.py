@@ -17,9 +17,13 @@ _PREFIX_WORDS = (ENTRY.itemsize - _VARYING.size) // 4
 _OFFSETS = np.arange(BLOCK_ROWS, dtype=np.uint32)
 
 
+def rows_of(spans: Sequence[Span]) -> int:
+    return sum(end - start for _, start, end in spans)
+
+
 def cut(spans: list[Span], most: int) -> list[list[Span]]:
     """Divide a turn's rows into batches of at most `most`, in order."""
-    if sum(end - start for _, start, end in spans) <= most:
+    if rows_of(spans) <= most:
         return [spans]
     batches: list[list[Span]] = []
     room = 0

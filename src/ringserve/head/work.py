@@ -27,8 +27,6 @@ class Work:
         """Sessions whose newest token has yet to be sent round."""
         self.decoding = 0
         """Sessions that have their first token."""
-        self.cache_full = False
-        """The last prompt that was to start found no room."""
         self._seats = 0
         self._free_seats: list[int] = []
 
@@ -82,8 +80,7 @@ class Work:
         return spans
 
     def _start(self, session: Session) -> bool:
-        self.cache_full = not self.cache.admit(session)
-        if self.cache_full:
+        if not self.cache.admit(session):
             return False
         if not self._free_seats:
             self._free_seats.append(self._seats)

@@ -1,0 +1,159 @@
+"""The schedule, with real cores on a model ring. All times are simulated, so they are exact."""
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from ringserve.head.costs import Cost, RingCosts
+from ringserve.head.pace import MAX_TURN_ROWS, Pace
+from ringserve.plan.schema import Limits
+from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Lane
+from ringserve.rows import MAX_BATCH_ROWS
+from tests.schedule.model_ring import ModelRing, Shape
+
+
+def offer(ring, per_s, seconds, prompt, answer, **options):
+    """Requests at even intervals. The list fills as time passes."""
+    requests = []
+    for number in range(int(per_s * seconds)):
+        ring.after(number / per_s, lambda: requests.append(ring.ask(prompt, answer, **options)))
+    return requests
+
+
+def test_a_lone_stream_is_never_held_back():
+    ring = ModelRing(Shape(jitter_ms=0, hop_ms=0, handover_ms=0, wire_us=0))
+    request = ring.ask(16, 20)
+    ring.run(3)
+    assert request.count == 20
+    assert request.gap == pytest.approx(12 * 0.00804, abs=1e-5)
+    assert request.first - request.arrived == pytest.approx(12 * 0.00864, abs=1e-5)
+
+
+def test_a_light_load_gets_quick_first_tokens_and_no_convoy():
+    ring = ModelRing(Shape())
+    probes = ring.turns[Lane.BULK]
+    requests = offer(ring, 4, 8, 400, 30)
+    ring.run(14)
+    assert ring.turns[Lane.BULK] == probes
+    assert all(r.good and r.first - r.arrived < 0.35 and r.gap < 0.14 for r in requests)
+
+
+@pytest.mark.parametrize("stages", [12, 24])
+def test_a_convoy_meets_the_aims_at_a_load_that_equal_batches_cannot(stages):
+    """14,400 rows a second, where a ring full of equal batches has room for 12,000."""
+    ring = ModelRing(Shape(layers=(96 // stages,) * stages, hop_ms=0.05, handover_ms=0.05))
+    requests = offer(ring, 32, 16, 400, 50)
+    ring.run(29)
+    assert all(request.good for request in requests)
+
+
+def test_the_convoy_breaks_up_when_the_load_has_passed():
+    ring = ModelRing(Shape())
+    stream = ring.ask(10, 1000)
+    offer(ring, 30, 4, 500, 10)
+    ring.run(15)
+    assert ring.turns[Lane.BULK] > 20
+    count, request = stream.count, ring.ask(100, 2)
+    ring.run(2)
+    assert request.first - request.arrived < 0.2
+    assert stream.count - count >= 18
+
+
+def test_two_generations_share_one_timetable():
+    ring = ModelRing(Shape())
+    offer(ring, 28, 8, 400, 60)
+    ring.run(6)
+    ring.load(2)
+    ring.run(2)
+    offer(ring, 28, 8, 400, 60, generation=2)
+    ring.run(23)
+    assert len(ring.requests) == 448
+    assert all(request.good for request in ring.requests.values())
+
+
+def test_a_huge_prompt_and_the_chat_beside_it_both_meet_their_aims():
+    ring = ModelRing(Shape())
+    chat = offer(ring, 15, 10, 400, 40)
+    ring.run(2)
+    huge = ring.ask(32_000, 40)
+    ring.run(20)
+    assert huge.good
+    assert all(request.good for request in chat)
+
+
+def test_a_prompt_that_is_late_anyway_neither_starves_nor_blocks_the_rest():
+    ring = ModelRing(Shape(layers=(1,) * 4, row_us=500, limits=Limits(queue_s=30)))
+    huge = ring.ask(30_000, 2)
+    small = offer(ring, 2, 40, 100, 2)
+    ring.run(45)
+    assert huge.count == 2
+    assert not any(request.late for request in small)
+
+
+def test_one_tenants_flood_is_refused_at_once_and_delays_no_other():
+    ring = ModelRing(Shape(limits=Limits(queue_s=1)))
+    flood = offer(ring, 100, 8, 1000, 5, tenant="flood")
+    quiet = offer(ring, 3, 8, 300, 40, tenant="quiet")
+    ring.run(19)
+    assert all(request.count == 40 and not request.late for request in quiet)
+    refused = [request for request in flood if not request.count]
+    assert sum(r.refused == r.arrived for r in refused) > 0.9 * len(refused) > 400
+
+
+def test_replays_go_before_new_prompts_and_are_never_refused():
+    ring = ModelRing(Shape(limits=Limits(queue_s=1)))
+    ring.ask(10, 100)
+    ring.run(1)
+    ring.ask(3000, 2)
+    new = ring.ask(3000, 2)
+    replays = [ring.ask(1000, 2, generated=5) for _ in range(10)]
+    ring.run(6)
+    assert all(replay.count == 2 and replay.first < new.first for replay in replays)
+
+
+def test_a_slow_stage_is_kept_busy_under_overload_and_the_aims_return_after_it():
+    ring = ModelRing(Shape())
+    ring.slowdown[5] = 5
+    offer(ring, 30, 50, 500, 10)
+    ring.run(20)
+    rows = ring.rows_run
+    ring.run(30)
+    assert (ring.rows_run - rows) / 30 > 0.85 * 5000
+    ring.slowdown[5] = 1
+    ring.run(20)
+    later = offer(ring, 20, 4, 400, 20)
+    ring.run(10)
+    assert all(request.good for request in later)
+
+
+def test_a_convoy_recovers_from_a_stage_that_stalls():
+    ring = ModelRing(Shape())
+    requests = offer(ring, 28, 20, 400, 30)
+    ring.run(5)
+    ring.slowdown[7] = 50
+    ring.run(0.05)
+    ring.slowdown[7] = 1
+    ring.run(25)
+    assert max(request.longest_gap for request in requests) > 0.5
+    assert all(request.count == 30 for request in requests)
+    assert all(request.good for request in requests[-100:])
+
+
+seconds = st.floats(1e-6, 10)
+times = st.floats(0.001, 86_400)
+
+
+@given(st.lists(st.tuples(seconds, seconds), min_size=1, max_size=600), times, times, times)
+def test_any_costs_and_aims_give_a_pace_that_makes_progress(lines, first_s, gap_ms, wait_s):
+    packed = b"".join(Cost(fixed, row / 100).pack(n) for n, (fixed, row) in enumerate(lines))
+    limits, costs = (
+        Limits(first_token_s=first_s, token_gap_ms=gap_ms),
+        RingCosts(packed, [1] * len(lines)),
+    )
+    pace = Pace(limits, costs, len(lines) // 2)
+    pace.observe_load(wait_s, 0, 100)
+    pace.update(limits, costs)
+    assert 1 <= pace.rows <= MAX_TURN_ROWS
+    assert 1 <= pace.cars * -(-pace.rows // MAX_BATCH_ROWS) <= MAX_BATCHES_IN_FLIGHT
+    assert pace.bulk_turns >= 1
+    assert pace.prompt_rows_per_s(10_000) > 0
