@@ -101,7 +101,14 @@ before it has ever reached the ledger.
 Only rings that have served put their hosts in debt. Otherwise one failed load with a misspelt host
 would leave every later report incomplete.
 
-## A bug
+## Bugs
+
+The fault drill got `complete: true` and 0 rows for an answered request. It had put back a loader's
+disk from before that request's generation. The gap for a lost ledger ran up to the newest generation
+that the ledger knew, which leaves out exactly what it has forgotten, and with no debts a query
+waited for nobody. The gap now has no upper end until a later load is saved. An unknown generation
+is itself a gap, and a ledger is trusted only after some host has reported to it. One hole stays: if
+only hosts that did nothing since the copy are up, nobody reveals the loss until another returns.
 
 The link's two tasks first ran in an `asyncio.TaskGroup`. When a cancellation arrived together with a
 broken link, the group raised the link's error and dropped the cancellation, and the reporter dialled

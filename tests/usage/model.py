@@ -84,9 +84,9 @@ def ring_id(name, generation=1):
     return RingId(generation, 100 + generation, name)
 
 
-def journaled(generation=1, state=RingState.SERVING, rings=tuple(RINGS), served=None):
+def journaled(generation=1, state=RingState.SERVING, rings=tuple(RINGS), served=None, saved_at=0):
     plan = Plan("m", "/m", tuple(RINGS[name] for name in rings))
-    load = Load(generation, 100 + generation, plan, None)
+    load = Load(generation, 100 + generation, plan, None, saved_at=saved_at)
     return AssignedLoad(load, dict.fromkeys(rings, state)), rings if served is None else served
 
 

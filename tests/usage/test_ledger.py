@@ -132,11 +132,17 @@ def test_a_restarted_agent_reveals_what_either_end_has_lost(books, second, cause
     books.report("h2", number=10)
     books.report("h2", incarnation=2, **second)
     books.report("h2", number=10)  # A late repeat from the dead agent.
-    books.ledger.learn([journaled(2)], books.now)
+    books.ledger.learn([journaled(2, saved_at=books.now + 1)], books.now + 1)
     assert [cause in gap for gap in books.ask()[1].gaps] == ([True] if cause else [])
     assert not books.gaps(generation=2)
     assert not books.gaps(since=books.now + 1)
     assert not books.gaps(until=NOW - 8 * DAY_S)
+
+
+def test_a_ledger_that_has_lost_reports_may_have_lost_whole_generations(books):
+    books.report("h9", confirmed=5, number=6)
+    books.ledger.learn([journaled(3), journaled(4, saved_at=books.now + 1)], books.now + 1)
+    assert [bool(books.gaps(generation=g)) for g in (1, 2, 3, 4, 5)] == [True] * 3 + [False] * 2
 
 
 def test_a_dropped_session_makes_the_report_incomplete(books):

@@ -180,6 +180,23 @@ def test_a_ledger_that_comes_back_with_less_says_so(story, tmp_path, copy):
     story(tell)
 
 
+def test_a_ledger_with_no_debts_is_trusted_only_once_a_host_has_vouched_for_it(story, monkeypatch):
+    async def tell(world):
+        world.loads = []
+        async with world.loader(), world.agent() as reporter:
+            while not reporter._disk.confirmed:
+                await asyncio.sleep(0.01)
+        async with world.loader():
+            with monkeypatch.context() as patch:
+                patch.setattr(service, "COLLECT_S", 0.1)
+                assert await world.usage() == (0, "host h6 did not report")
+            async with world.agent():
+                assert await world.usage() == (0, "")
+                assert "knows generation 2" in (await world.usage(generation=2))[1]
+
+    story(tell)
+
+
 def test_usage_of_a_load_that_the_loader_does_not_know_yet_is_kept(story):
     async def tell(world):
         async with world.loader(), world.agent() as reporter:

@@ -77,6 +77,10 @@ class Ledger:
         with turn(db):
             for assigned, served in loads:
                 load = assigned.load
+                db.execute(  # What was lost before a load was saved cannot be of that load.
+                    "UPDATE usage_gaps SET newest = ? WHERE newest >= ? AND until < ? AND cause = ?",
+                    (load.generation - 1, load.generation, load.saved_at, losses.LOST_LEDGER),
+                )
                 for ring in load.plan.rings:
                     key = load.generation, ring.name
                     if ring.name in served and db.execute(
@@ -191,8 +195,8 @@ class _Booking:
         )
         for cause in host.hear(arrival.incarnation, report, arrival.at):
             generations = [generation for generation, _, _ in debts]
-            if cause == losses.LOST_LEDGER:  # The journal may have lost those loads too.
-                generations = [0, max(generations, default=LARGEST)]
+            if cause == losses.LOST_LEDGER:  # Whole generations may be lost. `learn` narrows it.
+                generations = [0, LARGEST]
             since = caught_up_at - RETENTION_S
             self._gap(arrival, cause, generations, since, arrival.at)
         db.execute(
@@ -217,7 +221,9 @@ class _Booking:
             key = arrival.node, cause, int(until // DAY_S), min(generations), max(generations)
             self._db.execute(
                 """INSERT INTO usage_gaps AS g VALUES (?, ?, ?, ?, ?, ?, ?)
-                ON CONFLICT (host, cause, day, oldest, newest) DO UPDATE SET
+                ON CONFLICT (host, cause, day, oldest) DO UPDATE SET
+                newest = CASE WHEN g.newest > excluded.newest
+                    THEN g.newest ELSE excluded.newest END,
                 since = CASE WHEN g.since < excluded.since THEN g.since ELSE excluded.since END,
                 until = CASE WHEN g.until > excluded.until THEN g.until ELSE excluded.until END""",
                 (*key, since, until),

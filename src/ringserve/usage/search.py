@@ -50,6 +50,21 @@ class Search:
             if not state or decode_host(state).caught_up_at - RETENTION_S < self._until
         )
 
+    def hosts(self) -> list[str]:
+        """Every host that has ever reported."""
+        with turn(self._db):
+            return sorted(host for (host,) in self._db.execute("SELECT host FROM usage_hosts"))
+
+    def knows_generation(self) -> bool:
+        """Whether the ledger has the rings of the generation that the query names, if any."""
+        with turn(self._db):
+            return not self._query.generation or bool(
+                self._db.execute(
+                    "SELECT 1 FROM usage_rings WHERE generation = ? LIMIT 1",
+                    (self._query.generation,),
+                )
+            )
+
     def covers(self, generation: int) -> bool:
         return self._query.generation in (None, generation)
 

@@ -69,6 +69,7 @@ class LedgerService:
         self._work, self._hurry = asyncio.Event(), asyncio.Event()
         self._learnt: dict[int, object] = {}
         self._question = 0
+        self._heard_a_host = False
         self.problem = ""
         """Why nothing can be booked at present."""
 
@@ -135,6 +136,7 @@ class LedgerService:
             node.collected = max(node.collected, message.collected)
             node.busy_until = clock.now() + wire.CONFIRM_S if _has_more(message) else 0
             if isinstance(message, wire.Report):
+                self._heard_a_host = True
                 node.refused -= {part.ring for part in message.parts}
                 node.refused.update(reply.refused)
 
@@ -204,30 +206,41 @@ class LedgerService:
             work.cancel()
 
     async def _search(self, link: Link, query: wire.Query) -> wire.Answer:
-        search, gaps = Search(self._db, query), []
-        if query.after is None:
-            await self._learn()
-            hosts = await self._call(search.debtors)
-            missing = await self._collect(hosts)
-            gaps = [f"host {host} did not report" for host in hosts if ("agent", host) in missing]
-            gaps += (
-                f"host {name} has usage of {ring}, which the journal does not place there"
-                for (_, name), node in self._nodes.items()
-                for ring in sorted(node.refused)
-                if search.covers(ring.generation)
-            )
+        search = Search(self._db, query)
+        gaps = await self._catch_up(search, query) if query.after is None else []
         steps = search.steps()
         while (lines := await self._call(lambda: next(steps, None))) is not None:
             if lines:
                 link.send(wire.Lines(lines))
         return search.answer(gaps)
 
+    async def _catch_up(self, search: Search, query: wire.Query) -> list[str]:
+        """Collect what the query needs. Return the reasons why something may still be missing."""
+        await self._learn()
+        hosts = await self._call(search.debtors)
+        if not hosts and not self._heard_a_host:
+            # The ledger may be an old copy that has missed whole loads. Only a host can tell.
+            hosts = await self._call(search.hosts)
+        missing = await self._collect(hosts)
+        if self._heard_a_host:
+            hosts = await self._call(search.debtors)
+        gaps = [f"host {host} did not report" for host in hosts if ("agent", host) in missing]
+        gaps += (
+            f"host {name} has usage of {ring}, which the journal does not place there"
+            for (_, name), node in self._nodes.items()
+            for ring in sorted(node.refused)
+            if search.covers(ring.generation)
+        )
+        if query.generation not in self._learnt and not await self._call(search.knows_generation):
+            gaps.append(f"neither the journal nor the ledger knows generation {query.generation}")
+        return gaps
+
     async def _collect(self, hosts: list[str]) -> set[Name]:
         """Have every node report all that it has. Return those that did not."""
         self._question += 1
         question, began = self._question, clock.now()
         missing = {("agent", host) for host in hosts}
-        missing.update(name for name in self._nodes if name[0] == "gateway")
+        missing.update(self._nodes)  # Any host may reveal that the ledger has lost something.
         asked: dict[Name, _Node] = {}
         while True:
             give_up_at = began + COLLECT_S

@@ -26,7 +26,7 @@ TABLES = {
     "tenants": "tenant BIGINT PRIMARY KEY, name BYTEA",
     "hosts": "host TEXT PRIMARY KEY, state BYTEA",
     "gaps": f"""host TEXT, cause TEXT, day BIGINT, oldest BIGINT, newest BIGINT, since {TIME},
-        until {TIME}, PRIMARY KEY (host, cause, day, oldest, newest)""",
+        until {TIME}, PRIMARY KEY (host, cause, day, oldest)""",
     # A host may have more to report of a ring from when it serves until the host says otherwise.
     "debts": "host TEXT, generation BIGINT, ring TEXT, PRIMARY KEY (host, generation, ring)",
     # Details, kept for the retention.
