@@ -1,4 +1,8 @@
 import itertools
+import shutil
+import sqlite3
+from contextlib import closing
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -10,6 +14,7 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import Outcome, Outcomes, Query, Report
 from ringserve.sql import Database, StoreError
 from ringserve.usage import ledger, losses, search
+from ringserve.usage.harvest import FIRST, Harvest
 from ringserve.usage.ledger import DAY_S, Arrival, Ledger
 from ringserve.usage.search import Search
 from tests.postgres import postgres  # noqa: F401
@@ -228,3 +233,14 @@ def test_a_newer_format_is_refused_by_name(books):
         books.db.execute("UPDATE usage_ledger SET version = 99")
     with pytest.raises(StoreError, match="format 99"):
         books.report("h1")
+
+
+def test_files_of_the_first_format_still_open(tmp_path):
+    kept = shutil.copytree(Path(__file__).with_name("format-1"), tmp_path / "kept")
+    with closing(sqlite3.connect(kept / "ledger.sqlite")) as file:
+        file.executescript((kept / "ledger.sql").read_text())
+    with closing(Database(kept, "ledger")) as db:
+        books = Books(db)
+        books.report("h6", Harvest(kept / "stage.record").take(FIRST).part)
+        (line,) = books.ask(by="tenant")[0]
+    assert (line["tenant"], line["rows"], line["repeated_rows"]) == ("acme", 20, 12)

@@ -78,7 +78,8 @@ class Ledger:
             for assigned, served in loads:
                 load = assigned.load
                 db.execute(  # What was lost before a load was saved cannot be of that load.
-                    "UPDATE usage_gaps SET newest = ? WHERE newest >= ? AND until < ? AND cause = ?",
+                    "UPDATE usage_gaps SET newest = ? "
+                    "WHERE newest >= ? AND until < ? AND cause = ?",
                     (load.generation - 1, load.generation, load.saved_at, losses.LOST_LEDGER),
                 )
                 for ring in load.plan.rings:
