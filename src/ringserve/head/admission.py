@@ -42,10 +42,6 @@ class Waiting:
         return iter(self._counted)
 
     @property
-    def replay_rows(self) -> int:
-        return self._replays.rows
-
-    @property
     def first_due(self) -> float:
         return min((queue.sessions[0].rank for queue in self._queues.values()), default=math.inf)
 
@@ -96,7 +92,7 @@ class Waiting:
         """About how many rows would run before a new prompt of this tenant, or of the busiest."""
         rows = {name: queue.rows for name, queue in self._queues.items() if name is not None}
         own = max(rows.values(), default=0) if tenant is None else rows.get(tenant, 0)
-        return self.replay_rows + sum(min(own, theirs) for theirs in rows.values())
+        return self._replays.rows + sum(min(own, theirs) for theirs in rows.values())
 
 
 def _key(session: Session) -> str | None:

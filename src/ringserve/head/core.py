@@ -108,10 +108,12 @@ class Head:
                 epoch.probes.append((Lane.EXPRESS, 1))
 
     def _judge_load(self, work: Work, pace: Pace, served_s: float) -> None:
-        # Replays pass quickly, and must not slow the streams that are already here.
-        rows = work.waiting.rows - work.waiting.replay_rows
+        # Neither replays nor one huge prompt may slow the streams that are already here.
+        rows_per_s, most_s = pace.prompt_rows_per_s(work.decoding), self.limits.first_token_s / 4
+        prompts = (session for session in work.waiting if not session.replay)
+        wait_s = sum(min(session.unsent_prompt_rows / rows_per_s, most_s) for session in prompts)
         fullness = max(work.cache.promised, len(work.sessions) / self.limits.sessions)
-        pace.observe_load(rows / pace.prompt_rows_per_s(work.decoding), fullness, served_s)
+        pace.observe_load(wait_s, fullness, served_s)
 
     def open(self, gateway: int, request: Open, now: float) -> None:
         if not (self.epoch and self.epoch.pace):
