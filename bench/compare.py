@@ -14,11 +14,11 @@ from pathlib import Path
 from typing import Any
 
 TUNED_PEERS = {
-    "saturate": ["ray-graph:256:12", "gloo:128:12"],
-    "streams": ["ray-graph:320:12", "gloo:320:12"],
+    "saturate": ["ray-graph:384:12", "gloo:32:24"],
+    "streams": ["ray-graph:320:12", "gloo:288:14"],
     "single": ["ray-graph:32:12", "gloo:32:12"],
 }
-COLUMNS = ("tokens_per_s", "rows_per_s", "cpu_us_per_row", "gap_p50_ms", "good_share")
+COLUMNS = ("tokens_per_s", "rows_per_s", "cpu_us_per_row", "gap_p50_ms", "good_share", "failed")
 
 Figures = dict[str, Any]
 
@@ -60,7 +60,7 @@ def medians(runs: list[Figures]) -> str:
     for column in COLUMNS:
         if values := [one[column] for one in runs if one.get(column) is not None]:
             middle, low, high = (
-                f"{value:.{0 if value > 1000 else 1 if value > 1 else 3}f}"
+                f"{value:.{0 if value > 1000 or value % 1 == 0 else 1 if value > 1 else 3}f}"
                 for value in (statistics.median(values), min(values), max(values))
             )
             parts.append(f"{column}={middle}" + (f" ({low}-{high})" if len(values) > 1 else ""))

@@ -91,6 +91,7 @@ def add_own_cluster(parser: argparse.ArgumentParser) -> None:
     add("--load-s", type=_amount)
     add("--slow", type=_at_least(1, float), default=1, help="slow one stage down by this factor")
     add("--gateways", type=_count)
+    add("--encrypt-rows", action="store_true", help="use TLS for rows, as between machines")
     add("--tenants", type=_count, default=1, help="API keys, with uneven shares of the traffic")
     add("--set", action="append", default=[], metavar="LINE", help="such as limits.queue_s=5")
     add("--keep", type=Path, metavar="DIR", help="a new folder to keep plans, logs and answers in")
@@ -162,7 +163,8 @@ def settings_from(args: argparse.Namespace) -> Settings:
 def _check(args: argparse.Namespace) -> None:
     sharded = args.shard[1] > 1
     shaping = ("rings", "stages", "layers", "split", "batch_ms", "row_us", "load_s", "gateways")
-    shaped = args.set or args.tenants > 1 or any(vars(args)[n] is not None for n in shaping)
+    shaped = any(vars(args)[name] is not None for name in shaping)
+    shaped = shaped or args.set or args.tenants > 1 or args.encrypt_rows
     for wrong, message in (
         (args.rate and args.sessions, "give --rate or --sessions, not both"),
         (args.deep and args.workload != "fleet", "--deep belongs to the fleet workload"),

@@ -72,16 +72,22 @@ def served_model(url: str, keys: Sequence[str]) -> str:
 
 @contextmanager
 def throwaway(
-    command: Sequence[str], work: Path, shape: Shape, *, seed: int, gateways: int, tenants: int
+    command: Sequence[str],
+    work: Path,
+    shape: Shape,
+    options: Sequence[str],
+    *,
+    seed: int,
+    tenants: int,
 ) -> Iterator[Target]:
-    """Run `up` in `work`, with a second plan and other weights ready for a reload."""
+    """Run `up` with `options` in `work`, and have other weights and a plan ready for a reload."""
     for number, name in enumerate(("first", "second")):
         model = ["--layers", str(shape.layers), "--seed", str(seed + number)]
         _run([*command, "stand-in", str(work / name), *model])
         (work / f"{name}.toml").write_text(shape.plan(work / name))
     folder, log = work / "cluster", work / "up.log"
     argv = [*command, "up", str(work / "first.toml"), "--cluster", str(folder), "--port", "0"]
-    argv += ["--gateways", str(gateways)]
+    argv += options
     keys = tuple(secrets.token_hex(16) for _ in range(tenants if tenants > 1 else 0))
     if keys:
         (work / "keys.toml").write_text("".join(f't{n} = "{k}"\n' for n, k in enumerate(keys)))

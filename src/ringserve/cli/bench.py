@@ -86,8 +86,9 @@ def _target(args: argparse.Namespace, settings: Settings, work: Path) -> Iterato
     command = [args.command] if args.command else [sys.executable, "-m", "ringserve"]
     if settings.shape:
         say("starting a cluster")
-        counts = {"gateways": args.gateways, "tenants": args.tenants}
-        with throwaway(command, work, settings.shape, seed=settings.traffic.seed, **counts) as own:
+        up = ["--gateways", str(args.gateways), *(["--encrypt-rows"] if args.encrypt_rows else [])]
+        seed = settings.traffic.seed
+        with throwaway(command, work, settings.shape, up, seed=seed, tenants=args.tenants) as own:
             yield own
         return
     weights, urls, keys = dict(args.weights), tuple(args.url), tuple(args.api_key)
