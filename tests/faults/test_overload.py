@@ -9,6 +9,7 @@ from dataclasses import replace
 from ringserve.proof.history import now
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
+from ringserve.proof.processes import title
 from ringserve.protocol.handshake import split_address
 from tests.faults.scenario import BRISK, COUNTABLE, completion, http_status
 
@@ -22,7 +23,7 @@ ROWS_PER_REQUEST = 270
 
 
 def memory(cluster):
-    return {each.pid: each.memory_info().rss for each in cluster.family.members()}
+    return {(each.pid, title(each)): each.memory_info().rss for each in cluster.family.members()}
 
 
 def rows_per_s(run, start, end):
@@ -49,9 +50,11 @@ def test_two_minutes_at_three_times_what_a_slow_stage_allows(cluster, start, rec
             samples.append((memory(cluster), len(run.traffic.calls)))
             assert http_status(f"{cluster.gateways[0]}/live") == 200
     ended_at, half = now(), len(samples) // 2
-    for pid in samples[-1][0]:
-        sizes = [sample[pid] for sample, _ in samples]
-        assert max(sizes[half:]) < 1.1 * max(sizes[:half]) + 16 * MIB, (pid, sizes)
+    for process in samples[-1][0]:
+        sizes = [sample[process] for sample, _ in samples]
+        assert max(sizes[half:]) < 1.1 * max(sizes[:half]) + 16 * MIB, (
+            f"{process}: {[size // MIB for size in sizes]} MiB"
+        )
     waiting = [calls for _, calls in samples]
     assert max(waiting[half:]) < 1.5 * max(waiting[:half]), waiting
     assert slow_stages(cluster) == [("east", 2)]

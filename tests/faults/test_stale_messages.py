@@ -58,7 +58,9 @@ def offer_rows(identity, address, ring):
     with socket.create_connection(split_address(address), 60) as plain:
         plain.sendall(ROWS)
         with identity.cluster.tls("agent", server=False).wrap_socket(plain) as secured:
-            offer = Offer(Route(ring, 2, Lane.EXPRESS), same_machine=False)
+            offer = Offer(
+                Route(ring, 2, Lane.EXPRESS), (secured.getsockname(), secured.getpeername())
+            )
             secured.sendall(frame(identity.hello("rows")) + frame(offer))
             with secured.makefile("rb") as replies:
                 _, reply = (replies.read(*LENGTH.unpack(replies.read(4))) for _ in range(2))

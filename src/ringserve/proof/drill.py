@@ -73,6 +73,10 @@ class Drill:
         ]
         kinds = [kind for kind in kinds if kind != "slow" or self._pin.can_slow]
         waiting = draw(self._seed, seconds, gap_s, kinds, victims)[::-1]
+        if {"cut-host", "reset-host"} & set(kinds):
+            for agent in cluster.role("agent"):
+                cluster.relay(agent)
+            settle(cluster, self._load_s)
         self.trial.traffic.start_clients(clients, Mix())
         began_at, sampled_at = now(), 0.0
         threading.Thread(target=self._audit, daemon=True).start()
@@ -137,6 +141,11 @@ class Drill:
         elif what == "pause":
             with cluster.paused(victim):
                 self._stop.wait(strike.lasts_s)
+        elif what in ("cut", "reset"):
+            with cluster.cut(victim, *(["in"], ["out"], ["in", "out"])[strike.choice % 3]):
+                self._stop.wait(strike.lasts_s)
+                if what == "reset":
+                    cluster.relay(victim).reset()
         elif victim and what:
             self._restart(strike, what, whole_host=whom == "host")
         elif strike.kind == "slow":

@@ -28,6 +28,7 @@ from ringserve.proof.history import (
 )
 from ringserve.proof.plans import PlanFile, write_plan
 from ringserve.proof.processes import Family, alive, send_signal, title
+from ringserve.proof.relay import Relay
 
 HANG_S = 120.0
 """How long anything may take before it counts as hung. It is no aim for speed."""
@@ -55,6 +56,7 @@ class Node:
     process: psutil.Process
     faults: dict[str, float] = field(default_factory=dict)
     """The kinds of fault that are not yet healed, and when each began."""
+    relay: Relay | None = None
 
     @staticmethod
     def described(entry: Mapping[str, Any]) -> "Node":
@@ -254,6 +256,27 @@ class LocalCluster:
         finally:
             self.resume(which)
 
+    def relay(self, which: Node | str) -> Relay:
+        """The relay through which others reach an agent. The first call restarts the agent."""
+        node = self.node(which)
+        if node.relay is None:
+            node.relay = Relay(node.address)
+            node.argv += ["--advertise", node.relay.address]
+            self.restart(node)
+        return node.relay
+
+    @contextmanager
+    def cut(self, which: Node | str, *directions: str) -> Iterator[None]:
+        """Stall the links into an agent that has a `relay`. The links that it dials stay up."""
+        node, relay = self.node(which), self.relay(which)
+        node.faults["cut"] = now()
+        relay.stall(*directions)
+        try:
+            yield
+        finally:
+            relay.heal()
+            self._healed(node, "cut")
+
     def _healed(self, node: Node, only: str | None = None) -> None:
         for fault in self._faults(node):
             if only in (None, fault.kind):
@@ -295,6 +318,8 @@ class LocalCluster:
         left = self.family.members(thorough=True)
         leaked = [f"{process.pid} {title(process)}" for process in left]
         send_signal(left, signal.SIGKILL)
+        for relay in filter(None, (node.relay for node in self.nodes)):
+            relay.close()
         for process in list(self._started):
             process.wait()
         return leaked

@@ -10,6 +10,8 @@ KINDS = {
     "kill-agent": ("agent", 1),
     "kill-host": ("agent", 1),
     "pause-host": ("agent", 3),
+    "cut-host": ("agent", 2),
+    "reset-host": ("agent", 1),
     "wipe-host": ("agent", 1),
     "old-disk-host": ("agent", 1),
     "slow": ("place", 1),

@@ -16,7 +16,7 @@ BUCKETS = 160
 COLOURS = ("#0072b2", "#e69f00", "#009e73", "#cc79a7", "#56b4e9", "#7a5195", "#999999")
 RED = "#d7191c"
 FAULT_COLOURS = {"kill": "#444444", "pause": COLOURS[4], "slow": COLOURS[1]}
-FAULT_COLOURS |= {"wipe": COLOURS[3], "old-disk": COLOURS[5]}
+FAULT_COLOURS |= {"cut": COLOURS[2], "wipe": COLOURS[3], "old-disk": COLOURS[5]}
 MIB = 1 << 20
 
 Span = tuple[float, float, str, str]

@@ -1,0 +1,72 @@
+"""A TCP relay in front of a node, so that the links into it can be cut with no privileges."""
+
+import socket
+import threading
+from contextlib import suppress
+
+from ringserve.protocol.handshake import split_address
+
+CHUNK_BYTES = 1 << 18
+
+
+class Relay:
+    def __init__(self, target: str) -> None:
+        self._target = split_address(target)
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        self._flows = {"in": threading.Event(), "out": threading.Event()}
+        self._sockets: set[socket.socket] = set()
+        self.heal()
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def stall(self, *directions: str) -> None:
+        """Hold what goes "in" to the node, or comes "out", as a network that drops packets does."""
+        for direction in directions:
+            self._flows[direction].clear()
+
+    def heal(self) -> None:
+        for flow in self._flows.values():
+            flow.set()
+
+    def reset(self) -> int:
+        """Break every link, losing what it holds. Return how many there were."""
+        sockets = list(self._sockets)
+        _shut(*sockets)
+        return len(sockets) // 2
+
+    def close(self) -> None:
+        _shut(self._listener)
+        self._listener.close()
+        self.reset()
+        self.heal()
+
+    def _accept(self) -> None:
+        with suppress(OSError):
+            while True:
+                dialler, _ = self._listener.accept()
+                threading.Thread(target=self._join, args=(dialler,), daemon=True).start()
+
+    def _join(self, dialler: socket.socket) -> None:
+        with dialler, suppress(OSError), socket.create_connection(self._target) as node:
+            for each in (dialler, node):
+                each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self._sockets |= {dialler, node}
+            replies = threading.Thread(target=self._pump, args=(node, dialler, "out"), daemon=True)
+            replies.start()
+            self._pump(dialler, node, "in")
+            replies.join()
+            self._sockets -= {dialler, node}
+
+    def _pump(self, source: socket.socket, sink: socket.socket, direction: str) -> None:
+        buffer = memoryview(bytearray(CHUNK_BYTES))
+        with suppress(OSError):
+            while (size := source.recv_into(buffer)) and self._flows[direction].wait():
+                sink.sendall(buffer[:size])
+        self._flows[direction].wait()  # News of a closed link is held too.
+        _shut(source, sink)
+
+
+def _shut(*sockets: socket.socket) -> None:
+    for each in sockets:
+        with suppress(OSError):
+            each.shutdown(socket.SHUT_RDWR)

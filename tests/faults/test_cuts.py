@@ -1,0 +1,41 @@
+"""Promises 4 and 5 when every process lives, but the links into one host do not work."""
+
+import time
+
+import pytest
+
+from ringserve.proof.history import now
+from ringserve.proof.local import wait_for
+from ringserve.proof.watch import settle
+from tests.faults.scenario import BRISK, EAST, ONCE, WEST
+
+CUT_S = 5
+
+
+@pytest.mark.parametrize("rings", [1, 2])
+@pytest.mark.parametrize("host", ["h1", "h2"], ids=["head", "middle"])
+def test_links_that_stall_or_break_lose_no_stream_and_no_row(
+    cluster, start, record_property, host, rings
+):
+    run = start(cluster.plan(*(EAST, WEST)[:rings], stand_in=BRISK))
+    relay = cluster.relay(host)
+    settle(cluster)
+    stages = cluster.stages()
+    run.load_up(30, ONCE)
+    gaps, returns = [], []
+    for directions, reset in [(["in"], False), (["out"], False), (["in", "out"], True), ([], True)]:
+        healed_at = now()
+        time.sleep(1)  # Status is up to this old.
+        wait_for(lambda: cluster.json("status")["rings"][0]["running"] >= 5, "work on the ring")
+        returns.append(round(now() - healed_at, 1))
+        with cluster.cut(host, *directions):
+            gaps.append(now())
+            time.sleep(CUT_S if directions else 0)
+            assert not reset or relay.reset()
+        run.answers()
+    run.judge()
+    assert cluster.stages() == stages
+    report = run.assert_exact_usage()
+    assert report.complete and any(stage.repeated_rows for stage in report.stages)
+    record_property("longest gaps in seconds", [round(run.longest_gap(at), 1) for at in gaps])
+    record_property("seconds until work returned", returns[1:])
