@@ -35,7 +35,6 @@ def sealed(batch):
 @given(batches)
 def test_a_header_arrives_as_it_was_sent(batch):
     assert msgspec.structs.astuple(frames.parse(sealed(batch))) == msgspec.structs.astuple(batch)
-    assert sealed(batch) != frames.KEEPALIVE
 
 
 @given(batches, st.dictionaries(st.integers(0, 120), st.integers(0, 255), min_size=1))

@@ -28,6 +28,7 @@ class Hop:
         credentials.issue(folder)
         (folder / "cluster.json").write_bytes(msgspec.json.encode(Settings("test", ())))
         self.cluster, self.events = Cluster(folder), queue.SimpleQueue()
+        self.changes = queue.SimpleQueue()
         self.near, self.far = Leg(16384), Leg(16384)
         self.listeners = []
         address = self.listen(self.receive)
@@ -35,7 +36,7 @@ class Hop:
             address = self.listen(lambda sock, to=address: self.proxy(sock, to, relay))
         self.sender = Sender(Identity(self.cluster, "agent", "h1"), self, ROUTE, self.near, "h2")
         self.sender.aim("{}:{}".format(*address))
-        assert self.next() == "up"
+        assert self.changes.get(timeout=WAIT_S)
 
     def listen(self, take):
         listener = socket.create_server(("127.0.0.1", 0))
@@ -66,8 +67,7 @@ class Hop:
         return self.events.get(timeout=WAIT_S)
 
     def route_changed(self, route, up):
-        if up:
-            self.events.put("up")
+        self.changes.put(up)
 
     def accept(self, receiver, host, route):
         return self.far
@@ -90,6 +90,12 @@ def test_rows_arrive_whole(tmp_path, rows):
     with contextlib.closing(Hop(tmp_path)) as hop:
         hop.send(rows)
         assert np.array_equal(hop.next(), np.full((rows, 16384), ord("r")))
+
+
+def test_an_idle_sender_sees_its_link_end(tmp_path):
+    with contextlib.closing(Hop(tmp_path)) as hop:
+        hop.receiver.interrupt()
+        assert hop.changes.get(timeout=WAIT_S) is False
 
 
 def test_rows_stay_encrypted_through_a_proxy_on_the_same_machine(tmp_path):

@@ -172,9 +172,10 @@ class AgentCore:
         elapsed_s = 0 if self._ticked_at is None else min(now - self._ticked_at, 2 * TICK_S)
         self._ticked_at = now
         for member in self.members.values():
+            report = not member.skips_tick(now)
             member.tick(elapsed_s, now)
             member.dispatch(now)
-            self._flush(member, now, report=True)
+            self._flush(member, now, report)
         # The loader's answer to a status confirms a head's rings, so it must outpace a lease.
         period_s = STATUS_S / 2 if self._health else STATUS_S
         if now - self._status_at >= period_s - TICK_S / 2:

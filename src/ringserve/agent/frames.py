@@ -1,7 +1,7 @@
 """A batch on the wire: a header of fixed size, and then its table and rows as they lie in memory.
 
-The header is a length and the `Batch` in MessagePack. One of zeros carries nothing, and only shows
-that the link is alive. There is no checksum: TLS authenticates every byte that leaves the kernel.
+The header is a length and the `Batch` in MessagePack. There is no checksum, because TLS
+authenticates every byte that leaves the kernel.
 """
 
 import struct
@@ -16,7 +16,6 @@ from ringserve.stage.arena import HEADER_BYTES
 _HEADER = struct.Struct(f"{HEADER_BYTES}p")
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Batch).decode
-KEEPALIVE = bytes(HEADER_BYTES)
 
 
 def seal(batch: Batch, frame: memoryview) -> None:

@@ -29,6 +29,8 @@ from ringserve.protocol.ring import Alarm, Ask, Batch, Lane, Lap, LapId, Returne
 from ringserve.rows import cache_blocks
 from ringserve.stage.messages import Done, Failed, Held, NotStarted, Ready, StageMessage
 
+IDLE_LAP_S = 0.4
+
 
 class Member:
     def __init__(
@@ -96,9 +98,15 @@ class Member:
                 self._kill(worker, "the stage hung on a batch")
         if self.head:
             self.head.tick(elapsed_s if self.lease.holds(now) else 0)
-            self.send_lap(now)
+            if not self.skips_tick(now):
+                self.send_lap(now)
         if not self.lease.holds(now) and self.next_host != self._host:
             self._out.append(ToPeer(self.next_host, Ask(self.id)))
+
+    def skips_tick(self, now: float) -> bool:
+        """An idle head leaves out every other lap and report, if its lease is long enough."""
+        fresh = self.lease.until - now > self.lease_s - IDLE_LAP_S
+        return bool(self.head and self.head.idle) and fresh and self.lease_s >= 5 * IDLE_LAP_S
 
     def dispatch(self, now: float) -> None:
         for place in self.places.values():

@@ -8,6 +8,7 @@ breaks, the ring's epoch ends.
 
 import logging
 import queue
+import select
 import socket
 import ssl
 import threading
@@ -36,7 +37,8 @@ from ringserve.protocol.link import REDIAL_S, tune
 from ringserve.protocol.ring import Batch, Route
 from ringserve.stage.arena import HEADER_BYTES
 
-KEEPALIVE_S = 1.0
+KEEPALIVE_S = 2
+"""How soon the kernel asks after an idle link, whose other end may have lost power."""
 Address = tuple[str, int]
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -133,7 +135,7 @@ class Sender(_End):
 
     def _dial(self) -> socket.socket | None:
         self._socket = plain = socket.create_connection(split_address(self._address), HANDSHAKE_S)
-        tune(plain)
+        tune(plain, KEEPALIVE_S)
         plain.sendall(ROWS)
         sock = self._secure(plain, server=False)
         offer = Offer(self._route, (sock.getsockname()[:2], sock.getpeername()[:2]))
@@ -148,19 +150,26 @@ class Sender(_End):
         return _settle(sock, reply.same_machine and _is_local(offer.ends))
 
     def _pump(self, sock: socket.socket) -> None:
-        while not self._closed.is_set():
-            try:
-                batch = self._queue.get(timeout=KEEPALIVE_S)
-            except queue.Empty:
-                sock.sendall(frames.KEEPALIVE)  # An idle sender would never see its peer restart.
-                continue
-            if batch:
+        watcher = threading.Thread(target=self._watch, args=(sock,), daemon=True)
+        watcher.start()
+        try:
+            while not self._closed.is_set() and (batch := self._queue.get()):
                 try:
                     whole = self._leg.arena.frame(batch.buffer, batch.rows)
                     frames.seal(batch, whole)
                     sock.sendall(whole)
                 finally:
                     self._leg.free(batch.buffer)
+        finally:
+            self.interrupt()
+            watcher.join()
+
+    def _watch(self, sock: socket.socket) -> None:
+        """Wake the sender when the link ends. If idle, it would never see its peer restart."""
+        ended = select.poll()
+        ended.register(sock, select.POLLRDHUP)
+        ended.poll()
+        self._queue.put(None)
 
 
 class Receiver(_End):
@@ -199,8 +208,6 @@ class Receiver(_End):
         header = memoryview(bytearray(HEADER_BYTES))
         while True:
             _fill(sock, header)
-            if header.obj == frames.KEEPALIVE:
-                continue
             batch = frames.parse(header)
             batch.buffer = leg.take(batch.rows)
             try:

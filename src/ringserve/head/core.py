@@ -53,6 +53,10 @@ class Head:
         """None until the ring can serve."""
         return self.epoch.pace if self.epoch else None
 
+    @property
+    def idle(self) -> bool:
+        return bool(self.epoch and self.epoch.pace and not self.epoch.work.sessions)
+
     def lap_returned(self, lap: Lap) -> None:
         if lap.id[1] <= self._stale_laps:
             return

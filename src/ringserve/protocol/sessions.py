@@ -64,7 +64,7 @@ class Ended(Struct, frozen=True, tag=True):
 
 
 class RingReport(Struct, frozen=True, tag=True):
-    """A ring as its head sees it. Gateways get one at every tick, and when `healthy` changes."""
+    """A ring as its head sees it. Gateways get one every tick or two, and at once with news."""
 
     ring: RingId
     asked_at: float
