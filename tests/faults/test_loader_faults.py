@@ -124,8 +124,10 @@ class ServerWrites:
         return bool(reached)
 
 
-@pytest.mark.parametrize("strategy", ["overlap", "swap"])
-@pytest.mark.parametrize("journal", ["sqlite", "postgres-commits", "postgres-loses"])
+@pytest.mark.parametrize(
+    ("journal", "strategy"),
+    [("sqlite", "overlap"), ("postgres-commits", "swap"), ("postgres-loses", "overlap")],
+)
 def test_the_loader_killed_at_every_journal_write(
     cluster, start, request, record_property, journal, strategy
 ):

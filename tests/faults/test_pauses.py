@@ -22,7 +22,7 @@ from tests.faults.scenario import (
 )
 
 PAUSE_S = 20
-# An orthogonal array: each pair of choices appears together.
+# An orthogonal array, in which each pair of choices appears together, and then the plainest case.
 CASES = [
     ("inside", "head", 1, "overlap", "short"),
     ("inside", "head", 2, "swap", "long"),
@@ -32,6 +32,7 @@ CASES = [
     ("outside", "head", 2, "swap", "short"),
     ("outside", "middle", 1, "swap", "long"),
     ("outside", "middle", 2, "overlap", "short"),
+    ("outside", "middle", 1, "overlap", "short"),
 ]
 
 
