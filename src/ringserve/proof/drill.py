@@ -1,5 +1,6 @@
 """Random faults against a throw-away cluster that is built from an operator's plan."""
 
+import json
 import signal
 import threading
 import time
@@ -179,7 +180,10 @@ class Drill:
         """Load other weights, at times by the other strategy, or with one host replaced."""
         cluster, random = self.cluster, Random(strike.choice)
         if strike.kind == "unload":
-            loads = cluster.json("status")["loads"]
+            while (status := cluster.run("status", "--json", check=False)).returncode:
+                if self._stop.wait(0.5):  # The loader is down.
+                    return
+            loads = json.loads(status.stdout)["loads"]
             live = [each["generation"] for each in loads if each["state"] != "retired"]
             cluster.unload(random.choice(live[-2:] or [loads[-1]["generation"]]))
             self._stop.wait(min(strike.lasts_s, 2))

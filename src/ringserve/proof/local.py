@@ -307,12 +307,12 @@ class LocalCluster:
         )
 
     def down(self) -> list[str]:
-        """Interrupt all that was started. Kill, and return, whatever is left after that."""
+        """Stop all that was started. Kill, and return, whatever is left after that."""
         send_signal(self.family.members(thorough=True), signal.SIGCONT)
         for node in self.nodes:
             self._healed(node)
         for process in list(self._started):
-            process.send_signal(signal.SIGINT)
+            process.terminate()
         with suppress(RingserveError):
             wait_for(lambda: not self.family.members(thorough=True), "the cluster to stop", 60)
         left = self.family.members(thorough=True)
