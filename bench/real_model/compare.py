@@ -47,8 +47,9 @@ def parse_arguments():
     parser.add_argument("--seed", type=int, default=int.from_bytes(os.urandom(2)))
     parser.add_argument("--llama-builds", type=Path, default=Path("build/llama.cpp"))
     parser.add_argument("--llama-options", default="")
+    parser.add_argument("--model", default="HuggingFaceTB/SmolLM2-135M-Instruct")
     args = parser.parse_args()
-    args.model = resolve_model("HuggingFaceTB/SmolLM2-135M-Instruct", Path(__file__).parent)
+    args.model = resolve_model(args.model, Path.cwd())
     return args
 
 

@@ -1,6 +1,7 @@
 """Measures what batch invariance costs: all layers' matrix products, on one thread, three ways."""
 
 import functools
+import sys
 import time
 from pathlib import Path
 
@@ -39,10 +40,9 @@ def best_ms(work):
     return min(times) * 1e3
 
 
-def main():
+def main(model="HuggingFaceTB/SmolLM2-135M-Instruct"):
     torch.set_num_threads(1)
-    folder = resolve_model("HuggingFaceTB/SmolLM2-135M-Instruct", Path(__file__).parent)
-    checkpoint = Checkpoint(folder, None)
+    checkpoint = Checkpoint(resolve_model(model, Path.cwd()), None)
     config = checkpoint.config
     layers = [checkpoint.layer(index) for index in range(config.num_hidden_layers)]
     matrices = [
@@ -67,4 +67,4 @@ def main():
 
 
 if __name__ == "__main__":
-    main()
+    main(*sys.argv[1:])
