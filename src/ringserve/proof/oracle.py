@@ -52,18 +52,19 @@ class Oracle:
         enough = characters + sum(map(len, options.stop))
         text, count = bytearray(), 0
         for _, piece, finish in self._reference(model).generate(self.prompt(model, body), options):
-            known = len(text)
+            before = len(text)
             text += piece
             count += 1
             if finish is Finish.STOP_STRING:
-                starts = (text.find(stop, max(0, known - len(stop) + 1)) for stop in options.stop)
+                starts = (text.find(stop, max(0, before - len(stop) + 1)) for stop in options.stop)
                 del text[min(start for start in starts if start >= 0) :]
             if finish:
                 reason = "length" if finish is Finish.LENGTH else "stop"
                 return Expected(text.decode(errors="replace"), count, reason)
-            if len(text) > enough and len(text.decode(errors="ignore")) > enough:
-                break
-        return Expected(text.decode(errors="ignore"), count, None)
+            # The last character may be only half there.
+            if len(text) > enough and len(known := text.decode(errors="replace")[:-1]) > enough:
+                return Expected(known, count, None)
+        raise AssertionError("the reference ends every answer")
 
 
 def _joined(content: str | list[dict[str, str]]) -> str:
