@@ -13,11 +13,13 @@ import math
 
 from ringserve.agent.instructions import Fill, Instruction, RunTurn, WakeAt
 from ringserve.agent.worker import Worker
+from ringserve.head.epoch import Epoch
 from ringserve.head.pace import bulk_rows
 from ringserve.head.schedule import Schedule
 from ringserve.protocol.ring import Batch, Lane
 
 STARVED_PERIODS = 3
+PREPARE_AFTER_S = 0.002
 
 
 class Place:
@@ -34,8 +36,11 @@ class Place:
     def dispatch(self, now: float) -> None:
         """Start a turn, if the place is free and a stage has one to run."""
         # A hung stage loses its hold, so that it cannot stop another generation.
-        if any(worker.phase == "running" and not worker.overdue_s for worker in self.workers):
-            return
+        for running in self.workers:
+            if running.phase == "running" and not running.overdue_s:
+                if self._schedule.has_cars_to_go:
+                    self._prepare_car(running, now)
+                return
         workers = [worker for worker in self.workers if worker.can_run(now)]
         if not workers:
             return
@@ -47,6 +52,8 @@ class Place:
             self._out.append(RunTurn(worker.ring, worker.index, worker.turn, self.slowdown))
             self.workers.remove(worker)
             self.workers.append(worker)
+            if self._schedule.has_cars_to_go:
+                self._sleep_until(now + PREPARE_AFTER_S, now)
 
     def wake(self, now: float) -> None:
         self._wake_at = math.inf
@@ -57,21 +64,34 @@ class Place:
             self._wake_at = time
             self._out.append(WakeAt(time))
 
+    def _prepare_car(self, running: Worker, now: float) -> None:
+        """Write the convoy's next car while this one runs, or a hole would open behind each."""
+        workers = [w for w in self.workers if w is running or w.can_run(now)]
+        if not any(w.has_turn(Lane.EXPRESS) for w in workers):
+            epochs = _epochs(workers)
+            free_at = max(now, running.started_at + running.cost.turn(running.turn_rows))
+            if car := self._schedule.next_car([e for e in epochs if e.pace], free_at):
+                epochs[car.epoch].queues[Lane.EXPRESS] += self._fill(car.epoch.send(car, free_at))
+
     def _from_heads(self, workers: list[Worker], now: float) -> Worker | None:
-        epochs = {w.head.epoch: w for w in workers if w.head and w.head.epoch}
+        if prepared := [worker for worker in workers if worker.has_turn(Lane.EXPRESS)]:
+            return prepared[0].take_express()
+        epochs = _epochs(workers)
         for epoch, worker in epochs.items():
             if epoch.probes and not epoch.in_flight:
-                return self._fill(worker, [epoch.send_probe(now)])
+                worker.turn = self._fill([epoch.send_probe(now)])
+                return worker
         serving = [epoch for epoch in epochs if epoch.pace]
         if serving and (turn := self._schedule.next_turn(serving, now)):
-            return self._fill(epochs[turn.epoch], turn.epoch.send(turn, now))
+            worker = epochs[turn.epoch]
+            worker.turn = self._fill(turn.epoch.send(turn, now))
+            return worker
         self._sleep_until(self._schedule.wake_at, now)
         return None
 
-    def _fill(self, worker: Worker, batches: list[tuple[Batch, bytes]]) -> Worker:
+    def _fill(self, batches: list[tuple[Batch, bytes]]) -> list[Batch]:
         self._out += (Fill(*new) for new in batches)
-        worker.turn = [batch for batch, _ in batches]
-        return worker
+        return [batch for batch, _ in batches]
 
     def _from_queues(self, workers: list[Worker], now: float) -> Worker | None:
         bulky = [worker for worker in workers if worker.has_turn(Lane.BULK)]
@@ -98,3 +118,7 @@ class Place:
                 return worker.take_bulk(rows, now)
         self._sleep_until(min(worker.expected_until for worker in expected), now)
         return None
+
+
+def _epochs(workers: list[Worker]) -> dict[Epoch, Worker]:
+    return {worker.head.epoch: worker for worker in workers if worker.head and worker.head.epoch}

@@ -88,6 +88,11 @@ class Waiting:
         self._queues[_key(session)].rows += change
         self.rows += change
 
+    def waits_since(self, tenant: str) -> float:
+        """When the tenant's next prompt to start was opened."""
+        sessions = self._queues[tenant].sessions[:LOOK_AHEAD] if tenant in self._queues else []
+        return next((session.opened_at for session in sessions if not session.started), math.inf)
+
     def rows_ahead(self, tenant: str | None = None) -> int:
         """About how many rows would run before a new prompt of this tenant, or of the busiest."""
         rows = {name: queue.rows for name, queue in self._queues.items() if name is not None}

@@ -48,6 +48,10 @@ class Convoy:
         self._cars = self._most_cars = 0
         self._slowest_free_at = now
 
+    @property
+    def has_cars_to_go(self) -> bool:
+        return bool(self._to_go)
+
     def is_due(self, now: float) -> bool:
         return not self._to_go and now >= self.next_at - EARLY_S
 
@@ -73,7 +77,7 @@ class Convoy:
         self._began = self._gap_at = now
         self.next_at = self._planned_at = max(self.next_at, now - pace.margin_s) + self._period_s
 
-    def next_turn(self, epochs: Sequence[Epoch], now: float) -> Turn | None:
+    def next_car(self, epochs: Sequence[Epoch], now: float) -> Turn | None:
         while self._to_go:
             epoch = self._to_go[0]
             if epoch in epochs and now < self._planned_at + self._period_s:
@@ -82,7 +86,7 @@ class Convoy:
                 if car := self._car(epoch, now):
                     return car
             self._to_go.popleft()
-        return self._bulk(epochs, now)
+        return None
 
     def _car(self, epoch: Epoch, now: float) -> Turn | None:
         pace, work = self._pace, epoch.work
@@ -124,14 +128,16 @@ class Convoy:
             for session in sessions
         )
 
-    def _bulk(self, epochs: Sequence[Epoch], now: float) -> Turn | None:
+    def next_bulk(self, epochs: Sequence[Epoch], now: float) -> Turn | None:
         pace, slowest = self._pace, self._pace.costs.slowest
         wanting = [epoch for epoch in epochs if epoch.work.waiting.rows]
+        if self._to_go or not wanting:
+            return None
         # The first stage may be faster than others, where what it sent would only pile up. So
         # would the batch that they have no time for, since they cannot cut one to fit.
         free_at = max(now, self._slowest_free_at - EARLY_S)
         left_s = self.next_at - free_at - BULK_BATCH_ROWS * slowest.row_s
-        turns = pace.bulk_turns * max(1, len(wanting))
+        turns = pace.bulk_turns * len(wanting)
         longest_s = max((self.next_at - self._gap_at) / turns, self._slot_s)
         rows = int(bulk_rows(slowest, left_s, longest_s))
         batches = min(pace.bulk_window_rows // BULK_BATCH_ROWS + 1, MAX_BULK_BATCHES)

@@ -21,7 +21,7 @@ from ringserve.rows import blocks_for, cache_blocks
 IDLE_PROBE_S = 3.0
 """An idle ring is probed this often, so that a hung or slow stage shows before a request comes."""
 SLOW_PROBE_S = 0.5
-OVERDUE_QUEUE = 1.5
+OVERDUE_QUEUE = 2
 """A prompt that has waited this many times `queue_s` is refused after all."""
 
 
@@ -132,6 +132,8 @@ class Head:
             return
         rows_per_s = self.epoch.pace.prompt_rows_per_s(work.decoding)
         wait_s = work.waiting.rows_ahead(session.tenant) / rows_per_s
+        # The estimate knows nothing of a full cache or of another generation, but the queue does.
+        wait_s = max(wait_s, self._served_s - work.waiting.waits_since(session.tenant))
         if len(work.sessions) >= self.limits.sessions or (
             wait_s > self.limits.queue_s and not session.replay
         ):

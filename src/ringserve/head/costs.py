@@ -76,7 +76,7 @@ class RingCosts:
             sum(cost.row_s for cost in self.stages),
             sum(cost.handover_s for cost in self.stages),
         )
-        self.slowest = max(self.stages, key=lambda cost: cost.of(PROBE_ROWS))
+        self.slowest = max(self.stages, key=lambda cost: cost.turn(PROBE_ROWS))
         self.slow_stages = self._find_slow(layers)
 
     def _find_slow(self, layers: Sequence[int]) -> tuple[int, ...]:

@@ -82,7 +82,8 @@ class Epoch:
     def send(self, turn: Turn, now: float) -> list[tuple[Batch, bytes]]:
         pieces = cut(turn.spans, turn.batch_rows)
         batches = [self._send(turn.lane, spans, table_of(spans), now) for spans in pieces]
-        for batch, _ in batches:
+        for position, (batch, _) in enumerate(batches, 1):
+            batch.follows = len(batches) - position
             batch.hint, batch.next_s, batch.arrived_at = turn.hint, turn.next_s, now
         self.flights[turn.lane][-1].ends = turn
         if turn.lane == Lane.EXPRESS:
@@ -128,7 +129,11 @@ class Epoch:
         return [*released.items(), *ended], in_order
 
     def _time(self, flight: Flight, trip_s: float) -> None:
-        self.lap_s += (trip_s - self.lap_s) * (0.1 if self.lap_s else 1)
+        # A pause says nothing about the next trip, and an idle ring has few to correct it with.
+        if trip_s < self.lap_s / 2 or not self.lap_s:
+            self.lap_s = (self.lap_s + trip_s) / 2 if flight.spans else trip_s
+        else:
+            self.lap_s += (min(trip_s, 2 * self.lap_s) - self.lap_s) * 0.1
         if car := flight.ends:
             self.cars_in_flight -= 1
             if car.timed and self.pace:

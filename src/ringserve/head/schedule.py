@@ -35,6 +35,14 @@ class Schedule:
     def wake_at(self) -> float:
         return self.convoy.next_at if self.convoy else math.inf
 
+    @property
+    def has_cars_to_go(self) -> bool:
+        return self.convoy is not None and self.convoy.has_cars_to_go
+
+    def next_car(self, epochs: Sequence[Epoch], now: float) -> Turn | None:
+        """Take only the next car of a convoy that has begun to leave."""
+        return self._count(self.convoy.next_car(epochs, now)) if self.convoy else None
+
     def next_turn(self, epochs: Sequence[Epoch], now: float) -> Turn | None:
         """Take the next turn's rows from one of `epochs`, which are those that may run now."""
         # Generations that share places cost much the same, and the busiest is measured best.
@@ -45,9 +53,10 @@ class Schedule:
         if self.convoy is None or self.convoy.is_due(now):
             self._choose(epochs, pace, now)
         if self.convoy:
-            turn = self.convoy.next_turn(epochs, now)
-        else:
-            turn = self._spread(epochs, pace, now)
+            return self.next_car(epochs, now) or self._count(self.convoy.next_bulk(epochs, now))
+        return self._count(self._spread(epochs, pace, now))
+
+    def _count(self, turn: Turn | None) -> Turn | None:
         if turn:
             rows = sum(end - start for s, start, end in turn.spans if start < s.prompt_rows)
             self._prompt_rows_per_s += rows / MEMORY_S

@@ -69,10 +69,10 @@ def _serve(job: Launch, channel: socket.socket, arena: Arena) -> None:
     channel.sendall(frame(Ready()))
     with channel.makefile("rb") as incoming:
         while prefix := incoming.read(LENGTH.size):
+            started = clock.now()
             turn = _TURN.decode(incoming.read(*LENGTH.unpack(prefix)))
             batches = [(arena.table(*batch), arena.rows(*batch)) for batch in turn.batches]
-            started = clock.now()
-            tokens = core.run(turn, batches, arena.lease_until, started)
+            tokens = core.run(turn, batches, arena.lease_until, clock.now())
             if tokens is None:
                 channel.sendall(frame(NotStarted()))
                 continue
