@@ -28,9 +28,10 @@ WAIT_SHARE = 0.25
 """The share of the first token's aim that may be spent on waiting, for a cache or for a move."""
 GUESS_S = 20.0
 """For this long into a drain, an unknown later turn most likely began on the draining ring."""
-GAP_SLACK = 2.0
-"""Two generations that share their places may double the gap between tokens. A turn stays on a
-draining ring only if it would end in time even then."""
+BUSY_SHARE = 0.7
+"""A ring whose gap between tokens is this near its aim has no time to spare for moves."""
+GAP_SLACK = 1.25
+"""A turn stays on a draining ring only if it would end in time at this many times the usual gap."""
 
 
 class Pool:
@@ -198,13 +199,16 @@ class Router:
         if load.share is not None or ask.model not in (None, load.plan.name):
             return None
         aim_s = limits.first_token_s + limits.first_token_row_ms * rows / 1000
-        if new.wait_s + new.seconds_for(rows) <= WAIT_SHARE * aim_s:
+        # A busy ring shows no wait until it tips over, and a move nearly doubles a turn's rows.
+        busy = max(old.report.lap_s, new.report.lap_s) > BUSY_SHARE * limits.token_gap_ms / 1000
+        move_s = new.wait_s + new.seconds_for(rows)
+        if not busy and move_s <= WAIT_SHARE * aim_s:
             return None
         gap_s = GAP_SLACK * max(old.report.lap_s, limits.token_gap_ms / 1000)
         ends_at = now + old.wait_s + aim_s + ask.max_tokens * gap_s
         drain_s = min(load.plan.reload.drain_s, new.generation.load.plan.reload.drain_s)
         in_time = ends_at < old.draining_since + drain_s
-        return old if in_time and old.wait_s < new.wait_s + new.seconds_for(rows) else None
+        return old if in_time and old.wait_s < move_s + busy * aim_s else None
 
     def _predecessor(self, now: float, new: RingView) -> RingView | None:
         for generation in self._rings.generations.values():

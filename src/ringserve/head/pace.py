@@ -45,6 +45,8 @@ class Pace:
         self._links = max(links, 1)
         self._hops = Cost(links * _FIRST_HOP.fixed_s, links * _FIRST_HOP.row_s)
         """What a trip takes beyond its turns."""
+        self.shares_places = False
+        """Another generation does, and one of the two may have a time limit to drain in."""
         self._trips = 0
         self._slip_s = 0.0
         """How far convoys fall behind their timetable."""
@@ -119,7 +121,7 @@ class Pace:
 
     def observe_load(self, wait_s: float, fullness: float, elapsed_s: float) -> None:
         """`fullness` is the share of the cache, or of the sessions, that is taken."""
-        excess = wait_s / self.limits.first_token_s - 1
+        excess = -1 if self.shares_places else wait_s / self.limits.first_token_s - 1
         # Slower streams stay longer, so stretching a ring that is short of room only fills it.
         change = min(excess if excess > 0 else 3 * excess, 4, (CROWDED - fullness) * 4)
         overload = self._overload + change * elapsed_s / STRETCH_S

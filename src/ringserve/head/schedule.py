@@ -63,6 +63,9 @@ class Schedule:
         return turn
 
     def _choose(self, epochs: Sequence[Epoch], pace: Pace, now: float) -> None:
+        for epoch in epochs:
+            if epoch.pace:
+                epoch.pace.shares_places = len(epochs) > 1
         streams = sum(epoch.work.decoding for epoch in epochs)
         backlog = sum(epoch.work.waiting.rows + epoch.bulk_rows for epoch in epochs)
         need = max(self._prompt_rows_per_s, 2 * backlog / pace.limits.first_token_s)
