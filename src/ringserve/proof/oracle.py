@@ -50,11 +50,13 @@ class Oracle:
         """The answer, or at least enough of it to judge a reply of that many characters."""
         options = _options(body)
         enough = characters + sum(map(len, options.stop))
-        text, count = bytearray(), 0
-        for _, piece, finish in self._reference(model).generate(self.prompt(model, body), options):
+        text, tokens = (
+            bytearray(),
+            self._reference(model).generate(self.prompt(model, body), options),
+        )
+        for count, (_, piece, finish) in enumerate(tokens, 1):
             before = len(text)
             text += piece
-            count += 1
             if finish is Finish.STOP_STRING:
                 starts = (text.find(stop, max(0, before - len(stop) + 1)) for stop in options.stop)
                 del text[min(start for start in starts if start >= 0) :]
