@@ -30,8 +30,9 @@ GUESS_S = 20.0
 """For this long into a drain, an unknown later turn most likely began on the draining ring."""
 BUSY_SHARE = 0.7
 """A ring whose gap between tokens is this near its aim has no time to spare for moves."""
-GAP_SLACK = 1.25
-"""A turn stays on a draining ring only if it would end in time at this many times the usual gap."""
+GAP_SLACK = 2.0
+"""Two generations that share their places may double the gap between tokens. A turn stays on a
+draining ring only if it would end in time even then."""
 
 
 class Pool:
