@@ -89,9 +89,11 @@ class Waiting:
         self.rows += change
 
     def waits_since(self, tenant: str) -> float:
-        """When the tenant's next prompt to start was opened."""
+        """When the tenant's next prompt to start was opened, plus any time it stepped back."""
         sessions = self._queues[tenant].sessions[:LOOK_AHEAD] if tenant in self._queues else []
-        return next((session.opened_at for session in sessions if not session.started), math.inf)
+        return next(
+            (s.opened_at + s.rank - s.token_due for s in sessions if not s.started), math.inf
+        )
 
     def rows_ahead(self, tenant: str | None = None) -> int:
         """About how many rows would run before a new prompt of this tenant, or of the busiest."""

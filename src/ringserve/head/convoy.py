@@ -25,6 +25,8 @@ FULL = 0.8
 """A car waits for streams that are still on their way until it is this full."""
 EASY = 0.85
 """How full cars may be while prompts are few."""
+EASY_SHARE = 0.6
+"""But small cars may not fill more of the ring than this, or no bulk turn would fit."""
 HEADROOM_ROWS = 3
 PRESSED = 1.0
 PRESSURE_KEPT = 0.8
@@ -70,8 +72,8 @@ class Convoy:
         self._pressure = max(backlog / room, self._pressure * PRESSURE_KEPT)
         self._pace, self._rows, self._next_rows = pace, self._next_rows, pace.rows
         if self._pressure < PRESSED and streams:
-            cars = math.ceil(max(streams) / (pace.rows * EASY))
-            self._next_rows = min(pace.rows, max(streams) // cars + HEADROOM_ROWS)
+            cars = min(math.ceil(max(streams) / (pace.rows * EASY)), int(pace.cars * EASY_SHARE))
+            self._next_rows = min(pace.rows, max(streams) // max(1, cars) + HEADROOM_ROWS)
         self._period_s = pace.period_of(self._rows)
         self._cars, self._most_cars = 0, sum(count // self._rows + 2 for count in streams)
         self._began = self._gap_at = now

@@ -107,7 +107,8 @@ class Pace:
     def convoy_rows_per_s(self, streams: int) -> float:
         """The prompt rows that fit between convoys."""
         slowest = self.costs.slowest
-        taken_s = streams / self.rows * slowest.turn(self.rows) + self.bulk_turns * slowest.turn(0)
+        turns = max(1, streams / self.rows) + self.bulk_turns
+        taken_s = turns * slowest.turn(0) + streams * slowest.row_s
         return (1 - taken_s / self.period_s) / self._row_s
 
     def observe_trip(self, rows: int, seconds: float) -> None:
