@@ -196,7 +196,7 @@ class Faults:
         for loader in cluster.loaders.values():
             loader.kill()
         lost = self._world.chance(0.5)
-        cluster.store.journal = cluster.store.recovered() if lost else self._old_journal
+        cluster.store.put_back(cluster.store.recovered() if lost else self._old_journal)
         self._old_journal = cluster.store.backup()
         return "store", "store", partial(self._start_loaders, *cluster.loaders)
 

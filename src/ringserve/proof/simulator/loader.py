@@ -10,7 +10,7 @@ import msgspec
 
 from ringserve.loader import core
 from ringserve.loader.election import POLL_S, Lead, Standby
-from ringserve.loader.records import Entry, JournalLost
+from ringserve.loader.records import Entry, JournalLost, NodeJoined
 from ringserve.loader.state import State
 from ringserve.proof.simulator.network import End
 from ringserve.proof.simulator.site import Site
@@ -36,6 +36,7 @@ class Journal:
 class Store(Process):
     def __init__(self, site: Site) -> None:
         super().__init__(site.world, "store")
+        self._site = site
         self.journal = Journal()
         self.keys: dict[bytes, Bind] = {}
 
@@ -46,6 +47,15 @@ class Store(Process):
         entry = Entry(1, EPOCH_S + self.world.now, JournalLost())
         return Journal(entries=(msgspec.msgpack.encode(entry),), sequence=1)
 
+    def put_back(self, journal: Journal) -> None:
+        self.journal, self._site.journaled_hosts = journal, set()
+        for entry in journal.entries:
+            self._note_host(_ENTRY.decode(entry))
+
+    def _note_host(self, entry: Entry) -> None:
+        if isinstance(entry.record, NodeJoined) and self._site.journaled_hosts is not None:
+            self._site.journaled_hosts.add(entry.record.name)
+
     def commit(self, commit: core.Commit) -> bool:
         journal = self.journal
         if journal.lead.term != commit.held_term:
@@ -55,6 +65,7 @@ class Store(Process):
             self.world.note(f"journal {entry.sequence}: {str(entry.record)[:160]}")
             journal.entries += (msgspec.msgpack.encode(entry),)
             journal.sequence = entry.sequence
+            self._note_host(entry)
         return True
 
 

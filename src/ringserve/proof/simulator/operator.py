@@ -127,6 +127,9 @@ class Operator(Process):
         def ended(answer: say.Answer) -> None:
             hosts = answer.unconfirmed_hosts if isinstance(answer, say.Unloaded) else ()
             error = answer.message if isinstance(answer, say.Failure) else ""
+            forgotten = self._site.forgotten_hosts()
+            world.reached["unload with a host that a lost journal never knew"] += bool(forgotten)
+            hosts += forgotten
             world.history.append(UnloadCommand(began_at, world.now, generation, error, hosts))
 
         self.ask(say.Unload(generation), ended)

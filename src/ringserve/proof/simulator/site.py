@@ -27,6 +27,8 @@ class Site:
     stages: dict[StageProcess, None] = field(default_factory=dict)
     fenced_at: dict[RingId, float] = field(default_factory=dict)
     """When a host of the ring first knew that it was retired."""
+    journaled_hosts: set[str] | None = None
+    """Once a journal has been lost or put back: the hosts that the present one has heard of."""
     numbers: "itertools.count[int]" = field(default_factory=lambda: itertools.count(1))
 
     def hello(self, role: Role, name: str, incarnation: int, purpose: Purpose) -> Hello:
@@ -37,6 +39,12 @@ class Site:
         if history and isinstance(last := history[-1], Processes) and last.at == self.world.now:
             history.pop()
         history.append(Processes(self.world.now, tuple(self.stages)))
+
+    def forgotten_hosts(self) -> tuple[str, ...]:
+        """Hosts that run stages, and that no loader could name. `guarantees.md` has this limit."""
+        if self.journaled_hosts is None:
+            return ()
+        return tuple(sorted({stage.host for stage in self.stages} - self.journaled_hosts))
 
     def fenced_for_s(self, ring: RingId) -> float:
         return self.world.now - self.fenced_at.get(ring, math.inf)
