@@ -12,6 +12,7 @@ import msgspec
 
 from ringserve.errors import RingserveError
 from ringserve.protocol.handshake import LENGTH, frame
+from ringserve.stage.linux import kill_pidfd, memory_file
 from ringserve.stage.messages import Failed, Inspect, Launch, StageMessage
 from ringserve.stage.spawner import ENDED, NEWS, NOT_BORN
 
@@ -44,7 +45,7 @@ class Child:
         self._doomed = True
         if self._pidfd is not None:
             with suppress(ProcessLookupError):
-                signal.pidfd_send_signal(self._pidfd, signal.SIGKILL)
+                kill_pidfd(self._pidfd)
 
     def born(self, pid: int, pidfd: int) -> None:
         self._pidfd = pidfd
@@ -110,7 +111,7 @@ class Children:
         exited: Callable[[], None],
     ) -> Child:
         ours, theirs = socket.socketpair()
-        with theirs, open(os.memfd_create("ringserve-job"), "w+b") as file:
+        with theirs, open(memory_file("ringserve-job"), "w+b") as file:
             file.write(msgspec.msgpack.encode(job))
             file.seek(0)
             given = [theirs.fileno(), file.fileno(), *([] if arena is None else [arena])]

@@ -5,11 +5,12 @@ import os
 import threading
 
 from ringserve.stage.arena import BUFFERS, Arena
+from ringserve.stage.linux import memory_file
 
 
 class Leg:
     def __init__(self, row_bytes: int) -> None:
-        self.descriptor = os.memfd_create("ringserve-rows")
+        self.descriptor = memory_file("ringserve-rows")
         self.arena = Arena(self.descriptor, row_bytes)
         self._lock = threading.Lock()
         self._free = list(range(BUFFERS))

@@ -11,6 +11,7 @@ import selectors
 import signal
 import socket
 import struct
+import traceback
 from collections.abc import Callable
 from typing import NoReturn
 
@@ -18,7 +19,7 @@ from setproctitle import setproctitle
 
 from ringserve.backends.registry import preload
 from ringserve.stage import process
-from ringserve.stage.linux import die_with
+from ringserve.stage.linux import close_all_but, die_with, open_pidfd
 
 NEWS = struct.Struct("<Bii")
 """What happened, a pid and a number. The first two answer a request."""
@@ -46,13 +47,13 @@ def _fork(body: Callable[[], None], keep: list[int]) -> int:
         return pid
     try:
         die_with(parent)
-        low = 3
-        for descriptor in (*sorted(keep), 2**31 - 1):
-            os.closerange(low, descriptor)
-            low = descriptor + 1
+        close_all_but(keep)
         body()
-    finally:
         os._exit(0)
+    except Exception:
+        traceback.print_exc()
+    finally:
+        os._exit(1)
 
 
 def _serve(requests: socket.socket) -> NoReturn:
@@ -81,7 +82,7 @@ def _spawn(requests: socket.socket, selector: selectors.BaseSelector) -> None:
         requests.send(NEWS.pack(NOT_BORN, 0, error.errno or 0))
     else:
         # Nothing has reaped the child yet, so the pid cannot belong to another process.
-        pidfd = os.pidfd_open(pid)
+        pidfd = open_pidfd(pid)
         selector.register(pidfd, selectors.EVENT_READ, pid)
         socket.send_fds(requests, [NEWS.pack(BORN, pid, 0)], [pidfd])
     for descriptor in descriptors:

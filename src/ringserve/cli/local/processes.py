@@ -5,7 +5,6 @@ nodes in order. If this process is killed, the kernel kills the nodes, and with 
 """
 
 import asyncio
-import ctypes
 import json
 import os
 import signal
@@ -21,9 +20,8 @@ import psutil
 
 from ringserve import clock
 from ringserve.errors import RingserveError
-from ringserve.stage.linux import die_with
+from ringserve.stage.linux import adopt_orphans, die_with
 
-PR_SET_CHILD_SUBREAPER = 36
 STOP_ORDER = (("gateway", 1.0), ("gateway", 1.0), ("agent", 3.0), ("loader", 2.0))
 """Each role and the seconds that it gets. A gateway's second signal ends its running answers with
 an error. The loader goes last, to take the final reports."""
@@ -79,8 +77,7 @@ class Processes:
         self._ended = ended
         self._running: dict[int, Node] = {}
         self._stopping = False
-        # This adopts the nodes from the nursery, and the stages of an agent that is killed.
-        ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+        adopt_orphans()  # The nodes from the nursery, and the stages of an agent that is killed.
         asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._reap)
 
     def start(self, nodes: Sequence[Node]) -> None:
