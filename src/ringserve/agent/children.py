@@ -6,7 +6,7 @@ import signal
 import socket
 from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 import msgspec
 
@@ -110,12 +110,16 @@ class Children:
         said: Callable[[StageMessage], None],
         exited: Callable[[], None],
     ) -> Child:
-        ours, theirs = socket.socketpair()
-        with theirs, open(memory_file("ringserve-job"), "w+b") as file:
-            file.write(msgspec.msgpack.encode(job))
-            file.seek(0)
-            given = [theirs.fileno(), file.fileno(), *([] if arena is None else [arena])]
-            descriptors = [os.dup(descriptor) for descriptor in given]
+        with ExitStack() as on_failure:
+            ours, theirs = map(on_failure.enter_context, socket.socketpair())
+            job_file = memory_file("ringserve-job")
+            on_failure.callback(os.close, job_file)
+            with open(job_file, "wb", closefd=False) as file:
+                file.write(msgspec.msgpack.encode(job))
+                file.seek(0)
+            memory = [] if arena is None else [os.dup(arena)]
+            on_failure.pop_all()
+        descriptors = [theirs.detach(), job_file, *memory]
         child = Child(ours, spawned, said, exited)
         self._requests.put_nowait((child, descriptors))
         return child

@@ -73,7 +73,7 @@ class _End:
         self._identity = identity
         self._events = events
         self._socket: socket.socket | None = None
-        threading.Thread(target=run, daemon=True).start()
+        _start(run)
 
     def interrupt(self) -> None:
         """Break the present connection, from any thread."""
@@ -150,8 +150,7 @@ class Sender(_End):
         return _settle(sock, reply.same_machine and _is_local(offer.ends))
 
     def _pump(self, sock: socket.socket) -> None:
-        watcher = threading.Thread(target=self._watch, args=(sock,), daemon=True)
-        watcher.start()
+        watcher = _start(lambda: self._watch(sock))
         try:
             while not self._closed.is_set() and (batch := self._queue.get()):
                 try:
@@ -216,6 +215,15 @@ class Receiver(_End):
                 leg.free(batch.buffer)
                 raise
             self._events.arrived(self, route, leg, batch)
+
+
+def _start(run: Callable[[], None]) -> threading.Thread:
+    thread = threading.Thread(target=run, daemon=True)
+    try:
+        thread.start()
+    except RuntimeError as error:  # At the limit on tasks, lose one link and not the host.
+        raise OSError(f"cannot start a thread: {error}") from error
+    return thread
 
 
 def _is_local(ends: tuple[Address, Address]) -> bool:

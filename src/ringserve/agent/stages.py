@@ -130,10 +130,11 @@ class Stages:
             nonlocal error
             error = message.error if isinstance(message, Failed) else ""
 
-        self._children.spawn(
-            Inspect(str(folder), question.pin, sorted(slices)),
-            None,
-            lambda pid: None,
-            said,
-            lambda: answer(Verified(question.question, error)),
-        )
+        def exited() -> None:
+            answer(Verified(question.question, error))
+
+        job = Inspect(str(folder), question.pin, sorted(slices))
+        try:
+            self._children.spawn(job, None, lambda pid: None, said, exited)
+        except OSError as cause:
+            answer(Verified(question.question, f"cannot start a process: {cause}"))

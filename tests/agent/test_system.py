@@ -1,0 +1,81 @@
+"""The agent on systems that lack something."""
+
+import asyncio
+import os
+import resource
+import socket
+import threading
+from contextlib import contextmanager
+from types import SimpleNamespace
+
+import psutil
+import pytest
+
+from ringserve.agent.children import Children
+from ringserve.agent.row_links import Receiver
+from ringserve.agent.stages import Stages
+from ringserve.proof.plans import ring
+from ringserve.protocol.control import Verify
+from ringserve.stage.messages import Inspect
+from tests.cli.clients import answered_by
+from tests.loader.world import PIN, plan
+
+LIKE_CONDA = """
+import os, signal
+for module, name in (os, "memfd_create"), (os, "pidfd_open"), (signal, "pidfd_send_signal"):
+    vars(module).pop(name, None)
+del os.closerange  # There it would take minutes.
+open(__file__ + ".ran", "w").close()
+"""
+
+
+def test_a_python_built_for_old_systems_serves_and_reloads(cluster, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(LIKE_CONDA)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    two_hosts = cluster.plan(ring("east", "h1 h2", 12))
+    cluster.up(two_hosts)
+    assert (tmp_path / "sitecustomize.py.ran").exists()
+    assert cluster.load(two_hosts, "--force").generation == answered_by(cluster) == 2
+    assert {stage.generation for stage in cluster.stages()} == {2}
+
+
+@contextmanager
+def room_for(files):
+    """Let this process open only so many more."""
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    probes = [os.open(os.devnull, os.O_RDONLY) for _ in range(files + 1)]
+    for descriptor in probes:
+        os.close(descriptor)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (probes[-1], limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+@pytest.mark.parametrize("files", range(4))
+def test_a_start_that_runs_out_of_descriptors_keeps_none(files):
+    before = psutil.Process().num_fds()
+    with pytest.raises(OSError, match="Too many open files"), room_for(files):
+        Children(None).spawn(Inspect("", PIN, []), 0, print, print, print)
+    assert psutil.Process().num_fds() <= before
+
+
+def test_a_check_of_weights_that_cannot_start_is_answered():
+    async def ask():
+        stages = Stages(SimpleNamespace(name="h1"), None, None, Children(None), None, None)
+        with room_for(0):
+            stages.verify(Verify(7, plan(), PIN), answers.append)
+
+    answers = []
+    asyncio.run(ask())
+    assert [(a.question, "Too many open files" in a.error) for a in answers] == [(7, True)]
+
+
+def test_a_link_with_no_thread_fails_as_a_link_does(monkeypatch):
+    def refuse(thread):
+        raise RuntimeError("can't start new thread")
+
+    monkeypatch.setattr(threading.Thread, "start", refuse)
+    with socket.socket() as sock, pytest.raises(OSError, match="thread"):
+        Receiver(None, None, sock)
