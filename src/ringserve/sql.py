@@ -57,6 +57,10 @@ class Database:
         cursor = self._connection.execute(self._spell(sql), parameters)
         return cursor.fetchall() if cursor.description else []
 
+    def change(self, sql: str, parameters: Sequence[Any]) -> int:
+        """Run one statement, and count the rows that it changed. RETURNING needs SQLite 3.35."""
+        return int(self._connection.execute(self._spell(sql), parameters).rowcount)
+
     def execute_many(self, sql: str, rows: Iterable[Sequence[Any]]) -> None:
         self._connection.cursor().executemany(self._spell(sql), rows)
 

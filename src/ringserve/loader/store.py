@@ -89,9 +89,8 @@ class Store:
     def claim(self, seen: Lead, name: str) -> int:
         """Begin the next term, unless the lead has changed since it was seen."""
         with self._database.transaction():
-            won = self._database.execute(
-                "UPDATE leader SET term = term + 1, holder = ? WHERE term = ? AND beat = ?"
-                " RETURNING term",
+            won = self._database.change(
+                "UPDATE leader SET term = term + 1, holder = ? WHERE term = ? AND beat = ?",
                 (name, seen.term, seen.beat),
             )
         if not won:
@@ -137,10 +136,12 @@ class Store:
                     (rows[-1][0], term, SNAPSHOT_FORMAT, commit.snapshot),
                 )
             if database.path and not rows:  # No standby watches a file, so spare the disk.
-                held = database.execute("SELECT 1 FROM leader WHERE term = ?", (commit.held_term,))
+                held = len(
+                    database.execute("SELECT 1 FROM leader WHERE term = ?", (commit.held_term,))
+                )
             else:
-                held = database.execute(
-                    "UPDATE leader SET term = ?, beat = beat + 1 WHERE term = ? RETURNING 1",
+                held = database.change(
+                    "UPDATE leader SET term = ?, beat = beat + 1 WHERE term = ?",
                     (term, commit.held_term),
                 )
             if not held:

@@ -84,9 +84,8 @@ class Ledger:
                 )
                 for ring in load.plan.rings:
                     key = load.generation, ring.name
-                    if ring.name in served and db.execute(
-                        "INSERT INTO usage_rings VALUES (?, ?, ?, ?, NULL) "
-                        "ON CONFLICT DO NOTHING RETURNING 1",
+                    if ring.name in served and db.change(
+                        "INSERT INTO usage_rings VALUES (?, ?, ?, ?, NULL) ON CONFLICT DO NOTHING",
                         (*key, load.load_id, encode(ring)),
                     ):
                         db.execute_many(
