@@ -254,3 +254,32 @@ def test_a_swap_does_not_take_the_last_ring_while_another_is_out(world):
     world.run(1)
     assert "no contact with host h4" in world.load(plan("b", strategy="swap")).message
     assert world.routes() == {(1, "east"), (1, "west")}
+
+
+def break_by_turns(world, model):
+    """From now on, one ring of this model or the other is always down, for 10 s at a time."""
+
+    def flap():
+        down, up = ("h2", "h4") if world.now // 10 % 2 else ("h4", "h2")
+        world[down].slow_models.add(model)
+        for name in ("h1", "h3"):
+            world[name].said_at = 0
+        world[up].slow_models.discard(model)
+
+    flap()
+    world.observers.append(flap)
+
+
+def test_rings_that_are_healthy_only_by_turns_fail_the_load_at_its_deadline(world):
+    break_by_turns(world, "b")
+    began = world.now
+    assert "gave up after 60 s" in world.load(plan("b")).message
+    assert 60 <= world.now - began < 62
+    assert world.placed() == placement(1, plan("a"))
+
+
+def test_a_wait_for_rings_that_break_by_turns_ends(world):
+    break_by_turns(world, "a")
+    world.run(1)
+    assert "gave up after 60 s" in world.ask(Wait(1), within_s=62).message
+    assert world.routes() == {(1, "east"), (1, "west")}

@@ -226,6 +226,8 @@ class _Rollout:
 
     def _ready(self, ring: LiveRing) -> bool:
         if self.fleet.healthy(ring):
+            # Its time runs on, or rings that are healthy only by turns would hold a load for ever.
+            self.review.waited(self.live.generation, "start", ring.id)
             return True
         for index, stage in enumerate(self.fleet.stages(ring)):
             if stage and (stage.bad_model or stage.failures >= FAILED_STARTS):
@@ -292,9 +294,11 @@ class _Rollout:
     def _await_health(self, awaited: list[LiveRing]) -> None:
         """A load that completed long ago may still have to start again, as after a power cut."""
         alive = [ring for ring in awaited if ring.id.ring not in self.dead] or awaited
-        for ring in alive:
-            if ring.state == RingState.SERVING and not self.fleet.healthy(ring):
-                self._wait(trouble(self.fleet, ring), "health", ring.id)
+        broken = [r for r in alive if r.state == RingState.SERVING and not self.fleet.healthy(r)]
+        if broken and not self.waits:  # One deadline for all, since they may break by turns.
+            self._wait(f"{broken[0].id}: {trouble(self.fleet, broken[0])}", "health")
+        for ring in broken:
+            self._wait(trouble(self.fleet, ring), "health", ring.id)
         if any(ring.state != RingState.SERVING for ring in awaited):
             self.waits.append("placing the next rings")
         newest = max(self.live.sequence, *(ring.sequence for ring in self.rings), 0)
