@@ -7,10 +7,12 @@
 Files are read again when they change, so addresses and credentials rotate with no restart.
 """
 
+import logging
 import ssl
+from codecs import BOM_UTF8
 from functools import lru_cache
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -20,10 +22,12 @@ from ringserve.files import write_durably
 SETTINGS_FILE = "cluster.json"
 Role = Literal["loader", "agent", "gateway", "operator"]
 
+log = logging.getLogger(__name__)
+
 
 class Settings(msgspec.Struct, frozen=True):
     cluster_id: str
-    loaders: tuple[str, ...]
+    loaders: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
     version: int = 1
 
     def write(self, folder: Path) -> None:
@@ -34,6 +38,7 @@ class Cluster:
     def __init__(self, folder: Path) -> None:
         self.folder = folder.resolve()
         self._settings: Settings | None = None
+        self._complaint = ""
         self.id = self.settings.cluster_id
 
     @property
@@ -41,13 +46,17 @@ class Cluster:
         """The settings on disk, or the last good ones while the file is unreadable."""
         path = self.folder / SETTINGS_FILE
         try:
-            self._settings = msgspec.json.decode(path.read_bytes(), type=Settings)
-        except (OSError, msgspec.DecodeError) as error:
+            data = path.read_bytes().removeprefix(BOM_UTF8)
+            self._settings, self._complaint = msgspec.json.decode(data, type=Settings), ""
+        except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
             if self._settings is None:
                 raise RingserveError(
                     f"no cluster at {self.folder} ({error}); "
                     "start one with `ringserve up` or `ringserve init`, or pass --cluster"
                 ) from error
+            if self._complaint != str(error):
+                self._complaint = str(error)
+                log.error("keeping the old settings, since %s is unusable: %s", path, error)
         return self._settings
 
     def tls(self, role: Role, *, server: bool) -> ssl.SSLContext:

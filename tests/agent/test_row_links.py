@@ -26,7 +26,7 @@ class Hop:
 
     def __init__(self, folder, relay=None):
         credentials.issue(folder)
-        (folder / "cluster.json").write_bytes(msgspec.json.encode(Settings("test", ())))
+        (folder / "cluster.json").write_bytes(msgspec.json.encode(Settings("test", ("h:1",))))
         self.cluster, self.events = Cluster(folder), queue.SimpleQueue()
         self.changes = queue.SimpleQueue()
         self.near, self.far = Leg(16384), Leg(16384)

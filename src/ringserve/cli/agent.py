@@ -7,7 +7,7 @@ from ringserve.agent import shell
 from ringserve.cli import options
 from ringserve.cluster import Cluster
 from ringserve.node import raise_file_limit, run_node
-from ringserve.protocol.handshake import Identity
+from ringserve.protocol.handshake import Identity, split_address
 from ringserve.protocol.link import advertised, bind
 from ringserve.stage import spawner
 
@@ -21,6 +21,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
+    if args.advertise:
+        split_address(args.advertise)  # Or only the logs of its neighbours would show the slip.
     identity = Identity(Cluster(args.cluster), "agent", args.name)
     state_dir = options.state_dir(args, "agent")
     raise_file_limit()

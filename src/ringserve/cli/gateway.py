@@ -61,7 +61,7 @@ def run(args: argparse.Namespace) -> None:
 def _is_loopback(address: str) -> bool:
     try:
         found = socket.getaddrinfo(*split_address(address))
-    except (OSError, UnicodeError) as error:
+    except OSError as error:
         raise RingserveError(f"cannot listen on {address}: {error}") from error
     return all(ip_address(each[4][0]).is_loopback for each in found)
 

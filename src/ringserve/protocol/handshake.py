@@ -117,6 +117,10 @@ def frame(message: object) -> bytes:
 
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or int(port) > 65535:
+    try:
+        valid = host.strip("[]").encode("idna") and port.isdecimal() and int(port) <= 65535
+    except UnicodeError:  # As for "a..b", on which a dial would raise no `OSError`.
+        valid = False
+    if not valid:
         raise RingserveError(f"{address!r} is not an address of the form HOST:PORT")
     return host.strip("[]"), int(port)
