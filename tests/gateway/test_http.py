@@ -2,6 +2,8 @@
 
 import json
 import socket
+import time
+from email.utils import parsedate_to_datetime
 from random import Random
 
 import httpx
@@ -63,6 +65,18 @@ def test_an_offer_of_http_2_is_declined(url):
     with connect(url) as sock:
         sock.sendall(post(headers=offer) * 2)
         assert [content(receive(sock)), content(receive(sock))] == [ANSWER] * 2
+
+
+def test_a_target_may_be_a_whole_url(url):
+    with connect(url) as sock:
+        sock.sendall(post().replace(b"POST /", b"POST %b/" % url.encode()))
+        assert content(receive(sock)) == ANSWER
+
+
+def test_a_wrong_method_is_told_the_right_ones_and_the_date(url):
+    headers = httpx.delete(f"{url}/v1/models").headers
+    assert headers["Allow"] == "GET, HEAD"
+    assert abs(parsedate_to_datetime(headers["Date"]).timestamp() - time.time()) < HANG_S
 
 
 POST = b"POST /v1/completions HTTP/1.1\r\n"

@@ -5,10 +5,14 @@ waits for the client has a deadline.
 """
 
 import asyncio
+import re
 import socket
 import struct
+import time
 from collections import deque
 from dataclasses import dataclass, field
+from email.utils import formatdate
+from functools import lru_cache
 from http import HTTPStatus
 from typing import Protocol, cast
 
@@ -34,6 +38,8 @@ UNSENT_BYTES = 32 << 10
 NEVER = float("inf")
 
 _STATUS_LINES = {s.value: b"HTTP/1.1 %d %b\r\n" % (s.value, s.phrase.encode()) for s in HTTPStatus}
+_ORIGIN = re.compile(rb"^https?://[^/?]*", re.IGNORECASE)
+"""A target may be a whole URL, as a proxy is sent it."""
 
 
 @dataclass(eq=False, slots=True)
@@ -137,7 +143,7 @@ class Connection(asyncio.Protocol):
             headers += b"Connection: close\r\n"
         elif exchange.http_1_0:
             headers += b"Connection: keep-alive\r\n"
-        return b"%b%b\r\n" % (_STATUS_LINES[status], headers)
+        return b"%b%b%b\r\n" % (_STATUS_LINES[status], _date(int(time.time())), headers)
 
     def _write(self, data: bytes) -> None:
         self._flusher.write(self._output, data)
@@ -285,6 +291,7 @@ class Connection(asyncio.Protocol):
             return
         self._in_head, self._unparsed_bytes, self._read_by = False, 0, clock.now() + BODY_S
         exchange.method, exchange.keep_alive = parser.get_method(), parser.should_keep_alive()
+        exchange.target = _ORIGIN.sub(b"", exchange.target)
         exchange.http_1_0 = parser.get_http_version() != "1.1"
         if len(self._queue) >= MAX_PIPELINED:
             raise ApiError("overloaded", f"over {MAX_PIPELINED} requests wait on one connection")
@@ -307,6 +314,11 @@ class Connection(asyncio.Protocol):
         if self._reading and not self._upgrading:
             self._queue.append(self._reading)
             self._reading, self._unparsed_bytes = None, 0
+
+
+@lru_cache(maxsize=1)
+def _date(unix_time: int) -> bytes:
+    return b"Date: %b\r\n" % formatdate(unix_time, usegmt=True).encode()
 
 
 def _count_head(exchange: Exchange, size: int) -> None:

@@ -113,9 +113,10 @@ class Site:
         try:
             if exchange.error:
                 self._refuse(connection, exchange.error)
-                return
-            self._check_route(exchange)
-            if exchange.target in (CHAT, COMPLETIONS):
+            elif exchange.method not in (methods := _methods(exchange.target)):
+                wrong = ApiError("method_not_allowed", f"this endpoint takes {methods[0].decode()}")
+                self._refuse(connection, wrong, headers=b"Allow: %b\r\n" % b", ".join(methods))
+            elif exchange.target in (CHAT, COMPLETIONS):
                 self._complete(connection, exchange)
             else:
                 connection.respond(200, *self._page(exchange.target))
@@ -181,10 +182,14 @@ class Site:
         self.chores.drop(client.arrival.tenant, client)
 
     def _refuse(
-        self, connection: Connection, error: ApiError, about: dict[str, object] | None = None
+        self,
+        connection: Connection,
+        error: ApiError,
+        about: dict[str, object] | None = None,
+        headers: bytes = b"",
     ) -> None:
         self._note(error, about)
-        headers = JSON
+        headers += JSON
         if error.retry_after_s:
             headers += b"Retry-After: %d\r\n" % error.retry_after_s
         elif error.status == 401:
@@ -198,18 +203,6 @@ class Site:
             self._logged_at[error.code] = now
             # Only the code: a message may quote the request.
             log.info("a request ended with %s", error.code, extra=about)
-
-    def _check_route(self, exchange: Exchange) -> None:
-        path = exchange.target
-        if path in (CHAT, COMPLETIONS):
-            methods: tuple[bytes, ...] = (b"POST",)
-        elif path in (HEALTH, LIVE, METRICS, MODELS) or path.startswith(MODELS + b"/"):
-            methods = b"GET", b"HEAD"
-        else:
-            served = b", ".join((CHAT, COMPLETIONS, MODELS, HEALTH, LIVE, METRICS)).decode()
-            raise ApiError("not_found", f"there is no such endpoint; the gateway serves {served}")
-        if exchange.method not in methods:
-            raise ApiError("method_not_allowed", f"this endpoint takes {methods[0].decode()}")
 
     def _complete(self, connection: Connection, exchange: Exchange) -> None:
         if self._core.stopping:
@@ -259,6 +252,15 @@ class Site:
             "owned_by": "ringserve",
             "max_model_len": self._core.rings.generations[load.generation].context_tokens,
         }
+
+
+def _methods(path: bytes) -> tuple[bytes, ...]:
+    if path in (CHAT, COMPLETIONS):
+        return (b"POST",)
+    if path in (HEALTH, LIVE, METRICS, MODELS) or path.startswith(MODELS + b"/"):
+        return b"GET", b"HEAD"
+    served = b", ".join((CHAT, COMPLETIONS, MODELS, HEALTH, LIVE, METRICS)).decode()
+    raise ApiError("not_found", f"there is no such endpoint; the gateway serves {served}")
 
 
 def _read(client: int, exchange: Exchange) -> Arrival:

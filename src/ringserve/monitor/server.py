@@ -112,7 +112,8 @@ class Monitor:
             offered = parse_qs(query.decode("latin-1")).get("token", [""])[0].encode()
         known = tokens.opens(offered.strip(), self._accepted())
         if exchange.error:
-            respond(exchange.error.status, TEXT, f"{exchange.error}\n".encode())
+            allowed = b"Allow: GET, HEAD\r\n" if exchange.error.status == 405 else b""
+            respond(exchange.error.status, allowed + TEXT, f"{exchange.error}\n".encode())
         elif path == PAGE:
             challenge = b"" if known else CHALLENGE
             respond(200 if known else 401, challenge + self._page_headers, self._page)
