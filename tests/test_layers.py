@@ -1,0 +1,74 @@
+"""Cores do no I/O, and agents and stages hold no HTTP or SQL."""
+
+import ast
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import ringserve
+
+SOURCE = Path(ringserve.__file__).parent
+SHELLS = {
+    "agent": "children frames leg peers routes row_links shell stages state_file",
+    "api": "",
+    "gateway": "chores http metrics output shell site tenants",
+    "head": "",
+    "loader": "keys shell store worker",
+    "protocol": "handshake link",
+    "stage": "arena linux process spawner",
+}
+"""Every other module of these packages is part of a core."""
+IO = {
+    *("asyncio", "select", "selectors", "socket", "ssl", "subprocess", "threading", "uvloop"),
+    *("concurrent", "fcntl", "io", "logging", "mmap", "os", "pathlib", "shutil", "sqlite3"),
+    *("datetime", "secrets", "time", "uuid", "ringserve.clock", "ringserve.files", "ringserve.sql"),
+    *(f"ringserve.{package}.{name}" for package in SHELLS for name in SHELLS[package].split()),
+}
+SHAPES = {"ringserve.protocol.handshake.Hello"}
+"""Plain messages that live beside I/O."""
+CORES = [
+    path
+    for package, shells in SHELLS.items()
+    for path in sorted((SOURCE / package).glob("*.py"))
+    if path.stem not in shells.split()
+] + [SOURCE / name for name in ("answer.py", "rows.py", "usage/accounting.py", "usage/losses.py")]
+
+
+def imports(path):
+    for node in ast.walk(ast.parse(path.read_text())):
+        if isinstance(node, ast.Import):
+            yield from (alias.name for alias in node.names)
+        elif isinstance(node, ast.ImportFrom):
+            yield from (f"{node.module}.{alias.name}" for alias in node.names)
+
+
+def within(names, packages):
+    return [name for name in names if any(f"{name}.".startswith(f"{p}.") for p in packages)]
+
+
+@pytest.mark.parametrize("path", CORES, ids=lambda path: f"{path.parent.name}/{path.name}")
+def test_a_core_imports_no_io_and_no_clock(path):
+    assert within(set(imports(path)) - SHAPES, IO) == []
+
+
+def test_an_agent_and_the_stages_that_it_forks_hold_no_http_or_sql():
+    program = (
+        "import sys, ringserve.cli.agent, ringserve.backends.registry as registry; "
+        "registry.preload(); print(*sys.modules)"
+    )
+    loaded = subprocess.check_output([sys.executable, "-c", program], text=True).split()
+    assert "ringserve.stage.process" in loaded
+    banned = "http", "httptools", "httpx", "prometheus_client", "sqlite3", "psycopg"
+    assert within(loaded, (*banned, "ringserve.api", "ringserve.gateway", "ringserve.sql")) == []
+
+
+def test_no_statement_needs_a_newer_sqlite_than_rhel_9_has():
+    strings = (
+        node.value
+        for path in (*SOURCE.glob("loader/*.py"), *SOURCE.glob("usage/*.py"))
+        for node in ast.walk(ast.parse(path.read_text()))
+        if isinstance(node, ast.Constant) and isinstance(node.value, str)
+    )
+    assert [text for text in strings if "RETURNING" in text] == []
