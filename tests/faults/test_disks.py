@@ -207,3 +207,19 @@ def test_a_ledger_that_missed_a_whole_generation_does_not_call_its_zero_complete
         cluster.resume(node)
     run.judge()
     assert not usage(cluster, answer.completion).complete
+
+
+def test_a_resend_does_not_hide_that_the_ledger_forgot_the_first_attempt(cluster, start):
+    run = start(cluster.plan(EAST, stand_in=BRISK))
+    old_disk = cluster.copy_disk("loader")
+    first = run.ask(completion(200, 5))
+    assert run.assert_exact_usage().complete
+    cluster.wipe("loader", old_disk)
+    cluster.restart("loader")
+    settle(cluster)
+    assert not usage(cluster).complete
+    time.sleep(2)
+    # Its prompt is cached now, so it runs only the last few rows again.
+    assert run.ask(first.body, key=first.completion).tokens[1] > 100
+    assert not usage(cluster, first.completion).complete
+    run.judge()
