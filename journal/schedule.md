@@ -1,0 +1,117 @@
+# The schedule
+
+The problem: carry as much chat as possible on one Tessaly ring (12 stages, each 8 ms a turn plus
+40 µs a row) with a mean gap of 200 ms and a first token within 2 s. Equal batches pay the fixed cost
+twelve times a trip, which is half of every stage's time.
+
+Three tools, all in `experiments/`:
+
+| Tool | What it is |
+|---|---|
+| `schedule_study.py` | A prototype with every option as a knob. It holds the losers |
+| `schedule_cores.py` | The product's own agent cores on a model of stages and links, with jitter and a different clock on each host |
+| `schedule_trace/run` | Real benchmarks, with a breakdown of where a trip's time goes |
+
+"Offered" is the output that the scored requests asked for. After a 90 s warm-up it is about 6% under
+the nominal `--rate`, because later turns of conversations are still building up.
+
+## The upper bound
+
+A stream's row must pass 12 turns in 200 ms, so its turns hold at most about 200 rows, and it costs
+each stage 0.04 + 8/200 = 0.08 ms. A prompt's row may travel in turns of thousands, and costs 0.042.
+A token of the chat mix brings 2.1 new prompt rows. That gives **5,950 tokens/s** for any schedule,
+with free links and perfectly even arrivals. One bulk turn a period would make the first token take
+2.6 s, so two are needed: 5,560. Random arrivals must then fit in the 0.6 s that is left of the first
+token's allowance, which costs about a tenth more.
+
+Every millisecond that a trip loses to links and wake-ups takes two rows out of each car, or about
+25 tokens/s. That turned out to matter more than any choice of policy.
+
+## Options, in the prototype
+
+Simulated, nominal 5,000 tokens/s, mean of 8 seeds. This is deliberately past the knee. Rows marked *
+include a seed in which the timetable collapsed (below), so they look worse than the option is.
+
+| Option | Good |
+|---|---|
+| Convoy with a fixed period of 193 ms, prompts by deadline, batches of 96 rows or fewer | 78% |
+| ... first come, first served* | 60% |
+| ... shortest first, with ageing | 80% |
+| ... a third bulk turn while the backlog is small | 59% |
+| ... extra cars to rescue prompts that bulk would bring in late* | 61% |
+| Period of 197 ms, batches of 32 rows* | 80% |
+| ... and streams with slack give up their car* | 79% |
+| ... and a period of 180 ms while there is no backlog, to build that slack | **92%** |
+| ... with 2.5 bulk turns a period, or 1.6* | 62%, 80% |
+| ... with rescue cars | 91% |
+| ... with late prompts last | 93% |
+| ... with shortest first | 95% |
+
+- Giving up a car is worth nothing until idle time is turned into slack first. Together they were the
+  one large gain over the plain convoy.
+- Shortest first wins by making long prompts miss, so I left it. The product goes by deadline, and a
+  prompt that is late anyway steps back for a bounded time.
+- Rescue cars double the cost of a row just when time is short.
+- I reasoned about a purely self-clocked convoy and did not build it: a car can only fall behind the
+  one before it, so holes grow. The timetable has a margin, and closes holes by delaying the next start.
+
+## What went wrong
+
+- **A late car never caught up**, and the head idled behind it in every period: 0% good. Now the next
+  convoy is timed from its latest car.
+- **Places that gave up waiting made the next convoy late too.** After 30 ms, and in some seeds after
+  250, they ran full bulk turns blind, which broke the next forecast, for ever. Blind turns are now no
+  larger than a car, so that one convoy loses less than the period for which places wait.
+- **Prompts piled up behind the first stage.** It can cut a turn to fit, and later stages lose up to a
+  batch. At nominal 5,100, batches of 96 gave 92%, of 48 gave 96%, and 96 with the head leaving 3 ms
+  unused gave 96%. The product uses 64, leaves one batch unused, and counts slow rows as backlog.
+- **Riders hurt under pressure.** A prompt that rides in the last car starts its answer there with no
+  slack, so that car cannot be spared. Always 96.6%, never 94.3%, only without pressure 97.2%.
+- **One full car slows every car behind it** in a spread ring. Spreading each prompt over several cars
+  took the gap at 2,000 tokens/s from 180 to 153 ms, and the first token from 222 to 237 ms.
+- **Holding the gap aim at any price.** On a very busy machine, cars shrank to 90 rows and 400 requests
+  of a closed loop were refused. Hence the stretch. Its first form slowed streams until the cache was
+  full (13,500 rows/s), and took one 32,000-token prompt for an overload (5.9% of streams slow).
+- **A constant hop time.** With encrypted links and no compute delay, turns grew to thousands of rows
+  and throughput fell to 150 to 2,000 tokens/s. With a cost per row for links it was 6,780.
+- **Small cars filled the ring** when prompts were short, leaving one bulk turn a period: 94% against
+  100% for equal batches. They are now limited to 60% of it.
+- A fast, shallow ring rounded its bulk turns to none and divided by that. The simulated cases were
+  all slow rings. A property test now tries any costs and aims.
+- Adaptive margins (96.9% against 99.2%) and looser spacing of cars (98.6%) did not help with jitter.
+
+## The product's cores, simulated
+
+Hops of 0.2 ms plus 4 µs a row, 0.25 ms to hand a turn over, and jitter of 0.1 ms with rare stalls.
+"Equal" is the same code with the convoy forbidden. Chat rows have 4 seeds that no tuning used, and
+the others 2. They were taken as the code evolved.
+
+| Case | Offered tokens/s | Good | Equal |
+|---|---|---|---|
+| chat | 3,565 | | 98.9% |
+| chat | 4,535 | 100% | |
+| chat | 4,789 | 99.9% | |
+| chat, reload, conversations stay for 90 s | 4,012 | 99.7% | |
+| chat, reload, conversations move at once | 3,994 | 87.2% | |
+| Short prompts | 7,600 | 99.8% | 100% |
+| Short prompts | 8,500 | 97.2% | 61.7% |
+| 32,000-token prompts beside chat | 3,400 | 99.7% | 46.2% |
+| Bursts of 1.8x | 3,400 | 100% | 96.9% |
+| Answers of 8 tokens | 260 | 98.4% | 99.6% |
+| Stages of 4 to 12 layers | 3,100 | 97.0% | 3.0% |
+| A stage 5x slow | 380 | 76.7% | 56.3% |
+| 2 stages, near their limit | 560 | 62.5% | 62.9% |
+| 48 stages | 3,975 | 100% | 100% (the same run: it stays spread) |
+| 1 ms more on each link | 4,100 | 100% | 16.9% |
+| 20 µs a row on each link | 4,100 | 99.9% | 11.7% |
+| `batch_ms` 1.5, `row_us` 8 | 1,500 | 99.9% | 0% |
+| `batch_ms` 0.5, `row_us` 4 | 6,800 | 100% | 99.6% |
+| `batch_ms` 0.2, `row_us` 12 | 2,500 | 100% | 100% (spread) |
+
+- Light load: at 460 tokens/s the gap is 117 ms and the first token 197 ms; at 2,080, 153 and 241 ms.
+- 800 closed loops with nothing to reuse: 3,640 tokens/s.
+- A stage 5x slow, overloaded: 4,350 rows/s, 87% of what it allows. A healthy ring at three times its
+  capacity keeps only 61% of its ceiling: streams fill the cache, so it cannot stretch far.
+- 1,000 stages cannot meet the gap aim. The ring stays spread, with a gap of 1.43 s.
+
+## Real processes
