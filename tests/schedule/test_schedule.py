@@ -157,3 +157,14 @@ def test_any_costs_and_aims_give_a_pace_that_makes_progress(lines, first_s, gap_
     assert 1 <= pace.cars * -(-pace.rows // MAX_BATCH_ROWS) <= MAX_BATCHES_IN_FLIGHT
     assert pace.bulk_turns >= 1
     assert pace.prompt_rows_per_s(10_000) > 0
+
+
+def test_a_ring_learns_that_its_links_are_the_limit():
+    """Links of 250 µs a row carry 4,000 rows a second, a sixth of what the stages could run."""
+    ring = ModelRing(Shape(wire_us=250))
+    offer(ring, 30, 50, 500, 10)
+    ring.run(40)
+    late = offer(ring, 10, 5, 500, 10)
+    ring.run(40)
+    assert 2000 < ring.head(1).report(True, 0).rows_per_s < 5000
+    assert all(r.refused == r.arrived or (r.count == 10 and r.gap < 1.2) for r in late)

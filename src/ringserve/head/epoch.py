@@ -25,8 +25,6 @@ OPENING_PROBES = (
 """They go one at a time, try both lanes, and let each stage time two sizes twice."""
 CALIBRATING_BATCHES = 2
 """The batches of each lane that are opening probes."""
-MAX_LEAD_GAPS = 7
-"""How far ahead of its aim a stream can get, and so the longest that it can be left waiting."""
 
 
 @dataclass(slots=True)
@@ -148,8 +146,7 @@ class Epoch:
         now: float,
     ) -> None:
         work, sampled = self.work, iter(tokens)
-        gap_s = self.pace.gap_s if self.pace else 0
-        latest = now + MAX_LEAD_GAPS * gap_s
+        gap_s, latest = (self.pace.gap_s, now + self.pace.most_lead_s) if self.pace else (0, now)
         for session, _, end in spans:
             session.returned = end
             token = next(sampled) if end == len(session.tokens) else None

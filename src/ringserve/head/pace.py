@@ -29,6 +29,7 @@ EFFICIENT = 9
 FEWEST_USEFUL = 0.1
 """An aim that leaves a car's rows less than this part of its fixed cost is out of reach."""
 MAX_TURN_ROWS = 16 * MAX_BATCH_ROWS
+MOST_LEAD_GAPS = 6
 MOST_STRETCH = 6
 STRETCH_S = 10.0
 """Prompts that wait twice their allowance stretch the gap e-fold in this time."""
@@ -47,7 +48,7 @@ class Pace:
         """What a trip takes beyond its turns."""
         self.shares_places = False
         """Another generation does, and one of the two may have a time limit to drain in."""
-        self._trips = 0
+        self._trips = self._surprises = 0
         self._slip_s = 0.0
         """How far convoys fall behind their timetable."""
         self._overload = -PATIENCE
@@ -57,10 +58,13 @@ class Pace:
     def update(self, limits: Limits, costs: RingCosts) -> None:
         self.limits, self.costs = limits, costs
         aim_s, stretch = limits.token_gap_ms / 1000, math.exp(max(0, self._overload))
-        self.stretched = stretch > 1
+        stretched = stretch > 1
         self.gap_s, self.margin_s = aim_s * stretch, aim_s * MARGIN_SHARE
+        self.most_lead_s = self.gap_s + MOST_LEAD_GAPS * aim_s
+        """How far ahead of its aim a stream can get, and so the longest that it is left waiting."""
         slowest, depth = costs.slowest, len(costs.stages)
-        self._row_s = max(slowest.row_s, self._hops.row_s / self._links)
+        self._link_row_s = self._hops.row_s / self._links
+        self._row_s = max(slowest.row_s, self._link_row_s)
         """What a row costs the slowest stage or link."""
         even_rows = math.ceil(slowest.fixed_s / self._row_s)
         rows = self._rows_within(aim_s)
@@ -70,7 +74,9 @@ class Pace:
         efficient = min(max(EFFICIENT * even_rows, MAX_BATCH_ROWS), MAX_TURN_ROWS)
         self.rows = min(max(rows, self._rows_within(self.gap_s)), efficient)
         """The most rows in a car."""
-        self.suits_convoy = in_reach and 2 * self.rows < efficient
+        # Cars cannot overtake bulk on a wire, so a convoy needs links that outrun the stages.
+        self.suits_convoy = in_reach and 2 * self.rows < efficient and self._row_s == slowest.row_s
+        self._slot_s = max(slowest.turn(self.rows), self.rows * self._link_row_s)
         self.period_s = self.period_of(self.rows)
         transit_s = limits.first_token_s * TRANSIT_SHARE * min(stretch, 2)
         periods = max(transit_s / self.period_s - 0.5, 0.01)
@@ -82,9 +88,10 @@ class Pace:
         """About the least time that a prompt's last row takes to go round."""
         self.bulk_window_rows = int(transit_s / self._row_s)
         trip_s, batches = self.period_s - self.margin_s, math.ceil(self.rows / MAX_BATCH_ROWS)
-        cars = (math.ceil if self.stretched else math.floor)(trip_s / slowest.turn(self.rows))
+        cars = (math.ceil if stretched else math.floor)(trip_s / self._slot_s)
         self.cars = max(1, min(cars, 2 * depth, MAX_BATCHES_IN_FLIGHT // batches))
-        """How many cars the ring holds before they queue at its slowest stage."""
+        """How many cars the ring holds before they queue at its slowest stage or link."""
+        self._queue_s = max(0, self.cars * self._slot_s - trip_s) if stretched else 0
 
     def period_of(self, rows: int) -> float:
         return self.costs.lap.turn(rows) + self._hops.of(rows) + self.margin_s
@@ -100,9 +107,7 @@ class Pace:
 
     def spread_rows_per_s(self, streams: int) -> float:
         """The prompt rows that can ride beside the streams in a ring full of cars."""
-        return (self.cars * self.rows - streams) / max(
-            self.period_s, self.cars * self.costs.slowest.turn(self.rows)
-        )
+        return (self.cars * self.rows - streams) / max(self.period_s, self.cars * self._slot_s)
 
     def convoy_rows_per_s(self, streams: int) -> float:
         """The prompt rows that fit between convoys."""
@@ -115,8 +120,14 @@ class Pace:
         """Take the trip of a car that no larger one held up. A pause counts for little."""
         self._trips += 1
         hops, size = self._hops, rows / _USUAL_ROWS
-        error_s = min(seconds - self.costs.lap.turn(rows) - hops.of(rows), self.period_s / 10)
-        step_s = error_s * max(_GAIN, 1 / (self._trips + 1)) / (1 + size**2)
+        error_s = seconds - self._queue_s - self.costs.lap.turn(rows) - hops.of(rows)
+        gain, most_s = max(_GAIN, 1 / (self._trips + 1)), self.period_s / 10
+        if self.costs.slow_stages and (self._queue_s or error_s > most_s):
+            return  # The car has queued at that stage, which is no fault of the links.
+        self._surprises = self._surprises + 1 if abs(error_s) > most_s else 0
+        if self._surprises > self.cars + 1:  # More cars than one pause could have held up.
+            gain, most_s = max(gain, 1 / (self.cars + 1)), self.period_s
+        step_s = min(error_s, most_s) * gain / (1 + size**2)
         hops.fixed_s = max(0, hops.fixed_s + step_s)
         hops.row_s = max(0, hops.row_s + step_s * size / _USUAL_ROWS)
 

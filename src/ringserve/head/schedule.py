@@ -95,7 +95,7 @@ class Schedule:
             # Every car behind a large one is as slow as it is, so a prompt is spread out too.
             room = min(rows - len(spans), max(rows // SMALLEST_SHARE, work.waiting.rows // own))
             if spans := spans + work.take_prompts(room, Lane.EXPRESS, pace, now):
-                alone = len(epochs) == 1 and not pace.stretched and not epoch.bulk_rows
+                alone = len(epochs) == 1 and not epoch.bulk_rows
                 timed = alone and rows_of(spans) == rows
                 pace.observe_slip(0)
                 hint = Hint(rows, pace.bulk_turns, pace.period_s)
