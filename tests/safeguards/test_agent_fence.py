@@ -1,0 +1,132 @@
+"""The agent's fence, alone: in a cluster the stage's and the gateway's hide it."""
+
+import pytest
+
+from ringserve.agent import instructions as do
+from ringserve.agent.core import AgentCore
+from ringserve.protocol.fence import Refused, RingId
+from ringserve.protocol.ring import Lane, Lap, Route
+from ringserve.protocol.sessions import Ended
+from ringserve.stage.messages import Failed
+from tests.safeguards.rig import (
+    OTHER_LOAD,
+    RETIRED,
+    RING,
+    Follower,
+    Leader,
+    assignment,
+)
+
+
+@pytest.fixture
+def agent():
+    return Follower()
+
+
+def test_a_message_of_another_load_is_refused(agent):
+    agent.hear(Lap(OTHER_LOAD, (1, 50), None))
+    assert agent.take(Refused) == [Refused(OTHER_LOAD, retired=False)]
+    assert not agent.take(Lap)
+
+
+@pytest.mark.parametrize("stale", [RingId(6, 1234, "east"), OTHER_LOAD])
+def test_a_stale_batch_on_a_current_link_reaches_no_stage(agent, stale):
+    agent.arrive(1, ring=stale)
+    assert not agent.take(do.RunTurn)
+    assert agent.take(Refused) == [Refused(stale, retired=False)]
+    agent.arrive(1)
+    assert agent.take(do.RunTurn)
+
+
+def test_a_batch_on_the_other_lanes_link_reaches_no_stage(agent):
+    agent.arrive(0, lane=Lane.BULK)
+    assert not agent.take(do.RunTurn)
+
+
+def test_only_the_host_before_may_open_a_link_for_rows(agent):
+    route = Route(RING, 1, Lane.BULK)
+    assert agent.core.refuse_route("h1", route) is None
+    assert agent.core.refuse_route("h3", route) == Refused(RING, retired=False)
+
+
+def test_a_peers_news_of_retirement_kills_the_stage_and_goes_to_the_loader(agent):
+    agent.hear(Refused(RING, retired=True))
+    assert agent.take(do.KillStage) == [do.KillStage(RING, 1)]
+    assert agent.take(do.Rejoin)
+    assert agent.take(do.Store)[-1].known.tombstones.covers(RING)
+
+
+@pytest.mark.parametrize("refusal", [Refused(RING, False), Refused(OTHER_LOAD, True)])
+def test_any_other_refusal_disturbs_nothing(agent, refusal):
+    agent.hear(refusal)
+    assert not agent.take(do.KillStage)
+
+
+def test_retirement_ends_the_lease_and_the_stage_and_is_passed_on(agent):
+    agent.assign(sequence=2, tombstones=RETIRED)
+    assert agent.take(do.SetLease) == [do.SetLease(RING, 0)]
+    assert agent.take(do.KillStage) == [do.KillStage(RING, 1)]
+    assert agent.lap() is None
+    assert agent.take(Refused) == [Refused(RING, retired=True)]
+
+
+def test_a_start_that_comes_after_its_tombstone_starts_nothing(agent):
+    agent.assign(sequence=2, tombstones=RETIRED)
+    agent.call("stage_exited", RING, 1)
+    agent.assign(RING, term=9, sequence=9)
+    assert not agent.take(do.StartStage)
+
+
+@pytest.mark.parametrize(("term", "sequence"), [(3, 4), (2, 9)])
+def test_an_older_assignment_stops_nothing(agent, term, sequence):
+    agent.assign(RING, term=3, sequence=5)
+    agent.assign(term=term, sequence=sequence)
+    assert not agent.take(do.KillStage)
+
+
+def test_a_restarted_agent_starts_nothing_on_its_disks_word():
+    known = assignment("h1 h2", RING)
+    core = AgentCore("h2", 1, known)
+    core.tick(100)
+    assert do.StartStage not in map(type, core.out)
+    core.assign(known, 101)
+    assert do.StartStage in map(type, core.out)
+
+
+def test_a_ring_that_is_assigned_again_waits_for_its_old_process(agent):
+    agent.assign(sequence=2)
+    agent.assign(RING, sequence=3)
+    assert not agent.take(do.StartStage)
+    agent.call("stage_exited", RING, 1)
+    assert agent.take(do.StartStage)
+
+
+def test_a_retired_stage_is_reported_until_its_process_is_gone(agent):
+    agent.assign(sequence=2, tombstones=RETIRED)
+    agent.call("send_status")
+    assert [stage.state for stage in agent.take(do.ToLoader)[-1].status.stages] == ["stopping"]
+    agent.call("stage_exited", RING, 1)
+    assert not agent.take(do.ToLoader)[-1].status.stages
+
+
+def test_an_assignment_is_acknowledged_only_once_it_is_stored(agent):
+    agent.assign(sequence=2, tombstones=RETIRED)
+    assert [store.known.sequence for store in agent.take(do.Store)] == [2]
+    agent.call("send_status")
+    assert agent.take(do.ToLoader)[-1].status.sequence < 2
+    agent.call("stored", 2, "")
+    assert agent.take(do.ToLoader)[-1].status.sequence == 2
+
+
+def test_a_stage_that_refuses_its_turn_is_stopped(agent):
+    agent.arrive(1)
+    agent.say(Failed("it was handed a batch of another generation"))
+    assert agent.take(do.KillStage) == [do.KillStage(RING, 1)]
+
+
+def test_a_retired_head_tells_its_gateways():
+    agent = Leader()
+    agent.open(1, range(5))
+    agent.assign(sequence=2, tombstones=RETIRED)
+    assert agent.take(Refused) == [Refused(RING, retired=True)]
+    assert agent.take(Ended) == [Ended(RING, 1, "lost")]

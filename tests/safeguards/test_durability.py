@@ -1,0 +1,90 @@
+"""What only a power loss would show, seen in the calls and settings that guard against it."""
+
+import asyncio
+import os
+from contextlib import closing
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from ringserve import clock
+from ringserve.agent.state_file import StateFile
+from ringserve.errors import RingserveError
+from ringserve.files import write_durably
+from ringserve.loader.core import Loader
+from ringserve.loader.shell import Leadership
+from ringserve.loader.state import State
+from ringserve.loader.store import DeposedError
+from ringserve.loader.worker import Worker
+from ringserve.sql import Database
+from ringserve.usage.disk import Disk
+from ringserve.usage.reporter import Reporter
+from tests.postgres import postgres  # noqa: F401
+from tests.safeguards.rig import RING, assignment
+
+
+@pytest.fixture
+def synced(monkeypatch):
+    """The path that each synced descriptor had at that moment, and what a file then held."""
+    calls = []
+
+    def fsync(descriptor):
+        path = Path(f"/proc/self/fd/{descriptor}").readlink()
+        calls.append((path, path.read_bytes() if path.is_file() else sorted(os.listdir(path))))
+
+    monkeypatch.setattr(os, "fsync", fsync)
+    return calls
+
+
+def test_a_file_is_synced_before_it_gets_its_name_and_its_folder_after(tmp_path, synced):
+    write_durably(tmp_path / "file", b"new")
+    assert [content for _, content in synced] == [b"new", ["file"]]
+    assert synced[0][0].name != "file"
+
+
+def test_an_agents_assignment_is_synced_and_stays_in_its_cluster(tmp_path, synced):
+    known = assignment("h1 h2", RING)
+    StateFile(tmp_path, "ours").write(known)
+    assert len(synced) == 2
+    assert StateFile(tmp_path, "ours").read() == known
+    with pytest.raises(RingserveError, match="another cluster"):
+        StateFile(tmp_path, "theirs").read()
+
+
+def test_sqlite_syncs_every_commit_and_its_folder(tmp_path, synced):
+    with closing(Database(tmp_path, "journal")) as database, database.transaction():
+        assert database.execute("PRAGMA synchronous") == [(2,)]  # FULL
+    assert [path for path, _ in synced] == [tmp_path]
+
+
+def test_postgres_syncs_commits_even_if_the_database_is_set_not_to(postgres):  # noqa: F811
+    url = postgres.database()
+    postgres.execute(f"ALTER DATABASE {url.rpartition('/')[2]} SET synchronous_commit = off")
+    with closing(Database(url, "journal")) as database, database.transaction():
+        assert database.execute("SHOW synchronous_commit") == [("on",)]
+
+
+def test_the_loader_is_not_told_of_a_commit_that_the_store_refuses(tmp_path):
+    core = Loader("l", 1, State(), clock.now(), 0)
+    core.committed = Mock()
+    store = Mock(**{"commit.side_effect": DeposedError("another loader has taken over")})
+    with closing(Worker(lambda: None)) as worker, pytest.raises(DeposedError):
+        asyncio.run(Leadership(core, 1, tmp_path).run(store, worker))
+    assert not core.committed.called
+
+
+def test_a_stopping_agent_syncs_its_records_before_it_says_so(tmp_path, synced):
+    reporter = Reporter(Mock(), tmp_path)
+    path = reporter.open(RING, assignment("h1 h2", RING).loads[0].load.plan.rings[0], 0)
+    synced.clear()
+    reporter.finish()
+    assert [each for each, _ in synced] == [path, path.parent, path.with_name("state")]
+
+
+def test_a_starting_agent_durably_takes_back_that_its_records_are_synced(tmp_path, synced):
+    Disk(tmp_path).save(sync=True, all_synced=True)
+    clean = synced.pop()
+    synced.clear()
+    Disk(tmp_path)
+    assert [(path, content == clean[1]) for path, content in synced] == [(clean[0], False)]

@@ -1,0 +1,182 @@
+"""The loader's checks, each alone: in a whole recovery, one usually does another's work."""
+
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.loader import store
+from ringserve.loader.core import QUIET_S, Commit, Loader, Send
+from ringserve.loader.fleet import Node
+from ringserve.loader.journal import Journal
+from ringserve.loader.merge import LARGEST, MARGIN, merge
+from ringserve.loader.state import State
+from ringserve.plan.schema import Limits
+from ringserve.protocol.control import RingState
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.operator import Amend, Failure, Saved, Settled, Unload, Unloaded, Wait
+from tests.loader.world import PIN, UNIX_TIME, World, plan
+
+
+@pytest.fixture
+def world():
+    world = World()
+    world.load(plan("a"))
+    return world
+
+
+def merged(world, known):
+    """The journal of the loader's next term, once a node has joined with this memory."""
+    journal = Journal(world.replayed(), world.term + 1, UNIX_TIME)
+    merge(journal, known, term_is_ours=False)
+    return journal
+
+
+def with_load(known, states=None, **changes):
+    [assigned] = known.loads
+    changed = replace(assigned, load=replace(assigned.load, **changes))
+    return replace(known, loads=(replace(changed, states=states or assigned.states),))
+
+
+AHEAD = {
+    "term": {"term": 50},
+    "same-term": {"term": 2},
+    "sequence": {"sequence": 5000},
+    "generation": {"highest_generation": 50},
+}
+
+
+@pytest.mark.parametrize("number", AHEAD)
+def test_a_node_that_is_ahead_makes_every_number_jump(world, number):
+    assert not merged(world, world["h1"].known).unsaved
+    known = replace(world["h1"].known, **AHEAD[number])
+    journal = merged(world, known)
+    assert journal.term >= known.term + MARGIN
+    assert journal.state.sequence >= known.sequence + MARGIN
+    assert journal.state.next_generation >= known.highest_generation + MARGIN
+
+
+def test_a_memory_of_a_retired_load_writes_nothing(world):
+    known = world["h1"].known
+    world.ask(Unload(1))
+    journal = Journal(world.replayed(), world.term + 1, UNIX_TIME)
+
+    def write(record):
+        raise AssertionError(f"the journal took {record}")
+
+    journal.write = write
+    merge(journal, known, term_is_ours=False)
+
+
+def test_a_memory_of_another_load_under_the_same_number_changes_nothing(world):
+    known = with_load(world["h1"].known, {"east": RingState.DRAINING}, load_id=999, revision=5)
+    assert not merged(world, known).unsaved
+
+
+def test_an_old_memory_takes_nothing_back(world):
+    known = with_load(world["h1"].known, {"east": RingState.PLACING})
+    world.ask(Amend(replace(plan("a"), limits=Limits(sessions=5)), PIN))
+    assert merged(world, known).state == world.replayed()
+
+
+def test_the_journal_forgets_no_tombstone(world):
+    for generation in 5, 9:
+        world.ask(Unload(generation))
+    assert world.replayed().tombstones.covers(RingId(5, 1, "east"))
+
+
+def test_a_new_leader_commands_nothing_while_a_node_may_still_know_better(world):
+    before = world["h1"].known
+    world["h4"].up = False
+    world.restart()
+    world.run(QUIET_S)
+    assert world["h1"].known == before
+    world.run(10)
+    assert world["h1"].known.term > before.term
+
+
+def test_a_node_whose_memory_is_out_of_range_raises_no_number(world):
+    world["h1"].known = replace(world["h1"].known, highest_generation=LARGEST + 1)
+    world.restart()
+    world.run(5)
+    assert world.replayed().highest_generation == 1
+
+
+def test_a_second_process_is_refused_a_name_in_use(world):
+    assert world.core.objection(world.now, replace(world.hello(world["h1"]), incarnation=2))
+
+
+def test_numbers_jump_if_no_node_remembers_anything(world):
+    for node in world.nodes.values():
+        node.known = None
+    world.restart()
+    assert world.save(plan("b")).generation > UNIX_TIME
+
+
+@pytest.mark.parametrize("what", ["weights", "context", "stages"])
+def test_an_amendment_cannot_change_the(world, what):
+    amendment = {
+        "weights": Amend(plan("a"), replace(PIN, digests={"embed": "other"})),
+        "context": Amend(replace(plan("a"), limits=Limits(context_tokens=5)), PIN),
+        "stages": Amend(plan("a", {"east": "h2 h1", "west": "h3 h4"}), PIN),
+    }[what]
+    refusal = world.ask(amendment)
+    assert isinstance(refusal, Failure) and f"cannot change the {what}" in refusal.message
+
+
+def cut_off_during_a_reload(*nodes):
+    """A ring on h1 and h2 that once had a lease of 10 s is replaced, unknown to these nodes."""
+    world = World(gateways="g1 g2")
+    old = plan("a", {"east": "h1 h2"})
+    world.load(replace(old, limits=Limits(lease_s=10)))
+    assert world.ask(Amend(old, PIN)) == Saved(1)
+    for node in nodes:
+        world[node].up = False
+    waiting = world.begin(Wait(world.save(plan("b", {"east": "h3 h4"}, drain_s=5)).generation))
+    while 1 not in world.core.state.past:
+        world.step()
+    return world, waiting
+
+
+def test_a_load_waits_out_the_longest_lease_that_a_cut_off_gateways_ring_has_had():
+    world, waiting = cut_off_during_a_reload("g2", "h1")
+    assert world.answer(waiting, within_s=19) is None
+    assert isinstance(world.answer(waiting), Settled)
+
+
+def test_a_load_waits_for_word_if_a_gateway_and_all_of_a_ring_are_cut_off():
+    world, waiting = cut_off_during_a_reload("g2", "h1", "h2")
+    assert world.answer(waiting, within_s=40) is None
+
+
+def test_a_sequence_from_before_this_link_confirms_nothing(world):
+    sent = replace(world["h1"].known, sequence=50)
+    node = Node(1, "agent", world.hello(world["h1"]), 0, sent=sent, first_sent=50, sequence=40)
+    assert not node.has(30)
+    node.sequence = 50
+    assert node.has(30)
+
+
+def test_of_two_claims_from_one_look_only_the_first_wins(tmp_path):
+    store.create(tmp_path, "c")
+    with closing(store.Store(tmp_path, "c")) as journal:
+        seen = journal.lead()
+        journal.claim(seen, "a")
+        with pytest.raises(store.DeposedError):
+            journal.claim(seen, "b")
+
+
+def test_nothing_is_sent_until_its_commit_has_returned():
+    core = Loader("l", 1, State(), 0, UNIX_TIME)
+    core.operator_asked(0, 1, Unload(5))
+    core.tick(10)
+    assert [type(order) for order in core.out] == [Commit]
+    core.committed(10)
+    assert core.out[1:] == [Send(1, Unloaded(5))]
+
+
+def test_a_complete_load_retires_even_the_generations_that_the_journal_never_knew():
+    world = World()
+    world.lose_journal()
+    generation = world.load(plan("a")).generation
+    assert world["g1"].known.tombstones.generations == ((1, generation - 1),)

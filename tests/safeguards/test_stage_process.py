@@ -1,0 +1,170 @@
+"""Real stage processes, with the test as their agent."""
+
+import asyncio
+import os
+import secrets
+import select
+import signal
+import socket
+import subprocess
+import sys
+from contextlib import ExitStack, suppress
+
+import msgspec
+import pytest
+
+from ringserve import clock
+from ringserve.agent.children import Child
+from ringserve.agent.leg import Leg
+from ringserve.answer import Options
+from ringserve.backends.reference import sequence_table
+from ringserve.backends.stand_in.backend import StandIn
+from ringserve.backends.stand_in.weights import write_model
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.handshake import LENGTH, frame
+from ringserve.stage import messages
+from ringserve.stage.messages import Done, Failed, Held, Launch, NotStarted, Ready, Turn
+from ringserve.usage import record
+
+RING = RingId(7, 1234, "east")
+WAIT_S = 60
+STAGE = """
+import sys
+from ringserve.stage import process
+process.LOCK_WAIT_S = 0.05
+process.main(*map(int, sys.argv[1:]))
+"""
+PAUSING_STAGE = f"""
+import os, signal
+from ringserve.backends.stand_in.backend import StandInSlice
+StandInSlice.wait = lambda *_: os.kill(os.getpid(), signal.SIGSTOP)
+{STAGE}"""
+AGENT = """
+import socket, sys
+from ringserve.stage import spawner
+requests = spawner.start()
+socket.send_fds(requests, [b"+"], list(map(int, sys.argv[1:])))
+print(spawner.NEWS.unpack(requests.recv(100))[1], flush=True)
+sys.stdin.read()
+"""
+
+
+class Place:
+    def __init__(self, folder, stack):
+        self.folder, self.stack, self.cluster_id = folder, stack, secrets.token_hex()
+        write_model(folder, 2, seed=1)
+        self.pin = StandIn().pin(folder, {})
+        self.leg = Leg(self.pin.row_bytes)
+        stack.callback(self.leg.close)
+
+    def start(self, script=STAGE):
+        """Start a process for this place, and return its first word."""
+        self.record = self.folder / f"{secrets.token_hex()}.record"
+        record.create(self.record, b"")
+        model, usage = str(self.folder), str(self.record)
+        job = Launch(self.cluster_id, RING, 0, model, self.pin, (0, 1), "", 8, {}, usage)
+        (self.folder / "job").write_bytes(msgspec.msgpack.encode(job))
+        self.channel, theirs = socket.socketpair()
+        self.stack.enter_context(self.channel).settimeout(WAIT_S)
+        with theirs, (self.folder / "job").open("rb") as file:
+            given = theirs.fileno(), file.fileno(), self.leg.descriptor
+            argv, pipe = [sys.executable, "-c", script, *map(str, given)], subprocess.PIPE
+            self.process = subprocess.Popen(argv, pass_fds=given, stdin=pipe, stdout=pipe)
+        self.stack.enter_context(self.process)
+        self.stack.callback(self.process.kill)
+        return self.hear()
+
+    def hear(self):
+        (size,) = LENGTH.unpack(self.channel.recv(LENGTH.size))
+        return msgspec.msgpack.decode(self.channel.recv(size), type=messages.StageMessage)
+
+    def hand_over(self, lease_s):
+        self.leg.arena.lease_until = clock.now() + lease_s
+        self.leg.arena.table(0, 3)[:] = sequence_table([5, 6, 7], Options(1), [4])
+        self.channel.sendall(frame(Turn(RING, 1, [(0, 3)], 1)))
+
+    def has_recorded(self):
+        mapping = record.Mapping(self.record)
+        self.stack.callback(mapping.close)
+        return mapping.marks.any()
+
+
+@pytest.fixture
+def place(tmp_path):
+    with ExitStack() as stack:
+        yield Place(tmp_path, stack)
+
+
+def test_a_stage_reads_its_lease_before_it_starts_a_batch(place):
+    assert place.start() == Ready()
+    place.hand_over(lease_s=0)
+    assert place.hear() == NotStarted()
+    assert not place.has_recorded()
+    place.hand_over(lease_s=1000)
+    assert isinstance(place.hear(), Done)
+
+
+def test_a_stage_paused_in_mid_batch_has_recorded_it_and_releases_nothing_without_a_lease(place):
+    assert place.start(PAUSING_STAGE) == Ready()
+    place.hand_over(lease_s=1000)
+    os.waitpid(place.process.pid, os.WUNTRACED)
+    assert place.has_recorded()
+    place.leg.arena.lease_until = clock.now()
+    place.process.send_signal(signal.SIGCONT)
+    assert place.hear() == Held()
+    assert not select.select([place.channel], [], [], 0.5)[0]
+    place.leg.arena.lease_until = clock.now() + 1000
+    assert isinstance(place.hear(), Done)
+
+
+def test_a_place_has_one_process_for_a_generation(place):
+    assert place.start() == Ready()
+    first = place.process
+    refusal = place.start()
+    assert isinstance(refusal, Failed) and "another process holds this place" in refusal.error
+    first.kill()
+    first.wait()
+    assert place.start() == Ready()
+
+
+def test_a_stage_on_other_bytes_says_that_retrying_will_not_help(place):
+    write_model(place.folder, 2, seed=2)
+    refusal = place.start()
+    assert isinstance(refusal, Failed) and refusal.bad_model
+
+
+def test_a_stage_with_other_arithmetic_never_serves(place):
+    place.pin = msgspec.structs.replace(place.pin, arithmetic="stand-in 0")
+    refusal = place.start()
+    assert isinstance(refusal, Failed) and "arithmetic" in refusal.error
+
+
+def test_even_a_stopped_stage_dies_with_its_agent(place):
+    assert place.start(AGENT) == Ready()
+    stage = os.pidfd_open(int(place.process.stdout.readline()))
+    try:
+        signal.pidfd_send_signal(stage, signal.SIGSTOP)
+        place.process.kill()
+        assert select.select([stage], [], [], 10)[0]
+    finally:
+        with suppress(ProcessLookupError):
+            signal.pidfd_send_signal(stage, signal.SIGKILL)
+        os.close(stage)
+
+
+def test_a_child_whose_parent_died_first_exits():
+    script = "from ringserve.stage.linux import die_with; print(1); die_with(-1); print(2)"
+    assert subprocess.run([sys.executable, "-uc", script], capture_output=True).stdout == b"1\n"
+
+
+def test_a_stage_that_is_killed_before_it_is_born_dies_at_birth():
+    async def give_birth(channel, pid):
+        child = Child(channel, lambda pid: None, lambda message: None, lambda: None)
+        child.kill()
+        child.born(pid, pidfd := os.pidfd_open(pid))
+        os.close(pidfd)
+
+    ours, theirs = socket.socketpair()
+    with ours, theirs, subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process:
+        asyncio.run(give_birth(ours, process.pid))
+    assert process.returncode == -signal.SIGKILL
