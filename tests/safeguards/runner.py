@@ -163,6 +163,7 @@ def _run_pytest(folder, report, tests):
     )
     hypothesis.settings.load_profile("safeguards")
     argv = ["-qx", "--tb=no", "-p", "no:cacheprovider", "-p", "pytest_timeout"]
+    argv += ["-o", "addopts=--import-mode=importlib"]  # The usual ones need more plugins.
     argv += [f"--timeout={HANG_S}", f"--junitxml={report}", f"--basetemp={folder / 'tmp'}"]
     sys.exit(pytest.main([*argv, *(f"tests/{test}" for test in tests)]))
 

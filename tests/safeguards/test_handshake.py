@@ -1,11 +1,23 @@
 """Each check of the handshake, alone."""
 
+import asyncio
+import queue
+import socket
+from contextlib import closing
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
-from ringserve.protocol.handshake import Identity, RejectedError
+from ringserve import credentials
+from ringserve.agent import peers
+from ringserve.agent.leg import Leg
+from ringserve.agent.row_links import Receiver, Sender
+from ringserve.cluster import Cluster, Settings
+from ringserve.protocol.handshake import Identity, LinkError, RejectedError
+from ringserve.protocol.ring import Lane, Route
+from tests.safeguards.rig import RING
 
 CLUSTER = SimpleNamespace(id="ours")
 LOADER = Identity(CLUSTER, "loader", "l")
@@ -26,3 +38,40 @@ def test_a_greeting_is_refused_for_its(wrong):
     change, reason = REFUSALS[wrong]
     with pytest.raises(RejectedError, match=reason):
         LOADER.check(replace(hello, **change), certificate, dialled=None)
+
+
+def test_no_rows_go_to_another_host_that_has_taken_the_address(tmp_path):
+    credentials.issue(tmp_path)
+    listener = socket.create_server(("127.0.0.1", 0))
+    address = "{}:{}".format(*listener.getsockname())
+    Settings("c", (address,)).write(tmp_path)
+    cluster, leg, news = Cluster(tmp_path), Leg(16), queue.SimpleQueue()
+    events = SimpleNamespace(
+        accept=lambda *_: leg,
+        route_changed=lambda route, up: news.put("linked"),
+        receiver_ended=lambda receiver: news.put("ended"),
+    )
+    sender = Sender(Identity(cluster, "agent", "h1"), events, Route(RING, 1, Lane.BULK), leg, "h2")
+    with listener, closing(leg), closing(sender):
+        sender.aim(address)
+        sock, _ = listener.accept()
+        sock.recv(1)
+        Receiver(Identity(cluster, "agent", "h3"), events, sock)
+        assert news.get(timeout=60) == "ended"
+
+
+def test_no_lap_goes_to_another_host_that_has_taken_the_address(monkeypatch):
+    async def dial(*_):
+        return link
+
+    async def connect():
+        link.abort.side_effect = (aborted := asyncio.Event()).set
+        tasks = SimpleNamespace(create_task=asyncio.create_task)
+        peers.Peers(AGENT, core, lambda: None, tasks).connect(frozenset({"h2"}), {"h2": "there"})
+        await aborted.wait()
+
+    core, link = Mock(), Mock(peer=replace(AGENT.hello("ring"), name="h3"))
+    link.receive.side_effect = LinkError("the other end closed it")
+    monkeypatch.setattr(peers, "dial", dial)
+    asyncio.run(connect())
+    assert not core.peer_changed.called

@@ -240,3 +240,10 @@ def test_a_shared_block_is_not_evicted_while_it_is_in_use():
     agent.open(4, C)
     slots = agent.run_stage()["slot"]
     assert len(slots) and shared not in slots
+
+
+def test_a_prompt_that_would_wait_too_long_is_refused_at_once():
+    agent = Leader(Limits(queue_s=0.01))
+    agent.open(1, range(30_000))
+    agent.open(2, A)
+    assert [(ended.session, ended.reason) for ended in agent.take(Ended)] == [(2, "overloaded")]
