@@ -14,6 +14,7 @@
 
 #define TASK_ROWS 64     /* Of a product. Their inputs stay in the second-level cache. */
 #define SMALL_TASK_ROWS 4 /* Of a norm or a store. */
+#define NARROW_TILE_ROWS 4 /* With half a panel's width, their sums fit AVX2's 16 registers. */
 #define SPINS 2000       /* About a microsecond of waiting before the core is offered to others. */
 
 #if defined(__x86_64__) && defined(__GLIBC__) && !defined(ONE_PROCESSOR)
@@ -50,11 +51,12 @@ FOR_EACH_PROCESSOR
 static void product(const Step *step, int64_t rows, int64_t task) {
     int64_t panel = task % panels(step), row = task / panels(step) * TASK_ROWS;
     for (int64_t end = MIN(rows, row + TASK_ROWS), count; row < end; row += count)
-        switch (count = MIN(end - row, MANY_REGISTERS ? TILE_ROWS : 3)) {
+        switch (count = MIN(end - row, MANY_REGISTERS ? TILE_ROWS : NARROW_TILE_ROWS)) {
 #define CASE(n)                                                                                    \
     case n:                                                                                        \
-        step->weight_bytes == 2 ? product_tile(step, panel, row, n, 2)                             \
-                                : product_tile(step, panel, row, n, 4);                            \
+        n <= 2 || n > NARROW_TILE_ROWS || MANY_REGISTERS                                           \
+            ? product_tile(step, panel, row, n, LANES)                                             \
+            : product_tile(step, panel, row, n, LANES / 2);                                        \
         break;
             CASE(1) CASE(2) CASE(3) CASE(4) CASE(5) CASE(6) CASE(7) CASE(8)
 #undef CASE

@@ -20,7 +20,8 @@
 
 #define INLINE static inline __attribute__((always_inline))
 #define UNROLLED _Pragma("GCC unroll 8") for
-#define EACH_LANE _Pragma("omp simd") for (int lane = 0; lane < LANES; lane++)
+#define LANES_BELOW(width) _Pragma("omp simd") for (int lane = 0; lane < width; lane++)
+#define EACH_LANE LANES_BELOW(LANES)
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 
 enum { NORM, PRODUCT, ADD_PRODUCT, GATED_PRODUCT, STORE, ATTEND };
@@ -75,16 +76,15 @@ INLINE void norm(const Model *model, const Step *step, int64_t row) {
         target[at] = x[at] * scale * weights[at];
 }
 
-/* `rows` and `weight_bytes` are constants wherever this is inlined, so the sums are registers. */
-INLINE void product_tile(const Step *step, int64_t panel, int64_t first, int rows, int weight_bytes) {
-    int64_t inputs = step->inputs;
-    const float *x = step->source + first * inputs;
-    const char *weights = (char *)step->weights + panel * inputs * PANEL * weight_bytes;
+/* Compute `width` lanes of each half of a panel. The last three arguments are constants wherever
+ * this is inlined, so the sums are registers. */
+INLINE void product_lanes(float sums[][PANEL], const float *x, const char *weights, int64_t inputs,
+                          int start, int width, int rows, int weight_bytes) {
     float low[TILE_ROWS][LANES] = {0}, high[TILE_ROWS][LANES] = {0};
     for (int64_t input = 0; input < inputs; input++, weights += PANEL * weight_bytes) {
-        const uint32_t *words = (const uint32_t *)weights;
+        const uint32_t *words = (const uint32_t *)weights + start;
         __builtin_prefetch(weights + 2048);
-        EACH_LANE {
+        LANES_BELOW(width) {
             float first_half = from_bits(weight_bytes == 2 ? words[lane] << 16 : words[lane]);
             float second_half =
                 from_bits(weight_bytes == 2 ? words[lane] & 0xffff0000 : words[LANES + lane]);
@@ -94,9 +94,23 @@ INLINE void product_tile(const Step *step, int64_t panel, int64_t first, int row
             }
         }
     }
-    float sums[TILE_ROWS][PANEL];
     UNROLLED (int row = 0; row < rows; row++)
-        EACH_LANE sums[row][lane] = low[row][lane], sums[row][LANES + lane] = high[row][lane];
+        LANES_BELOW(width) {
+            sums[row][start + lane] = low[row][lane];
+            sums[row][LANES + start + lane] = high[row][lane];
+        }
+}
+
+INLINE void product_tile(const Step *step, int64_t panel, int64_t first, int rows, int width) {
+    int64_t inputs = step->inputs;
+    const float *x = step->source + first * inputs;
+    const char *weights = (char *)step->weights + panel * inputs * PANEL * step->weight_bytes;
+    float sums[TILE_ROWS][PANEL];
+    for (int start = 0; start < LANES; start += width)
+        if (step->weight_bytes == 2)
+            product_lanes(sums, x, weights, inputs, start, width, rows, 2);
+        else
+            product_lanes(sums, x, weights, inputs, start, width, rows, 4);
     for (int row = 0; row < rows; row++) {
         float *target = step->target + (first + row) * step->outputs, *sum = sums[row];
         if (step->operation == GATED_PRODUCT) {

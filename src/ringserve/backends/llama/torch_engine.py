@@ -3,7 +3,7 @@
 PyTorch picks its order of addition by a tensor's shape and the number of threads. So every
 operation here runs on one thread, on a tile of 16 rows that is padded with zeros. Attention takes
 the rows of one cache block at their own offsets, so its shape depends on the position alone.
-Threads take different panels of a matrix, each of a fixed width.
+Threads work on different tiles.
 """
 
 import functools
@@ -26,9 +26,7 @@ from ringserve.backends.llama.engine import Cache, Head
 from ringserve.rows import BLOCK_ROWS, Table
 
 TILE_ROWS = 16
-PANEL = 192
 
-Tiles = list[torch.Tensor]
 Weights = dict[str, torch.Tensor]
 
 
@@ -54,8 +52,7 @@ class TorchEngine:
         torch.set_num_threads(1)
         for weight in [*self._layers[0].values(), *self._head.values()]:
             if weight.dim() == 2:
-                _check_place_in_tile(weight[:PANEL])
-                _check_place_in_tile(torch.split(weight, PANEL)[-1])
+                _check_place_in_tile(weight)
 
     @staticmethod
     def describe() -> str:
@@ -77,21 +74,22 @@ class TorchEngine:
         heads = [self._config.num_attention_heads, *[self._config.num_key_value_heads] * 2]
         tiles = _tiles(torch.tensor(x))
         for layer, cache in zip(self._layers, self._cache, strict=True):
-            qkv = self._product(self._norm(tiles, layer["attention_norm"]), layer["qkv"])
-            projected = map(functools.partial(self._rotate, layer.get("qkv_bias")), qkv, turns)
+            projected = self._pool.map(functools.partial(self._project, layer), tiles, turns)
             queries, keys, values = torch.split(torch.cat(list(projected))[:count], heads, dim=1)
             # Masking multiplies by zero, which would let an earlier owner's NaN through.
             cache[blocks[offsets == 0]] = 0
             cache[blocks, 0, :, offsets] = keys
             cache[blocks, 1, :, offsets] = values
-            attended = map(functools.partial(_attend, cache, queries), groups)
+            attended = self._pool.map(functools.partial(_attend, cache, queries), groups)
             mixed = _tiles(torch.cat(list(attended)))
-            tiles = self._finish(layer, tiles, mixed)
+            tiles = list(self._pool.map(functools.partial(self._finish, layer), tiles, mixed))
         return torch.cat(tiles)[:count].numpy()
 
     def logits(self, x: Floats) -> Floats:
-        normed = self._norm(_tiles(torch.tensor(x)), self._head["norm"])
-        return torch.cat(self._product(normed, self._head["output"]))[: len(x)].numpy()
+        def of_tile(tile: torch.Tensor) -> torch.Tensor:
+            return functional.linear(self._norm(tile, self._head["norm"]), self._head["output"])
+
+        return torch.cat(list(self._pool.map(of_tile, _tiles(torch.tensor(x)))))[: len(x)].numpy()
 
     def _groups(self, table: Table) -> list[tuple[slice, slice, torch.Tensor]]:
         """For each block's rows: their place in the batch and in the block, and their blocks."""
@@ -108,33 +106,24 @@ class TorchEngine:
             start += count
         return groups
 
-    def _rotate(
-        self, bias: torch.Tensor | None, qkv: torch.Tensor, turns: torch.Tensor
-    ) -> torch.Tensor:
+    def _project(self, layer: Weights, x: torch.Tensor, turns: torch.Tensor) -> torch.Tensor:
         config = self._config
-        heads = (qkv if bias is None else qkv + bias).view(TILE_ROWS, -1, config.head_dim)
+        normed = self._norm(x, layer["attention_norm"])
+        heads = functional.linear(normed, layer["qkv"], layer.get("qkv_bias"))
+        heads = heads.view(TILE_ROWS, -1, config.head_dim)
         turned = heads[:, : -config.num_key_value_heads]
         (low, high), (cos, sin) = turned.chunk(2, -1), turns[:, None].chunk(2, -1)
         turned[:] = torch.cat([low * cos - high * sin, high * cos + low * sin], -1)
         return heads
 
-    def _finish(self, layer: Weights, tiles: Tiles, mixed: Tiles) -> Tiles:
-        tiles = list(map(torch.add, tiles, self._product(mixed, layer["output"])))
-        normed = self._norm(tiles, layer["mlp_norm"])
-        gates = map(functional.silu, self._product(normed, layer["gate"]))
-        inner = list(map(torch.mul, gates, self._product(normed, layer["up"])))
-        return list(map(torch.add, tiles, self._product(inner, layer["down"])))
+    def _finish(self, layer: Weights, x: torch.Tensor, mixed: torch.Tensor) -> torch.Tensor:
+        x = x + functional.linear(mixed, layer["output"])
+        normed = self._norm(x, layer["mlp_norm"])
+        gate = functional.silu(functional.linear(normed, layer["gate"]))
+        return x + functional.linear(gate * functional.linear(normed, layer["up"]), layer["down"])
 
-    def _product(self, tiles: Tiles, matrix: torch.Tensor) -> Tiles:
-        def of_panel(panel: torch.Tensor) -> Tiles:
-            return [functional.linear(tile, panel) for tile in tiles]
-
-        panels = self._pool.map(of_panel, torch.split(matrix, PANEL))
-        return [torch.cat(parts, 1) for parts in zip(*panels, strict=True)]
-
-    def _norm(self, tiles: Tiles, weight: torch.Tensor) -> Tiles:
-        epsilon = self._config.rms_norm_eps
-        return [functional.rms_norm(tile, weight.shape, weight, epsilon) for tile in tiles]
+    def _norm(self, x: torch.Tensor, weight: torch.Tensor) -> torch.Tensor:
+        return functional.rms_norm(x, weight.shape, weight, self._config.rms_norm_eps)
 
 
 def _attend(
@@ -152,7 +141,7 @@ def _attend(
     return mixed[0].transpose(0, 1)[within].flatten(1)
 
 
-def _tiles(x: torch.Tensor) -> Tiles:
+def _tiles(x: torch.Tensor) -> list[torch.Tensor]:
     return [functional.pad(t, (0, 0, 0, TILE_ROWS - len(t))) for t in torch.split(x, TILE_ROWS)]
 
 
