@@ -50,6 +50,8 @@ def _fork(body: Callable[[], None], keep: list[int]) -> int:
         close_all_but(keep)
         body()
         os._exit(0)
+    except ConnectionError:
+        pass  # The agent has died, and its signal is on the way.
     except Exception:
         traceback.print_exc()
     finally:
