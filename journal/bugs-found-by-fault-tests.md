@@ -36,8 +36,8 @@ own key, and the store's disk lost between the two answers) and counts it in the
 | Two small rings, SQLite | 1 | 25 | 1,739 | held |
 | The same | 5 | 102 | 4,497 | the forgotten key |
 | The same | 7 | 173 | 7,188 | the forgotten generation |
-| The same, with cuts | 10 | 225 | 9,920 | the resend that hid a loss |
-| The same | 2 | 25 | 3,164 | held |
+| The same, with cuts | 10 | 235 | 9,920 | the resend that hid a loss |
+| The same | 2 | 26 | 3,164 | held |
 | PostgreSQL and a standby | 10 | 244 | 11,274 | held |
 | 100 clients, no disk lost, no unload | 10 | 201 | 27,522 | held, and no stream ended in an error |
 | Tessaly | 4 | 25 | 1,240 | held |

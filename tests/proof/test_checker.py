@@ -1,7 +1,9 @@
 """The checker passes an honest history, and convicts each kind of dishonest one."""
 
+import subprocess
 import sys
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -21,8 +23,10 @@ from ringserve.proof.history import (
     UnloadCommand,
     UsageReport,
 )
+from ringserve.proof.local import wait_for
 from ringserve.proof.oracle import Oracle
 from ringserve.proof.plans import ring
+from ringserve.proof.processes import alive
 
 BODY = {"prompt": "a b c d", "max_tokens": 5, "ignore_eos": True}
 RINGS = (ring("east", "h1 h2", 4),)
@@ -239,3 +243,18 @@ def test_a_cluster_finds_its_own_orphans_and_no_stranger(cluster, module_cluster
     assert [(s.generation, s.ring, s.index) for s in cluster.stages()] == [(3, "east", 1)]
     assert module_cluster.stages() == []
     cluster.signal_stage(cluster.stages()[0])
+
+
+def test_a_cluster_dies_with_an_owner_that_is_killed(tmp_path):
+    program = (
+        "import os, pathlib, sys\n"
+        "from ringserve.proof.local import LocalCluster\n"
+        "cluster = LocalCluster(pathlib.Path(sys.argv[1]))\n"
+        "print(cluster.spawn(['sleep', '600']).pid, flush=True)\n"
+        "sys.stdin.read()"
+    )
+    argv = [sys.executable, "-c", program, tmp_path]
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as owner:
+        member = psutil.Process(int(owner.stdout.readline()))
+        owner.kill()
+    assert wait_for(lambda: not alive(member), "the member to die")

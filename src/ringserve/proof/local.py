@@ -318,6 +318,7 @@ class LocalCluster:
         left = self.family.members(thorough=True)
         leaked = [f"{process.pid} {title(process)}" for process in left]
         send_signal(left, signal.SIGKILL)
+        self.family.close()
         for relay in filter(None, (node.relay for node in self.nodes)):
             relay.close()
         for process in list(self._started):

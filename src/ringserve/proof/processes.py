@@ -5,6 +5,7 @@ inherit it, and unlike ancestry it survives the death of a parent, so orphans ar
 """
 
 import os
+import subprocess
 import threading
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
@@ -13,6 +14,9 @@ from pathlib import Path
 import psutil
 
 from ringserve.proof.history import StageProcess
+
+_UNDERTAKER = 'read _; for p in /proc/[0-9]*; do [ $p/cwd -ef "$0" ] && kill -9 ${p#/proc/}; done'
+"""Waits for its input to close, as it does however the owner dies, and then kills the family."""
 
 
 class Family:
@@ -23,6 +27,19 @@ class Family:
         self._members: dict[int, psutil.Process] = {}
         self._hosts: dict[psutil.Process, str] = {}
         self._looks: dict[int, int] = {}
+        self._undertaker = subprocess.Popen(
+            ["sh", "-c", _UNDERTAKER, self.home],
+            cwd="/",
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            start_new_session=True,
+        )
+
+    def close(self) -> None:
+        """Kill whatever is left."""
+        if self._undertaker.returncode is None:
+            self._undertaker.communicate()
 
     def _lives_here(self, pid: int) -> bool:
         try:
