@@ -77,11 +77,13 @@ def llama_cpp(args, scratch, build, precision, hosts="0"):
     programs = args.llama_builds.absolute() / build / "bin"
     write_gguf(args.model, scratch / "model.gguf", precision)
     cache = "f32" if precision == "f32" else "f16"
+    # With a float32 cache, flash attention made 64 streams over three times slower.
+    flash = "off" if precision == "f32" else "auto"
     slots = max(args.streams)
     options = (
         f"--model model.gguf --offline --no-webui --cache-ram 0 --threads-http {slots + 4} "
         f"--parallel {slots} --ctx-size {slots * (args.prompt_tokens + args.answer_tokens + 16)} "
-        f"--cache-type-k {cache} --cache-type-v {cache} {args.llama_options}"
+        f"--cache-type-k {cache} --cache-type-v {cache} --flash-attn {flash} {args.llama_options}"
     )
     with ExitStack() as stack:
 
