@@ -1,10 +1,14 @@
 """Fixtures for every test that runs real processes."""
 
+import signal
+
 import pytest
 
 from ringserve.proof.local import LocalCluster
 
 _running = []
+# A shell's background job ignores SIGINT, and so would every command that a test interrupts.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 def _throw_away_cluster(tmp_path_factory):

@@ -91,6 +91,25 @@ def test_an_old_journal_does_not_revive_what_a_paused_host_still_holds(cluster, 
     assert {stage.generation for stage in cluster.stages()} == {2}
 
 
+def test_a_restarted_gateway_remembers_what_an_old_journal_and_its_host_forgot(cluster, start):
+    run = start(cluster.plan(ring("east", "h1", 12), stand_in=BRISK), "--spare-hosts", "h2")
+    old_disk = cluster.copy_disk("loader")
+    cluster.kill("h1", whole_host=True)
+    reload(cluster, 2, ring("east", "h2", 12), reload={"drain_s": 1})
+    assert run.ask(completion()).generation == 2
+    cluster.pause("h2")
+    cluster.kill("gw1")
+    cluster.wipe("loader", old_disk)
+    for node in ("loader", "h1", "gw1"):
+        cluster.restart(node)
+    time.sleep(10)
+    assert run.ask(completion()).generation is None
+    cluster.resume("h2")
+    run.load_up(5, KEYLESS)
+    run.answers(generation=2)
+    run.judge(may_fail=["broken", "no_ring", "generation_retired"])
+
+
 def test_an_unload_survives_an_old_journal(cluster, start):
     run = start(cluster.plan(EAST, stand_in=BRISK))
     assert run.ask(completion()).outcome == "complete"

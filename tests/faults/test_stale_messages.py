@@ -14,7 +14,6 @@ from msgspec.structs import replace
 
 from ringserve.agent import frames
 from ringserve.agent.row_links import Accepted, Offer
-from ringserve.agent.state_file import StateFile
 from ringserve.answer import Options
 from ringserve.cluster import Cluster
 from ringserve.protocol import link as links
@@ -25,6 +24,7 @@ from ringserve.protocol.ring import Alarm, Ask, Batch, Lane, Lap, Returned, Rout
 from ringserve.protocol.sessions import Cancel, Confirm, HeadToGateway, Open
 from ringserve.rows import ENTRY
 from ringserve.stage.arena import HEADER_BYTES
+from ringserve.state_file import StateFile
 from tests.faults.scenario import BRISK, EAST, ONCE
 
 

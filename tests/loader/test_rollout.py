@@ -1,5 +1,6 @@
 """Reloads, on the core alone."""
 
+import msgspec
 import pytest
 
 from ringserve.protocol.control import RingState
@@ -187,6 +188,19 @@ def test_a_load_is_not_complete_while_a_cut_off_gateway_and_ring_may_still_answe
     assert world.ask(Wait(2)) == Settled(2, unconfirmed_hosts=("h1", "h2"))
 
 
+def test_a_machine_that_took_over_a_name_cannot_silence_the_one_before_it():
+    world = World(gateways="g1 g2")
+    world.load(plan("a", {"east": "h1"}))
+    world["g2"].up = world["h1"].up = False
+    world.run(5)
+    world["h1"].port, world["h1"].up = 2, True
+    failure = world.load(plan("b", {"east": "h3 h4"}, drain_s=5))
+    assert failure.message.endswith("may still answer: it needs word from gateway g2")
+    world["g2"].up = True
+    world.run(1)
+    assert world.ask(Wait(2)) == Settled(2)
+
+
 def test_time_in_which_the_store_was_frozen_fails_no_load(world):
     world["h1"].slow_models.add("b")
     waiting = world.begin(Wait(world.save(plan("b")).generation))
@@ -283,3 +297,12 @@ def test_a_wait_for_rings_that_break_by_turns_ends(world):
     world.run(1)
     assert "gave up after 60 s" in world.ask(Wait(1), within_s=62).message
     assert world.routes() == {(1, "east"), (1, "west")}
+
+
+def test_a_held_load_keeps_its_name_and_is_a_problem_when_it_is_all_that_serves(world):
+    renamed = msgspec.structs.replace(plan("b"), name="other")
+    assert "must keep its name" in world.save(renamed, share=0.5).message
+    assert world.load(plan("b"), share=0.5).held
+    assert "no_ring" not in [problem.kind for problem in world.status().problems]
+    world.ask(Unload(1))
+    assert "no_ring" in [problem.kind for problem in world.status().problems]

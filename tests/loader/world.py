@@ -34,6 +34,7 @@ class Node:
     link: int | None = None
     up: bool = True
     incarnation: int = 1
+    port: int = 1
     said: tuple = ()
     unread: list = field(default_factory=list)
     """What reached its socket while it was paused."""
@@ -174,7 +175,9 @@ class World:
                 return
             node.link, node.said = next(self._numbers), ()
             self.core.node_connected(self.now, node.link, self.hello(node))
-            self.core.node_said(self.now, node.link, control.Join(f"{node.name}:1", node.known))
+            self.core.node_said(
+                self.now, node.link, control.Join(f"{node.name}:{node.port}", node.known)
+            )
         sequence = node.known.sequence if node.known else 0
         if (sequence,) == node.said and self.now - node.said_at < 0.25:
             return

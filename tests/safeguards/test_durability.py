@@ -9,7 +9,6 @@ from unittest.mock import Mock
 import pytest
 
 from ringserve import clock
-from ringserve.agent.state_file import StateFile
 from ringserve.errors import RingserveError
 from ringserve.files import write_durably
 from ringserve.loader.core import Loader
@@ -18,6 +17,7 @@ from ringserve.loader.state import State
 from ringserve.loader.store import DeposedError
 from ringserve.loader.worker import Worker
 from ringserve.sql import Database
+from ringserve.state_file import StateFile
 from ringserve.usage.disk import Disk
 from ringserve.usage.reporter import Reporter
 from tests.postgres import postgres  # noqa: F401

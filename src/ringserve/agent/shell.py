@@ -21,12 +21,12 @@ from ringserve.agent.core import TICK_S, AgentCore
 from ringserve.agent.peers import Peers
 from ringserve.agent.routes import Routes
 from ringserve.agent.stages import Stages
-from ringserve.agent.state_file import StateFile
 from ringserve.protocol.control import SILENT_S, Assignment, Current, Join, LoaderToAgent
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link, serve, stay_with_loader
 from ringserve.protocol.sessions import GatewayToHead
 from ringserve.stage.arena import HEADER_BYTES
+from ringserve.state_file import StateFile
 from ringserve.usage.reporter import Reporter
 
 STORE_RETRY_S = 5.0

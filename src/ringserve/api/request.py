@@ -191,7 +191,9 @@ def parse(data: bytes | bytearray, *, chat: bool | None) -> Ask:
 
 def _check_neutral(name: str, raw: Raw, neutral: tuple[Any, ...]) -> None:
     try:
-        if len(raw) <= 128 and msgspec.json.decode(raw) in (None, *neutral):
+        # Python takes 0 for False, but `"logprobs": 0` asks for the chosen token's.
+        asks = name == "logprobs" and bytes(raw) == b"0"
+        if len(raw) <= 128 and msgspec.json.decode(raw) in (None, *neutral) and not asks:
             return
     except (msgspec.DecodeError, UnicodeDecodeError):
         pass

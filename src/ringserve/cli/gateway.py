@@ -15,6 +15,7 @@ from ringserve.gateway.tenants import ApiKeys
 from ringserve.node import run_node
 from ringserve.protocol.handshake import Identity, split_address
 from ringserve.protocol.link import advertised, bind
+from ringserve.state_file import StateFile
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -48,9 +49,10 @@ def run(args: argparse.Namespace) -> None:
     tls = _https(args.tls_cert, args.tls_key)
     if keys is None and not _is_loopback(args.listen):
         raise RingserveError(f"{args.listen} is beyond loopback, so it needs --api-keys FILE")
+    state = StateFile(options.state_dir(args, "gateway"), identity.cluster.id)
     with bind(args.listen) as listener:
         address = f"{'https' if tls else 'http'}://{advertised(listener, args.advertise)}"
-        settings = Settings(listener, address, keys, tls, args.model_root, args.grace_s)
+        settings = Settings(listener, address, keys, tls, args.model_root, args.grace_s, state)
 
         async def main(stop: asyncio.Event) -> None:
             await Shell(identity, settings).run(stop)

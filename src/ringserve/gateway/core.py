@@ -43,9 +43,9 @@ STOPPING_WAIT_S = 5.0
 
 
 class Gateway:
-    def __init__(self, now: float, random: Random) -> None:
+    def __init__(self, now: float, random: Random, remembered: Assignment | None = None) -> None:
         self.out: list[Instruction] = []
-        self.rings, self.tally = Rings(), Tally()
+        self.rings, self.tally = Rings(remembered), Tally()
         self._router = Router(self.rings)
         self.answers = Answers(self.rings, self._router, self.tally, random, self.out)
         self.stopping = self.left = False

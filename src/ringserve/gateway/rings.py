@@ -37,7 +37,7 @@ class Generation:
 
     @property
     def context_tokens(self) -> int:
-        planned = self.limits.context_tokens
+        planned = min(self.limits.context_tokens, self.limits.cache_rows)
         return min(planned, self.load.pin.context_tokens or planned)
 
     @property
@@ -105,9 +105,11 @@ class RingView:
 
 
 class Rings:
-    def __init__(self) -> None:
+    def __init__(self, remembered: Assignment | None = None) -> None:
+        """What an earlier incarnation `remembered` can only retire rings, and inform the loader."""
         self.assignment: Assignment | None = None
-        self.tombstones = Tombstones()
+        self.tombstones = remembered.tombstones if remembered else Tombstones()
+        self._remembered = remembered
         self.generations: dict[int, Generation] = {}
         """Oldest first."""
         self.views: dict[RingId, RingView] = {}
@@ -120,7 +122,8 @@ class Rings:
 
     @property
     def known(self) -> Assignment | None:
-        return self.assignment and replace(self.assignment, tombstones=self.tombstones)
+        newest = self.assignment or self._remembered
+        return newest and replace(newest, tombstones=self.tombstones)
 
     @property
     def heads(self) -> dict[str, str]:

@@ -37,10 +37,11 @@ from ringserve.gateway.output import Flusher
 from ringserve.gateway.site import Site
 from ringserve.gateway.tenants import ApiKeys
 from ringserve.node import raise_file_limit
-from ringserve.protocol.control import SILENT_S, Load, LoaderToGateway
+from ringserve.protocol.control import SILENT_S, Assignment, Load, LoaderToGateway
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import REDIAL_S, Link, dial, stay_with_loader, tune
 from ringserve.protocol.sessions import HeadToGateway
+from ringserve.state_file import StateFile
 from ringserve.usage.outcomes import OutcomeReporter
 
 MAX_CONNECTIONS = 32_768
@@ -63,12 +64,13 @@ class Settings:
     tls: ssl.SSLContext | None
     model_root: Path | None
     grace_s: float
+    state: StateFile
 
 
 class Shell:
     def __init__(self, identity: Identity, settings: Settings) -> None:
         self._identity, self._settings = identity, settings
-        self._core = Gateway(clock.now(), Random())
+        self._core = Gateway(clock.now(), Random(), settings.state.read())
         files = raise_file_limit()
         connections = min(MAX_CONNECTIONS, files - min(SPARE_FILES, files // 2))
         if connections < MAX_CONNECTIONS:
@@ -79,6 +81,7 @@ class Shell:
         self._heads: dict[str, Link] = {}
         self._diallers: dict[str, asyncio.Task[None]] = {}
         self._tasks: dict[asyncio.Task[None], None] = {}
+        self._assigned = asyncio.Event()
         self._acting = False
         self._crashed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -102,6 +105,7 @@ class Shell:
         self._start(self._outcomes.run())
         self._start(self._site.chores.run())
         self._start(self._keep_time())
+        self._start(self._remember())
         serving = self._start(self._serve_until(stop, server))
         await asyncio.wait([serving, self._crashed], return_when="FIRST_COMPLETED")
         if self._crashed.done():
@@ -148,6 +152,15 @@ class Shell:
                 await asyncio.sleep(TICK_S / 5)
                 while any(each.unsent for each in connections):
                     await asyncio.sleep(TICK_S / 5)
+
+    async def _remember(self) -> None:
+        """Keep what is retired on disk, so that a journal from an old copy cannot revive it."""
+        while True:
+            await self._assigned.wait()
+            self._assigned.clear()
+            known = self._core.rings.known
+            if known and (problem := await asyncio.to_thread(self._settings.state.write, known)):
+                log.warning("%s", problem)
 
     async def _keep_time(self) -> None:
         checked_at = clock.now()
@@ -219,6 +232,8 @@ class Shell:
                 self._act()
                 message = await link.receive(_FROM_LOADER, SILENT_S)
                 self._core.from_loader(clock.now(), message)
+                if isinstance(message, Assignment):
+                    self._assigned.set()
         finally:
             self._loader = None
 

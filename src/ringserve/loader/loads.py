@@ -61,6 +61,8 @@ def save(review: Review, request: operator.Save) -> Saved | Progress:
             raise RingserveError('a held load runs beside the old one: use strategy "overlap"')
         if not _serves_unheld(state):
             raise RingserveError("no load is serving, so there is none to hold this one beside")
+        if request.plan.name not in (live.load.plan.name for live in state.live.values()):
+            raise RingserveError("a held load shares a model's requests, so it must keep its name")
     if len(state.live) >= MAX_LIVE_LOADS:
         raise RingserveError(f"{MAX_LIVE_LOADS} generations are live already; unload one first")
     names = _names(request.plan)

@@ -52,10 +52,19 @@ def unfenced_gateways(review: Review, sequence: int) -> list[str]:
     return [name for name in review.state.gateways if name not in fenced]
 
 
+def witnesses(ring: LiveRing) -> list[str]:
+    """The hosts whose fence stops the ring's laps.
+
+    The machine that a host's name has left may still be running, and with it a whole old ring that
+    a gateway which is cut off keeps confirming.
+    """
+    return [host for host in ring.hosts if host not in ring.moved_hosts]
+
+
 def _silenced(review: Review, ring: LiveRing) -> bool:
     if not unfenced_gateways(review, ring.sequence):
         return True
     agents = review.fleet.agents
-    if any(host in agents and agents[host].has(ring.sequence) for host in ring.hosts):
+    if any(host in agents and agents[host].has(ring.sequence) for host in witnesses(ring)):
         return review.waited("fenced", ring.id) >= LEASE_SLACK * ring.lease_s
     return False

@@ -15,7 +15,7 @@ Each review starts again from the journal and the nodes' reports, so a new loade
 from dataclasses import dataclass
 
 from ringserve.loader import records
-from ringserve.loader.retirement import unfenced_gateways
+from ringserve.loader.retirement import unfenced_gateways, witnesses
 from ringserve.loader.review import Review, listed, place, placement_s, trouble
 from ringserve.loader.state import LiveLoad, LiveRing
 from ringserve.protocol.control import RingState
@@ -105,6 +105,7 @@ class _Rollout:
             count = f"{serving} of {len(self.live.ring_names)} rings serve"
             return Outlook(f"{count}; {self.waits[0]}", self.error)
         missing = tuple(ring.id.ring for ring in self.rings if ring.id.ring in self.dead)
+        missing += tuple(self.state.undescribed(self.live))
         unconfirmed = tuple(sorted(self._hosts_with_leftovers()))
         return Outlook(settled=Settled(self.live.generation, self.live.held, missing, unconfirmed))
 
@@ -279,11 +280,10 @@ class _Rollout:
         for (older, _), ring in self.state.unsilenced.items():
             if older < generation:
                 gateways = listed("gateway", unfenced_gateways(self.review, ring.sequence))
-                self._wait(
-                    f"{ring.id} is retired but may still answer: it needs word from {gateways}, "
-                    f"or from one of {listed('host', ring.hosts)}",
-                    "silence",
-                )
+                why = f"{ring.id} is retired but may still answer: it needs word from {gateways}"
+                if hosts := witnesses(ring):
+                    why += f", or from one of {listed('host', hosts)}"
+                self._wait(why, "silence")
                 return
         stopping = [host for host in self._hosts_with_leftovers() if host in self.fleet.agents]
         if stopping and self.review.waited(generation, "stop") < STOP_S:

@@ -29,6 +29,8 @@ class LiveRing(Struct):
     lease_s: float = 0
     """The longest that any revision has given it."""
     served: bool = False
+    moved_hosts: tuple[str, ...] = ()
+    """Hosts whose name has passed to another address since the ring was placed."""
 
 
 class LiveLoad(Struct):
@@ -174,6 +176,8 @@ class State(Struct):
                     if not self.leftovers[host]:
                         del self.leftovers[host]
             case records.NodeJoined():
+                if record.role == "agent" and record.name in self.agents:
+                    self._note_move(record.name)
                 self.roster(record.role)[record.name] = record.address
             case records.NodeLeft():
                 del self.roster(record.role)[record.name]
@@ -193,6 +197,11 @@ class State(Struct):
                 del self.events[:-KEPT_EVENTS]
             case _:
                 assert_never(record)
+
+    def _note_move(self, host: str) -> None:
+        for ring in (*self.rings(), *self.unsilenced.values()):
+            if ring.state != RingState.WAITING and host in set(ring.hosts) - set(ring.moved_hosts):
+                ring.moved_hosts += (host,)
 
     def _raise_numbers(self, highest: int, following: int) -> None:
         self.highest_generation = max(self.highest_generation, highest)

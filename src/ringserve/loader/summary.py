@@ -121,6 +121,8 @@ def _load_problems(review: Review) -> Iterator[Problem]:
         elif all(map(state.rests, rings)):
             why = "every ring is drained; `ringserve undrain` puts one back"
         yield Problem("no_ring", f"no ring can answer: {why}")
+    elif serving and all(live.held for live in serving):
+        yield Problem("no_ring", "only a held load serves, and only its share; promote it")
     latest = state.recent.get(state.highest_generation)
     fresh = latest and review.journal.unix_time - latest.load.saved_at < FAILURE_SHOWN_S
     for live in [*state.live.values(), *([latest] if latest and fresh else [])]:

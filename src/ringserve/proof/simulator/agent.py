@@ -217,7 +217,8 @@ class Agent(Process):
 
     def _close_ring(self, ring: RingId) -> None:
         del self.buffers[ring]
-        if self.core.known and self.core.known.tombstones.covers(ring):
+        alone = self.name not in self._site.doubled_hosts(since=self.world.now)
+        if alone and self.core.known and self.core.known.tombstones.covers(ring):
             self._site.fenced_at.setdefault(ring, self.world.now)
         for route in [route for route in self._next_hosts if route.ring == ring]:
             del self._next_hosts[route]

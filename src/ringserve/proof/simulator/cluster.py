@@ -34,6 +34,11 @@ class Cluster:
         leaders = [loader.core for loader in self.loaders.values() if loader.core]
         return leaders[0].status() if len(leaders) == 1 else None
 
+    def partly_forgotten(self) -> set[int]:
+        """Generations with a ring that no node had heard of, as `status` says, when it was lost."""
+        states = [loader.core.state for loader in self.loaders.values() if loader.core]
+        return {g for state in states for g, live in state.live.items() if state.undescribed(live)}
+
     def unsettled(self) -> str:
         """Say what has yet to come to rest, if anything."""
         status = self.status()

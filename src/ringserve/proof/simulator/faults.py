@@ -9,6 +9,7 @@ from ringserve.proof.simulator.agent import Agent, Disk
 from ringserve.proof.simulator.cluster import Cluster
 from ringserve.proof.simulator.gateway import Gateway
 from ringserve.proof.simulator.loader import Loader
+from ringserve.proof.simulator.site import Ghost
 from ringserve.proof.simulator.world import Action, Process
 from ringserve.protocol import operator
 
@@ -161,6 +162,8 @@ class Faults:
             return None
         wake = self._freeze([old, *old.stages.values()])
         old.listed = False
+        self._site.ghosts.append(ghost := Ghost(old.name))
+        old.on_death[lambda silently: setattr(ghost, "gone_at", self._world.now)] = None
         for stage in old.stages.values():
             del self._site.stages[stage.listed]
         self._site.list_processes()
@@ -177,7 +180,8 @@ class Faults:
         name = self._random.choice(list(gateways))
         if not self._kill(gateways[name]):
             return None
-        return "gateway", name, lambda: gateways.update({name: Gateway(self._site, name)})
+        disk = gateways[name].core.rings.known if self._world.chance(0.7) else None
+        return "gateway", name, lambda: gateways.update({name: Gateway(self._site, name, disk)})
 
     def _kill_loader(self) -> Injected:
         name = self._random.choice(self._site.loaders)

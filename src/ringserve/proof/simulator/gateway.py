@@ -20,7 +20,7 @@ from ringserve.proof.simulator.loader import EPOCH_S
 from ringserve.proof.simulator.network import Dialler
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import Args, Process
-from ringserve.protocol.control import SILENT_S, Load
+from ringserve.protocol.control import SILENT_S, Assignment, Load
 from ringserve.protocol.sessions import Ended, HeadToGateway
 
 
@@ -36,9 +36,9 @@ class Call:
 
 
 class Gateway(Process):
-    def __init__(self, site: Site, name: str) -> None:
+    def __init__(self, site: Site, name: str, remembered: Assignment | None = None) -> None:
         super().__init__(site.world, name)
-        self.core = core.Gateway(self.clock, Random(site.world.random.getrandbits(64)))
+        self.core = core.Gateway(self.clock, Random(site.world.random.getrandbits(64)), remembered)
         self.calls: dict[int, Call] = {}
         self._site = site
         self._incarnation = site.world.random.getrandbits(63)

@@ -129,7 +129,7 @@ class Operator(Process):
             error = answer.message if isinstance(answer, say.Failure) else ""
             forgotten = self._site.forgotten_hosts()
             world.reached["unload with a host that a lost journal never knew"] += bool(forgotten)
-            hosts += forgotten
+            hosts += forgotten + self._site.doubled_hosts(since=began_at)
             world.history.append(UnloadCommand(began_at, world.now, generation, error, hosts))
 
         self.ask(say.Unload(generation), ended)

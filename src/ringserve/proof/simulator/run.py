@@ -69,10 +69,12 @@ def _play(world: World, models: list[Path]) -> list[Event]:
     for gateway in cluster.gateways.values():
         gateway.count_fences()
     world.history.append(cluster.site.usage.report())
-    # The checker knows one placement for each generation. `unsettled` has checked the amended ones.
+    # The checker knows one whole placement for each generation. An amended one has several, and a
+    # lost journal may take a ring's with it. `unsettled` has compared those with the loader's own.
+    unsure = operator.amended | cluster.partly_forgotten()
     return [
         replace(event, rings=())
-        if isinstance(event, LoadCommand) and event.generation in operator.amended
+        if isinstance(event, LoadCommand) and event.generation in unsure
         else event
         for event in world.history
     ]

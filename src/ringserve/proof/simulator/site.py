@@ -16,6 +16,14 @@ from ringserve.protocol.handshake import WIRE_VERSION, Hello, Purpose
 
 
 @dataclass
+class Ghost:
+    """A machine that runs on after another has taken its host's name."""
+
+    host: str
+    gone_at: float = math.inf
+
+
+@dataclass
 class Site:
     world: World
     network: Network
@@ -29,6 +37,7 @@ class Site:
     """When a host of the ring first knew that it was retired."""
     journaled_hosts: set[str] | None = None
     """Once a journal has been lost or put back: the hosts that the present one has heard of."""
+    ghosts: list[Ghost] = field(default_factory=list)
     numbers: "itertools.count[int]" = field(default_factory=lambda: itertools.count(1))
 
     def hello(self, role: Role, name: str, incarnation: int, purpose: Purpose) -> Hello:
@@ -45,6 +54,10 @@ class Site:
         if self.journaled_hosts is None:
             return ()
         return tuple(sorted({stage.host for stage in self.stages} - self.journaled_hosts))
+
+    def doubled_hosts(self, since: float) -> tuple[str, ...]:
+        """Names that two machines have held. Neither one's word says anything of the other."""
+        return tuple(ghost.host for ghost in self.ghosts if ghost.gone_at >= since)
 
     def fenced_for_s(self, ring: RingId) -> float:
         return self.world.now - self.fenced_at.get(ring, math.inf)

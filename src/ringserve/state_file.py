@@ -1,4 +1,4 @@
-"""The agent's newest assignment on disk. A loader that has lost its journal learns from it."""
+"""A node's newest assignment on disk. A loader whose journal is old or lost learns from it."""
 
 import logging
 from pathlib import Path
