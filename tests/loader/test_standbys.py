@@ -3,9 +3,12 @@
 import json
 from contextlib import closing
 
+import psycopg
+
 from ringserve.proof.local import wait_for
 from ringserve.proof.mix import Mix
 from ringserve.proof.plans import ring
+from ringserve.proof.processes import alive
 from ringserve.proof.trial import Trial
 from tests.postgres import Postgres, postgres  # noqa: F401
 
@@ -64,3 +67,18 @@ def test_a_saved_load_survives_the_loss_of_the_database_server(cluster):
                 assert cluster.load(slow).generation == saved.generation
                 verdict = trial.conclude()
     assert not verdict.violations, str(verdict)
+
+
+def test_a_loader_stops_while_its_ledger_waits_for_a_frozen_server(cluster, request):
+    server = request.getfixturevalue("postgres")
+    url = server.database()
+    cluster.up(cluster.plan(EAST), "--store", url)
+    loader = cluster.node("loader").process
+    with psycopg.connect(url) as holder:
+        holder.execute("LOCK TABLE usage_ledger")
+        cluster.spawn(cluster.argv("usage"))
+        waiting = "SELECT 1 FROM pg_locks WHERE NOT granted"
+        wait_for(lambda: server.execute(waiting), "the ledger to be stuck in a call")
+        with server.frozen():
+            loader.terminate()
+            wait_for(lambda: not alive(loader), "the loader to stop", 30)

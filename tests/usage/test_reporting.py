@@ -51,7 +51,7 @@ class World:
         links = serve(Identity(self.cluster, "loader", "l"), self.listener, ledger.converse)
         async with self.running(ledger.run(), links):
             yield
-        ledger._thread.shutdown()
+        ledger._worker._thread.join()
 
     @asynccontextmanager
     async def agent(self, state="h6"):

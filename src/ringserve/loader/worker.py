@@ -20,9 +20,10 @@ class Worker:
 
     def __init__(self, finish: Callable[[], None]) -> None:
         self._jobs: SimpleQueue[tuple[Future[Any], Callable[[], Any]] | None] = SimpleQueue()
-        threading.Thread(target=self._work, args=(finish,), daemon=True).start()
+        self._thread = threading.Thread(target=self._work, args=(finish,), daemon=True)
+        self._thread.start()
 
-    async def call(self, job: Callable[[], T], within_s: float = GIVE_UP_S) -> T:
+    async def call(self, job: Callable[[], T], within_s: float | None = GIVE_UP_S) -> T:
         future: Future[T] = Future()
         self._jobs.put((future, job))
         try:

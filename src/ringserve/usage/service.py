@@ -5,7 +5,6 @@ import logging
 import math
 import time
 from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
@@ -13,6 +12,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from ringserve import clock
+from ringserve.loader.worker import Worker
 from ringserve.protocol import usage as wire
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import LinkError
@@ -61,7 +61,7 @@ class LedgerService:
     def __init__(self, database: Database, loads: Callable[[], Iterable[JournaledLoad]]) -> None:
         """`loads` gives every load in the journal, retired ones too."""
         self._db, self._ledger, self._loads = database, Ledger(database), loads
-        self._thread = ThreadPoolExecutor(1, "ledger")
+        self._worker = Worker(database.close)
         self._stopped = False
         self._nodes: dict[Name, _Node] = {}
         self._waiting: list[tuple[Arrival, asyncio.Future[wire.Confirmed]]] = []
@@ -94,8 +94,7 @@ class LedgerService:
                     self.problem = ""
         finally:
             self._stopped = True
-            self._thread.submit(self._db.close)
-            self._thread.shutdown(wait=False)
+            self._worker.close()
             for node in self._nodes.values():
                 node.link.abort()
 
@@ -158,7 +157,7 @@ class LedgerService:
     async def _call(self, work: Callable[[], T]) -> T:
         if self._stopped:
             raise LinkError("this loader no longer leads")
-        return await asyncio.wrap_future(self._thread.submit(work))
+        return await self._worker.call(work, within_s=None)
 
     async def _learn(self) -> None:
         news, marks = [], {}
