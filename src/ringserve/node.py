@@ -5,6 +5,7 @@ import json
 import logging
 import resource
 import signal
+import sys
 from collections.abc import Callable, Coroutine
 from datetime import UTC, datetime
 from typing import Any
@@ -57,4 +58,11 @@ def run_node(
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
         await main(stop)
 
-    uvloop.run(supervised())
+    try:
+        uvloop.run(supervised())
+    except ExceptionGroup as group:  # Its own report ends in a row of dashes, not in the cause.
+        cause: Exception = group
+        while isinstance(cause, ExceptionGroup):
+            cause = cause.exceptions[0]
+        logging.getLogger(__name__).exception("%s: %s", type(cause).__name__, cause)
+        sys.exit(1)

@@ -14,6 +14,7 @@ import pytest
 from ringserve.agent.children import Children
 from ringserve.agent.row_links import Receiver
 from ringserve.agent.stages import Stages
+from ringserve.errors import RingserveError
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import Verify
 from ringserve.stage.messages import Inspect
@@ -37,6 +38,13 @@ def test_a_python_built_for_old_systems_serves_and_reloads(cluster, tmp_path, mo
     assert (tmp_path / "sitecustomize.py.ran").exists()
     assert cluster.load(two_hosts, "--force").generation == answered_by(cluster) == 2
     assert {stage.generation for stage in cluster.stages()} == {2}
+
+
+def test_up_names_the_cause_of_an_agents_crash(cluster, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text("import os; os.ftruncate = lambda *_: 1 / 0")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with pytest.raises(RingserveError, match="exited with status 1: ZeroDivisionError"):
+        cluster.up(cluster.plan(ring("east", "h1", 12)))
 
 
 @contextmanager
