@@ -1,10 +1,10 @@
 """`ringserve recover`: start a new journal, which the loader fills from the nodes' memories."""
 
 import argparse
-import json
 from pathlib import Path
 
 from ringserve.cli import loader, options
+from ringserve.cli.terminal import show_result
 from ringserve.cluster import Cluster
 from ringserve.loader import store
 
@@ -20,7 +20,5 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> None:
     cluster = Cluster(args.cluster)
     store.create(loader.location(args), cluster.id, lost=True)
-    if args.json:
-        print(json.dumps({"cluster_id": cluster.id}))
-    else:
-        print("Made an empty journal. Start the loader: it will rebuild the loads from the nodes.")
+    news = "Made an empty journal. Start the loader: it will rebuild the loads from the nodes."
+    show_result(args.json, {"cluster_id": cluster.id}, news)

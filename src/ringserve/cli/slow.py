@@ -5,10 +5,7 @@ import argparse
 from ringserve.cli import options
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import show_result
-from ringserve.errors import RingserveError
 from ringserve.protocol.operator import Done, Slow
-
-MAX_FACTOR = 1_000_000
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -22,8 +19,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    if not 0 < args.factor <= MAX_FACTOR:
-        raise RingserveError(f"--factor must be above 0 and at most {MAX_FACTOR:,}")
     note = Client(args.cluster).call(Slow(args.ring, args.stage, args.factor), Done).note
     speed = "at its own speed" if args.factor == 1 else f"{args.factor:g} times slower"
     show_result(

@@ -20,14 +20,10 @@ class OutcomeReporter:
     def __init__(self, identity: Identity) -> None:
         self._line = LedgerLine(identity, self._talk)
         self._waiting: deque[Outcome] = deque()
-        self.dropped = 0
-        """Outcomes that found no room while the ledger was away."""
 
     def add(self, outcome: Outcome) -> None:
         if len(self._waiting) < MAX_WAITING:
             self._waiting.append(outcome)
-        else:
-            self.dropped += 1
 
     async def run(self) -> None:
         await self._line.run()
