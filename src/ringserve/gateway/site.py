@@ -47,7 +47,7 @@ class _Client:
     arrival: Arrival
     heading: Heading | None = None
     events: Events | None = None
-    backlog: list[str] = field(default_factory=list)
+    backlog: bytearray = field(default_factory=bytearray)
     """Text for a client that is not reading. As text, it is a thirtieth of its events' size."""
     tokens: int = 0
 
@@ -140,11 +140,11 @@ class Site:
         client = self._clients[instruction.client]
         connection, text, finish = client.connection, instruction.text, instruction.finish
         if connection.blocked and not finish:
-            client.backlog.append(text)
+            client.backlog += text.encode()
             client.tokens = instruction.tokens
             return
         if client.backlog:
-            text = "".join(client.backlog) + text
+            text = client.backlog.decode() + text
             client.backlog.clear()
         if client.events and not finish:
             connection.stream(client.events.text(text, instruction.tokens, 0))
