@@ -3,6 +3,7 @@ from collections import Counter
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from ringserve.protocol.usage import Outcome
 from ringserve.usage.accounting import Request, by_stage
 from tests.usage.model import RINGS, expected, histories
 
@@ -45,3 +46,14 @@ def test_a_replay_that_gets_further_takes_the_credit_from_another_split():
     assert [counts["east", index, "repeated_rows"] for index in range(4)] == [1, 1, 0, 0]
     assert [counts["west", index, "rows"] for index in range(3)] == [5, 5, 5]
     assert [counts["west", index, "repeated_rows"] for index in range(3)] == [6, 6, 6]
+
+
+def test_only_an_ending_with_no_key_shows_when_a_request_began():
+    first = Outcome(b"r", 1, "", 5, "failed")
+    resend = Outcome(b"r", 1, "", 9, "completed", keyed=True)
+    for endings in [], [resend], [resend, resend], [first, resend], [resend, first]:
+        request = Request(0, 9, 9)
+        for ending in endings:
+            request.learn_outcome(ending, ending.began)
+        assert request.dated == (first in endings)
+        assert not endings or request.outcome.result == "completed"

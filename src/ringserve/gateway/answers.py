@@ -337,7 +337,7 @@ class Answers:
             counts = len(draft.prompt.tokens), draft.cached_tokens, len(draft.tokens)
             who = request.id, draft.generation.number, arrival.tenant, arrival.unix_time
             name = str(request.completion_id(draft.generation.number)) if draft.flowing else ""
-            self._out.append(Outcome(*who, result, *counts, name))
+            self._out.append(Outcome(*who, result, *counts, name, bool(arrival.key)))
 
 
 def _key_reused() -> ApiError:

@@ -102,6 +102,8 @@ class Outcome(Struct, frozen=True, array_like=True):
     cached_tokens: Count = 0
     completion_tokens: Count = 0
     completion_id: str = ""
+    keyed: bool = False
+    """It came with an `Idempotency-Key`, so the request may have begun earlier."""
 
 
 class Outcomes(Struct, frozen=True, tag=True):

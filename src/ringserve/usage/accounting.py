@@ -18,6 +18,7 @@ from collections.abc import Iterable, Iterator
 from typing import get_args
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from ringserve.protocol.usage import Outcome, Result
 
@@ -101,7 +102,13 @@ class Request(Struct, array_like=True, gc=False):
     def learn_outcome(self, outcome: Outcome, began: float) -> None:
         """A request that was sent again counts once, with the best of its endings."""
         self.first, self.latest = min(self.first, began), max(self.latest, began)
-        self.outcome = max(self.outcome or outcome, outcome, key=_rank)
+        known = self.outcome or outcome
+        self.outcome = replace(max(known, outcome, key=_rank), keyed=known.keyed and outcome.keyed)
+
+    @property
+    def dated(self) -> bool:
+        """Whether `first` is sure. A resend looks new if all word of its original is lost."""
+        return self.outcome is not None and not self.outcome.keyed
 
     def counts(self) -> Counts:
         counts: Counts = defaultdict(int)

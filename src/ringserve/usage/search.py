@@ -224,7 +224,7 @@ class Search:
 
     def _read_gaps(self) -> None:
         since, until = self._since, self._until
-        if self._query.request and self._requests:
+        if self._query.request and any(request.dated for _, _, request in self._requests):
             since = min(request.first for _, _, request in self._requests)
         found: dict[tuple[str, str], float] = {}
         for host, cause, oldest, newest, noticed in self._db.execute(
