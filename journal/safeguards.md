@@ -23,10 +23,10 @@ so no seed can be named as a safeguard's test. We did not run the removals again
 
 ## Decision
 
-`tests/safeguards/table` lists 250 removals, each with exact text, its replacement and one test.
+`tests/safeguards/table` lists 254 removals, each with exact text, its replacement and one test.
 The runner changes a temporary copy of the package. A removal is caught only if its test passes on
-the unchanged copy and fails an assertion on the changed one. All 250 are caught: 71 by tests that
-were already there, and 179 by tests written for this. Most of those drive one core with the test as
+the unchanged copy and fails an assertion on the changed one. All 254 are caught: 71 by tests that
+were already there, and 183 by tests written for this. Most of those drive one core with the test as
 all its neighbours, so no other layer can step in. The agent's core and the head's cache had no such
 tests before.
 
@@ -61,9 +61,14 @@ No safeguard was wrong. The first full run had seven misses, all in the tests:
 - **Five failed for another reason**: four by an `IndexError` or `KeyError`, and one in its fixture.
   Counting those would also count a typing mistake in the table as a catch.
 
+Nor did reading for the list find a safeguard that was missing, though two were: a gateway forgot its
+tombstones when it restarted, and a machine that took over a host's name counted as silencing the one
+before it. Both were found and fixed separately, and then listed. Removal only tests what is there.
+
 ## Limits
 
 - The list was made by reading the code. A new safeguard is held only once someone adds it.
 - Syncs and the boot clock are checked by their calls and settings, not by a power loss or a suspend.
+- The gateway's write of its tombstones to disk is not listed. Only a fault test covers it.
 - Orders that have no text to remove are not listed, such as the ledger's reply coming from the
   transaction that booked the report.

@@ -1,10 +1,13 @@
 """The gateway's checks that no other test of its core depends on."""
 
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
+from ringserve.gateway.core import Gateway
 from ringserve.gateway.instructions import LoadTokenizer
-from ringserve.protocol.control import Assignment, Bind, Bound
+from ringserve.protocol.control import Assignment, Bind, Bound, Join
 from ringserve.protocol.fence import Refused, Tombstones
 from ringserve.protocol.sessions import Ended
 from tests.gateway.rig import DRAINING, LIMITS, SERVING, Rig, load, ring_id
@@ -115,5 +118,16 @@ def test_no_assignment_revives_a_retired_ring(rig):
     rig.hear(Refused(ring_id(1, "a"), retired=True))
     rig.assign(load(1, a=SERVING))
     rig.report(1, "a")
+    rig.ask()
+    assert not rig.opens
+
+
+def test_a_restarted_gateway_obeys_and_passes_on_the_tombstones_on_its_disk():
+    remembered = Assignment(1, 0, 1, (), Tombstones(((1, 1),)), {})
+    rig = Rig()
+    rig.core = Gateway(rig.now, Random(0), remembered)
+    rig.call("loader_linked", "here")
+    assert rig.sent[Join][-1].known == remembered
+    rig.assign(load(1, a=SERVING))
     rig.ask()
     assert not rig.opens

@@ -10,6 +10,8 @@ from ringserve.loader.core import QUIET_S, Commit, Loader, Send
 from ringserve.loader.fleet import Node
 from ringserve.loader.journal import Journal
 from ringserve.loader.merge import LARGEST, MARGIN, merge
+from ringserve.loader.records import Entry, NodeJoined
+from ringserve.loader.retirement import witnesses
 from ringserve.loader.state import State
 from ringserve.plan.schema import Limits
 from ringserve.protocol.control import RingState
@@ -180,3 +182,15 @@ def test_a_complete_load_retires_even_the_generations_that_the_journal_never_kne
     world.lose_journal()
     generation = world.load(plan("a")).generation
     assert world["g1"].known.tombstones.generations == ((1, generation - 1),)
+
+
+def test_a_host_whose_name_has_moved_is_no_witness(world):
+    state = world.replayed()
+    state.apply(Entry(state.sequence + 1, UNIX_TIME, NodeJoined("agent", "h1", "elsewhere:1")))
+    assert witnesses(state.live[1].rings["east"]) == ["h2"]
+
+
+def test_a_load_waits_for_word_if_only_a_new_machine_has_the_fence():
+    world, waiting = cut_off_during_a_reload("g2", "h1", "h2")
+    world["h1"].port, world["h1"].up = 2, True
+    assert world.answer(waiting, within_s=40) is None
