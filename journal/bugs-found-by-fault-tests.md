@@ -13,8 +13,8 @@ found lay in liveness, in resources, and in what is claimed after a disk is lost
 |---|---|---|---|
 | A stage that stalled for 5 s and recovered kept its ring down for 30 s, and was then restarted. | The checker's rule "healthy stage disturbed", in a test about something else. That test had passed once, and failed when its SIGSTOP happened to land in mid-batch. | A deadlock of two safeguards. The agent withheld laps while the batch was overdue, so the lease lapsed. The stage finished, held its output for want of a lease, and so stayed overdue. | `test_a_stage_that_stalls_in_mid_batch_for_longer_than_a_lease_just_carries_on` |
 | `usage --request` gave 0 rows for an answered request, and called that complete. | A 7-minute drill, once it asked for usage in the midst of faults and not only at the end. | The loader came back with a disk from before a generation that had since been unloaded. The ledger noticed its loss, but marked only the generations that it knew, which left out the one that it had forgotten. | `test_a_ledger_that_missed_a_whole_generation_does_not_call_its_zero_complete` |
-| After the same loss, a resend made `usage --request` call 12 of 204 rows complete. | A 10-minute drill, after the fix above. | The query skipped losses from before the request began, and took the resend for its beginning. | `test_a_resend_does_not_hide_that_the_ledger_forgot_the_first_attempt` |
-| Twenty clients that never read grew a gateway by 47 MB: about 80 bytes for each 7-byte token. | The memory limit of its test, which earlier runs had passed. | Text that is held back for a blocked connection. | `test_clients_that_never_read_hold_nothing_up` |
+| After the same loss, a resend made `usage --request` call 12 of 204 rows complete. | A 10-minute drill, after the fix above. | The query skipped losses from before the request began, and took the resend for its beginning. Fixed: only an ending with no key dates a request. | `test_a_resend_does_not_hide_that_the_ledger_forgot_the_first_attempt` |
+| Twenty clients that never read grew a gateway by 47 MB: about 80 bytes for each 7-byte token. | The memory limit of its test, which earlier runs had passed. | Text that is held back for a blocked connection was one string a token. Fixed: it is one byte array. | `test_clients_that_never_read_hold_nothing_up` |
 | Under overload, the slow stage's host grew from 70 to 185 MB in two minutes. | The two-minute overload test, after a change of schedule. It had passed before. | Batches piled up in shared memory before the slow stage, about 2 MB a second. It reproduced at that commit, and went with the next changes to the schedule, one of which counts prompts in flight. | `test_two_minutes_at_three_times_what_a_slow_stage_allows` |
 | After `unload`, agents kept a ring's shared memory mapped. | Reading `/proc/PID/maps` after the unload. | The variable of the loop that trims memory kept the last ring's alive. | `test_a_killed_agent_leaves_no_orphan_and_doubles_no_stage` |
 | A 30,000-token prompt held another tenant's 20-token prompts for 9.9 s. Now 0.9 s. | A recorded figure that stood out. The test passed, since it asked only that they be answered. It now checks the order. | Tenants took turns by prompt, not by rows. | `test_a_flood_and_a_huge_prompt_starve_no_other_tenant` |
