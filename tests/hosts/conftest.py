@@ -1,0 +1,86 @@
+"""A cluster with a network namespace for each node, set up with the deployment guide's commands."""
+
+import os
+from contextlib import closing, contextmanager
+
+import psutil
+import pytest
+
+pytest.register_assert_rewrite("tests.faults.scenario")
+
+from ringserve.proof.history import Fault, now  # noqa: E402
+from ringserve.proof.local import RINGSERVE, LocalCluster, Node, wait_for  # noqa: E402
+from tests.hosts.network import Network  # noqa: E402
+
+PORTS = {"loader": 7400, "agent": 7401, "gateway": 8000}
+SMALL_DISK = 'mount -t tmpfs -o size=64m tmpfs "$0" && exec "$@"'
+
+
+class Machines(LocalCluster):
+    def __init__(self, root, network):
+        super().__init__(root)
+        self.network = network
+        self.loaders = ["l1"]
+        self.store = []
+        """The loaders' option for PostgreSQL."""
+        self.small_disks = set()
+
+    def up(self, plan, *gateway_options):
+        addresses = ",".join(self._address("loader", name) for name in self.loaders)
+        self.run("init", "--loaders", addresses, "--state-dir", self.root / "l1", *self.store)
+        for name in self.loaders:
+            self._start("loader", name, *self.store)
+        hosts = sorted({host for ring in plan.rings for host in ring.hosts})
+        for name in hosts:
+            self._start("agent", name)
+        for name in ("gw1", "gw2"):
+            self.gateways.append(f"http://{self._start('gateway', name, *gateway_options).address}")
+        wait_for(lambda: self._joined() == len(hosts) + 2, "every node to join")
+        self.load(plan)
+
+    def _joined(self):
+        return self.run("status", "--json", check=False).stdout.count('"connected": true')
+
+    def _address(self, role, name):
+        return f"{self.network.address(name)}:{PORTS[role]}"
+
+    def _start(self, role, name, *options):
+        address, state_dir = self._address(role, name), self.root / name
+        state_dir.mkdir(mode=0o700, exist_ok=True)
+        argv = [*RINGSERVE, role, "--cluster", self.folder, "--name", name, "--listen", address]
+        argv += ["--state-dir", state_dir, *options]
+        if name in self.small_disks:
+            argv = ["unshare", "--mount", "sh", "-c", SMALL_DISK, state_dir, *argv]
+        with self.network.on(name), (self.root / f"{name}.log").open("ab") as log:
+            process = psutil.Process(self.spawn(argv, log).pid)
+        self.nodes.append(node := Node(role, name, address, state_dir, argv, process))
+        return node
+
+    @contextmanager
+    def cut(self, name, **directions):
+        node = self.node(name)
+        node.faults["cut"] = now()
+        with self.network.cut(name, **directions):
+            yield
+        self._healed(node, "cut")
+
+    @contextmanager
+    def full_disk(self, name):
+        """For a node in `small_disks`."""
+        node, at = self.node(name), now()
+        filler = f"/proc/{node.process.pid}/root{node.state_dir}/filler"
+        with open(filler, "ab", buffering=0) as file, pytest.raises(OSError, match="No space"):
+            for _ in range(128):
+                file.write(bytes(1 << 20))
+        yield
+        os.unlink(filler)
+        self.history.append(Fault(at, now(), "full-disk", node.role, name))
+
+
+@pytest.fixture
+def machines(tmp_path_factory):
+    with closing(Network()) as network:
+        machines = Machines(tmp_path_factory.mktemp("m"), network)
+        yield machines
+        print(machines.logs())
+        assert not machines.down(), "processes outlived their cluster"
