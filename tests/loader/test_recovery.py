@@ -8,12 +8,14 @@ import pytest
 from ringserve.loader.core import SNAPSHOT_ENTRIES
 from ringserve.loader.state import KEPT_PLANS, State
 from ringserve.protocol.operator import (
+    Drain,
     GetHistory,
     GetLoad,
     Promote,
     Save,
     Saved,
     Settled,
+    Undrain,
     Unload,
     Unloaded,
     Wait,
@@ -214,3 +216,30 @@ def test_unload_on_an_old_journal_names_a_host_that_may_know_better(world):
     world["h4"].up = True
     assert world.ask(Unload(2)) == Unloaded(2)
     assert world["h4"].running() == {}
+
+
+def drained(world):
+    return {ring.ring for ring in world.status().rings if ring.drained}
+
+
+@pytest.mark.parametrize("witness", ["h1", "g1"])
+def test_an_old_journal_neither_revives_a_drain_nor_drops_one(world, witness):
+    world.ask(Drain(("h1",)))
+    old = list(world.disk)
+    world.ask(Undrain(("h1",)))
+    world.ask(Drain(("h3",)))
+    world.run(1)
+    world["g1" if witness == "h1" else "h1"].known = None
+    world.disk = old
+    world.restart()
+    assert drained(world) == {"west"}
+
+
+def test_a_drain_that_a_returning_node_remembers_yields_to_a_later_undrain(world):
+    world.ask(Drain(rings=("east",)))
+    world["g1"].up = False
+    world.lose_journal()
+    world.ask(Undrain(rings=("east",)))
+    world["g1"].up = True
+    world.run(1)
+    assert drained(world) == set()

@@ -4,8 +4,8 @@ import msgspec
 import pytest
 
 from ringserve.protocol.control import RingState
-from ringserve.protocol.operator import Failure, Forget, Settled, Unload, Unloaded, Wait
-from tests.loader.world import World, placement, plan
+from ringserve.protocol.operator import Amend, Failure, Forget, Settled, Unload, Unloaded, Wait
+from tests.loader.world import PIN, World, placement, plan
 
 SIX = {f"r{n}": f"h{2 * n + 1} h{2 * n + 2}" for n in range(6)}
 
@@ -306,3 +306,16 @@ def test_a_held_load_keeps_its_name_and_is_a_problem_when_it_is_all_that_serves(
     assert "no_ring" not in [problem.kind for problem in world.status().problems]
     world.ask(Unload(1))
     assert "no_ring" in [problem.kind for problem in world.status().problems]
+
+
+def test_an_added_ring_starts_once_its_host_has_the_weights():
+    world = World()
+    world.load(plan("a", {"east": "h1", "west": "h2"}, strategy="swap"))
+    world["h3"].bad_models.add("a")
+    world.ask(Amend(plan("a", {"east": "h1", "north": "h2 h3"}, strategy="swap"), PIN))
+    assert "bad bytes" in world.ask(Wait(1)).message
+    world.run(30)
+    assert world.routes() == {(1, "east"), (1, "west")}
+    world["h3"].bad_models.clear()
+    world.run(12)
+    assert world.routes() == {(1, "east"), (1, "north")}

@@ -32,7 +32,8 @@ class Assignments:
         state = self._state
         rings = list(state.rings())
         heads = [ring.ring.head for ring in rings if ring.state.has_stages]
-        return self._assignment(rings, heads, state.tombstones, show_resting=True)
+        assignment = self._assignment(rings, heads, state.tombstones, show_resting=True)
+        return replace(assignment, rest_orders=tuple(state.rest_orders.values()))
 
     def _agent(self, host: str) -> Assignment:
         state = self._state
@@ -47,7 +48,8 @@ class Assignments:
             for (name, index), factor in state.slowdowns.items()
             if any(runs_place(ring, name, index) == host for ring in rings)
         )
-        return replace(assignment, slowdowns=slowdowns)
+        order = state.rest_orders.get(("host", host))
+        return replace(assignment, slowdowns=slowdowns, rest_orders=(order,) if order else ())
 
     def _assignment(
         self, rings: list[LiveRing], hosts: list[str], tombstones: Tombstones, *, show_resting: bool

@@ -133,6 +133,8 @@ class Loader:
         elif isinstance(message, control.Verified):
             if message.question in node.questions.values():
                 node.verdicts[message.question] = message.error
+                if message.error:
+                    node.refused_at[message.question] = now
                 self._news = True
         elif isinstance(message, control.Leave):
             self._journal.write(records.NodeLeft(node.role, node.hello.name))

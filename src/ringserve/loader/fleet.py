@@ -34,6 +34,8 @@ class Node:
     requests: int = 0
     questions: dict[Hashable, int] = field(default_factory=dict)
     verdicts: dict[int, str] = field(default_factory=dict)
+    refused_at: dict[int, float] = field(default_factory=dict)
+    """When each verdict that is an error came, unless the question has been put again."""
 
     def has(self, sequence: int) -> bool:
         """Whether an assignment at least as new as that entry is in force."""

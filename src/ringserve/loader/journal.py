@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from ringserve.loader import records
 from ringserve.loader.records import Entry, Record
 from ringserve.loader.state import LiveRing, State
-from ringserve.protocol.control import RingState
+from ringserve.protocol.control import RestOrder, RingState
 from ringserve.protocol.fence import Tombstones
 
 
@@ -36,6 +36,20 @@ class Journal:
         for generation, names in moved.items():
             self.write(records.RingsMoved(generation, tuple(dict.fromkeys(names)), state))
         self.retire(Tombstones(rings=frozenset(retired)))
+
+    def rest(self, orders: Iterable[RestOrder]) -> None:
+        """Follow the orders that are later than the journal's own."""
+        state, later = self.state, []
+        resting = {"host": set(state.resting_hosts), "ring": set(state.resting_rings)}
+        for order in orders:
+            held = state.rest_orders.get((order.kind, order.name))
+            if held is None or order.at > held.at:
+                later.append(order)
+                names = resting[order.kind]
+                (names.add if order.drained else names.discard)(order.name)
+        if later:
+            hosts, rings = frozenset(resting["host"]), frozenset(resting["ring"])
+            self.write(records.RestingSet(hosts, rings, tuple(later)))
 
     def retire(self, tombstones: Tombstones) -> None:
         if self.state.tombstones.merge(tombstones) != self.state.tombstones:

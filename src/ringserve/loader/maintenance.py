@@ -1,5 +1,8 @@
 """The operator's requests about hosts and places. Like those in `loads`, they can be repeated."""
 
+import math
+from typing import Literal
+
 from ringserve.errors import RingserveError
 from ringserve.loader import records
 from ringserve.loader.assignments import runs_place
@@ -7,7 +10,7 @@ from ringserve.loader.loads import guard, note
 from ringserve.loader.review import Review, listed, placement_s
 from ringserve.plan.schema import Ring
 from ringserve.protocol import operator
-from ringserve.protocol.control import RingState
+from ringserve.protocol.control import RestOrder, RingState
 from ringserve.protocol.operator import Done, HostsChecked, Progress
 
 MAX_SLOWDOWN = 1000
@@ -29,6 +32,19 @@ def _check_names(review: Review, request: operator.Drain | operator.Undrain) -> 
     return " and ".join(named)
 
 
+def _order(review: Review, request: operator.Drain | operator.Undrain) -> None:
+    """Also one that changes nothing here: an absent node may remember an earlier, opposite one."""
+
+    def order(kind: Literal["host", "ring"], name: str) -> RestOrder:
+        held = review.state.rest_orders.get((kind, name))
+        # This loader's clock may be behind the one that dated the last order.
+        at = max(review.journal.unix_time, math.nextafter(held.at, math.inf) if held else 0)
+        return RestOrder(kind, name, isinstance(request, operator.Drain), at)
+
+    hosts = [order("host", name) for name in request.hosts]
+    review.journal.rest(hosts + [order("ring", name) for name in request.rings])
+
+
 def drain(review: Review, request: operator.Drain, link: int, begun: bool) -> Done | Progress:
     state, named = review.state, "" if begun else _check_names(review, request)
     hosts = set(request.hosts)
@@ -48,8 +64,9 @@ def drain(review: Review, request: operator.Drain, link: int, begun: bool) -> Do
                 f"draining {named} would leave no ring to answer; "
                 "add one with `load --amend` first, or pass --force"
             )
-        review.journal.write(records.RestingSet(*resting))
         note(review, request, "drain", None, named)
+    if not begun:
+        _order(review, request)
     in_use = [ring for ring in rings if ring.state >= RingState.SERVING]
     busy = [ring.id.ring for ring in in_use if not review.idle(ring, state.rested_at)]
     if not busy or not state.newest:
@@ -67,9 +84,10 @@ def undrain(review: Review, request: operator.Undrain, begun: bool) -> Done | Pr
     state, named = review.state, "" if begun else _check_names(review, request)
     hosts = state.resting_hosts.difference(request.hosts)
     rings = state.resting_rings.difference(request.rings)
-    if not begun and (hosts, rings) != (state.resting_hosts, state.resting_rings):
-        review.journal.write(records.RestingSet(hosts, rings))
-        note(review, request, "undrain", None, named)
+    if not begun:
+        if (hosts, rings) != (state.resting_hosts, state.resting_rings):
+            note(review, request, "undrain", None, named)
+        _order(review, request)
     still = {
         ring.id.ring
         for ring in state.rings()
@@ -91,7 +109,7 @@ def forget(review: Review, request: operator.Forget) -> Done:
         raise RingserveError(f"{used[0].id} uses host {name}; load a plan without it first")
     review.journal.write(records.NodeLeft(role, name))
     if role == "agent" and name in state.resting_hosts:
-        review.journal.write(records.RestingSet(state.resting_hosts - {name}, state.resting_rings))
+        _order(review, operator.Undrain((name,)))
     note(review, request, "forget", None, f"{role} {name}")
     return Done()
 

@@ -1,8 +1,8 @@
 """Takes what a node remembers into the journal, which may be an old copy or a new one.
 
-Ring states only move forward, revisions only rise, tombstones only grow, and a ring's stages never
-change within a generation. So memories merge in any order, any number of times, and an old memory
-changes nothing. Nothing is stopped for being unknown.
+Ring states only move forward, revisions only rise, tombstones only grow, the later of a drain and
+an undrain holds, and a ring's stages never change within a generation. So memories merge in any
+order, any number of times, and an old memory changes nothing. Nothing is stopped for being unknown.
 """
 
 from msgspec.structs import replace
@@ -49,6 +49,7 @@ def merge(journal: Journal, known: Assignment, *, term_is_ours: bool) -> None:
         raised = records.NumbersRaised(highest, highest + MARGIN)
         journal.write(raised, after=known.sequence + MARGIN)
     journal.retire(known.tombstones)
+    journal.rest(known.rest_orders)
     for assigned in known.loads:
         if not state.tombstones.covers_generation(assigned.load.generation):
             _merge_load(journal, assigned)

@@ -8,7 +8,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from ringserve.protocol.control import Load, RingState
+from ringserve.protocol.control import Load, RestOrder, RingState
 from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.operator import Event
 
@@ -92,6 +92,8 @@ class RestingSet(Struct, frozen=True, tag=True):
 
     hosts: frozenset[str]
     rings: frozenset[str]
+    orders: tuple[RestOrder, ...] = ()
+    """Those that brought it about."""
 
 
 class Noted(Struct, frozen=True, tag=True):

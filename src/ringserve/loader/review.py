@@ -13,6 +13,8 @@ from ringserve.protocol.control import Verify
 from ringserve.protocol.operator import Progress
 
 NAMES_SHOWN = 5
+VERIFY_AGAIN_S = 10.0
+"""A host that lacked the weights is asked again after this long, since they may have come."""
 
 
 class Review:
@@ -33,7 +35,9 @@ class Review:
         self._before, self._since = self._since if keep_timers else {}, {}
         for agent in self.fleet.agents.values():
             for purpose in [p for p in agent.questions if p not in self._asked]:
-                agent.verdicts.pop(agent.questions.pop(purpose), None)
+                question = agent.questions.pop(purpose)
+                agent.verdicts.pop(question, None)
+                agent.refused_at.pop(question, None)
         self._asked = set()
 
     def waited(self, *key: Hashable) -> float:
@@ -48,12 +52,15 @@ class Review:
         agent = self.fleet.agents.get(host)
         if agent is None:
             return None
-        if purpose not in agent.questions:
+        if first := purpose not in agent.questions:
             self._questions += 1
             agent.questions[purpose] = self._questions
-            question = Verify(self._questions, replace(plan, rings=tuple(rings)), pin)
-            self.messages.append((agent.link, question))
-        return agent.verdicts.get(agent.questions[purpose])
+        question = agent.questions[purpose]
+        if first or self.now - agent.refused_at.get(question, self.now) >= VERIFY_AGAIN_S:
+            agent.refused_at.pop(question, None)
+            message = Verify(question, replace(plan, rings=tuple(rings)), pin)
+            self.messages.append((agent.link, message))
+        return agent.verdicts.get(question)
 
     def routed(self, sequence: int) -> Progress | None:
         """None once the connected gateways route by that entry."""

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from ringserve.loader import records
 from ringserve.loader.records import Entry, NodeRole
 from ringserve.plan.schema import Ring
-from ringserve.protocol.control import Load, RingState
+from ringserve.protocol.control import Load, RestOrder, RingState
 from ringserve.protocol.fence import RingId, Tombstones
 from ringserve.protocol.operator import Event, LoadRow, LoadState
 
@@ -105,6 +105,8 @@ class State(Struct):
     slowdowns: dict[tuple[str, int], float] = {}
     resting_hosts: frozenset[str] = frozenset()
     resting_rings: frozenset[str] = frozenset()
+    rest_orders: dict[tuple[str, str], RestOrder] = {}
+    """The latest for each kind and name."""
     rested_at: int = 0
     """The entry that last changed which rings rest."""
     events: list[Event] = []
@@ -190,6 +192,7 @@ class State(Struct):
             case records.RestingSet():
                 before = [self.rests(ring) for ring in self.rings()]
                 self.resting_hosts, self.resting_rings = record.hosts, record.rings
+                self.rest_orders |= {(order.kind, order.name): order for order in record.orders}
                 if before != [self.rests(ring) for ring in self.rings()]:
                     self.rested_at = self.sequence
             case records.Noted():

@@ -63,6 +63,16 @@ class AssignedLoad(Struct, frozen=True):
     """For a gateway: the rings that are drained for maintenance, and take no new request."""
 
 
+class RestOrder(Struct, frozen=True):
+    """An operator's last drain or undrain of one name. Of two for a name, the later one holds."""
+
+    kind: Literal["host", "ring"]
+    name: str
+    drained: bool
+    at: float
+    """Unix time."""
+
+
 class Assignment(Struct, frozen=True, tag=True):
     term: int
     sequence: int
@@ -75,6 +85,8 @@ class Assignment(Struct, frozen=True, tag=True):
     """Where the agents listen: those of the node's rings, or for a gateway, the heads."""
     slowdowns: tuple[tuple[str, int, float], ...] = ()
     """Ring name, stage index and factor, for an agent's places."""
+    rest_orders: tuple[RestOrder, ...] = ()
+    """Only to be remembered for a loader with an old journal. An agent gets its own host's."""
 
 
 class Join(Struct, frozen=True, tag=True):
