@@ -258,3 +258,19 @@ def test_a_cluster_dies_with_an_owner_that_is_killed(tmp_path):
         member = psutil.Process(int(owner.stdout.readline()))
         owner.kill()
     assert wait_for(lambda: not alive(member), "the member to die")
+
+
+@pytest.mark.parametrize(
+    ("unconfirmed", "broken"), [((), {(5, "rows counted twice")}), (("h1",), set())]
+)
+def test_only_an_unconfirmed_unload_explains_later_rows(honest, unconfirmed, broken):
+    honest["unload"] = replace(honest["unload"], unconfirmed_hosts=unconfirmed)
+    honest["left"] = Exchange(63, 64, "g", BODY, "hung_up", (), 0)
+    honest["last usage"] = report(70, new=(20, 20))
+    assert rules(honest) == broken
+
+
+def test_an_unconfirmed_unload_excuses_no_answer_after_a_complete_load(honest, models):
+    honest["early unload"] = UnloadCommand(8, 9, 1, "", ("h1", "h2"))
+    honest["stale"] = answer(models, 13, 1, "c3")
+    assert (1, "stale answer") in rules(honest)

@@ -2,7 +2,7 @@
 
 from ringserve.proof.check.facts import Facts
 from ringserve.proof.check.verdict import Verdict
-from ringserve.proof.history import Exchange, LoadCommand
+from ringserve.proof.history import Exchange
 
 
 def check(facts: Facts, verdict: Verdict) -> None:
@@ -15,8 +15,8 @@ def check(facts: Facts, verdict: Verdict) -> None:
         for exchange in request:
             generation = exchange.generation
             if generation is not None and first.at > facts.retired_at(generation):
-                command = facts.retirement(generation)
-                if isinstance(command, LoadCommand):
+                command = facts.replacement(generation)
+                if command and first.at > command.ended_at + facts.slack.skew_s:
                     why = f"generation {generation} answered after a newer load was complete"
                     verdict.convict(1, "stale answer", why, command, exchange)
 

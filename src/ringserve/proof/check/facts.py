@@ -11,6 +11,7 @@ from ringserve.proof.history import (
     Fault,
     LoadCommand,
     Processes,
+    Settled,
     UnloadCommand,
 )
 from ringserve.proof.oracle import Oracle
@@ -75,6 +76,23 @@ class Facts:
     def retired_at(self, generation: int) -> float:
         command = self.retirement(generation)
         return command.ended_at + self.slack.skew_s if command else math.inf
+
+    def replacement(self, generation: int) -> LoadCommand | None:
+        """The first newer load to be reported complete, also if an unload came before it."""
+        newer = (load for load in self.loads if load.complete and _retires(load, generation))
+        return min(newer, key=lambda load: load.ended_at, default=None)
+
+    def stopped_at(self, generation: int) -> float:
+        """When it could run no more. An unload's unconfirmed hosts may serve a cut-off gateway."""
+        retired_at = self.retired_at(generation)
+        proofs = [load.ended_at] if (load := self.replacement(generation)) else []
+        proofs += [
+            each.ended_at
+            for each in self.unloads
+            if each.generation == generation and not (each.error or each.unconfirmed_hosts)
+        ]
+        proofs += [each.at for each in self.all(Settled) if each.at > retired_at]
+        return min(proofs, default=math.inf) + self.slack.skew_s
 
     def store_lost(self, start: float, end: float) -> bool:
         """Whether the store's only disk was lost, or replaced by an old copy, within the span."""

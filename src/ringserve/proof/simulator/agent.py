@@ -13,6 +13,7 @@ import numpy as np
 from ringserve.agent import instructions as do
 from ringserve.agent.core import TICK_S, AgentCore
 from ringserve.plan.schema import Plan
+from ringserve.proof.simulator.limits import Machine
 from ringserve.proof.simulator.network import Dialler, End
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.stage import Stage
@@ -67,6 +68,8 @@ class Agent(Process):
         )
         self.every(TICK_S, self._tick)
         self.on_death[self._take_stages_along] = None
+        site.limits.machines.append(watched := Machine(name, machine, lambda: self.core.known))
+        self.on_death[lambda silently: site.limits.machine_gone(watched)] = None
 
     def _take_stages_along(self, silently: bool) -> None:
         for key in list(self.stages):
@@ -217,9 +220,8 @@ class Agent(Process):
 
     def _close_ring(self, ring: RingId) -> None:
         del self.buffers[ring]
-        alone = self.name not in self._site.doubled_hosts(since=self.world.now)
-        if alone and self.core.known and self.core.known.tombstones.covers(ring):
-            self._site.fenced_at.setdefault(ring, self.world.now)
+        if self.core.known and self.core.known.tombstones.covers(ring):
+            self._site.limits.ring_closed(ring, self.name)
         for route in [route for route in self._next_hosts if route.ring == ring]:
             del self._next_hosts[route]
             self._senders.pop(route)[1].stop()

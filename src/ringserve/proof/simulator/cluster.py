@@ -5,6 +5,7 @@ from pathlib import Path
 from ringserve.proof.history import StageProcess
 from ringserve.proof.simulator.agent import Agent, Disk
 from ringserve.proof.simulator.gateway import Gateway
+from ringserve.proof.simulator.limits import Limits
 from ringserve.proof.simulator.loader import Loader, Store
 from ringserve.proof.simulator.network import Network
 from ringserve.proof.simulator.operator import Operator
@@ -22,22 +23,27 @@ class Cluster:
         layer_s = world.random.choice([0.00001, 0.002, 0.01, 0.03])
         self.world = world
         self.site = site = Site(
-            world, Network(world), Usage(world), models, names("l", 1, 2), layer_s
+            world, Network(world), Usage(world), Limits(world), models, names("l", 1, 2), layer_s
         )
         self.store = Store(site)
         self.loaders = {name: Loader(site, name, self.store) for name in site.loaders}
         self.agents = {name: Agent(site, name, name, Disk()) for name in names("h", 2, 4)}
         self.gateways = {name: Gateway(site, name) for name in names("g", 1, 2)}
         self.operator = Operator(site, list(self.agents))
+        self.lost_rings: set[tuple[int, str]] = set()
 
     def status(self) -> Status | None:
         leaders = [loader.core for loader in self.loaders.values() if loader.core]
         return leaders[0].status() if len(leaders) == 1 else None
 
-    def partly_forgotten(self) -> set[int]:
-        """Generations with a ring that no node had heard of, as `status` says, when it was lost."""
-        states = [loader.core.state for loader in self.loaders.values() if loader.core]
-        return {g for state in states for g, live in state.live.items() if state.undescribed(live)}
+    def note_lost_rings(self) -> None:
+        """A loader may lack a ring only if its journal forgot, and no node has told it since."""
+        for state in [loader.core.state for loader in self.loaders.values() if loader.core]:
+            for generation, live in state.live.items():
+                for name in state.undescribed(live):
+                    lost = self.site.limits.may_be_lost(generation, name)
+                    self.world.require(lost, f"the loader dropped ring {name} of {generation}")
+                    self.lost_rings.add((generation, name))
 
     def unsettled(self) -> str:
         """Say what has yet to come to rest, if anything."""
@@ -52,6 +58,9 @@ class Cluster:
             return "nodes have not joined the loader"
         if any(ring.state != "serving" or not ring.healthy for ring in status.rings):
             return f"rings are not serving: {status.rings}"
+        serving = {(ring.generation, ring.ring) for ring in status.rings}
+        if left := [s for s in self.site.stages if (s.generation, s.ring) not in serving]:
+            return f"stages of retired rings are left: {left}"
         shown = {
             StageProcess(row.generation, row.ring, row.index, row.host, row.pid or 0)
             for row in status.stages

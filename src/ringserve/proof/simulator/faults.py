@@ -9,7 +9,6 @@ from ringserve.proof.simulator.agent import Agent, Disk
 from ringserve.proof.simulator.cluster import Cluster
 from ringserve.proof.simulator.gateway import Gateway
 from ringserve.proof.simulator.loader import Loader
-from ringserve.proof.simulator.site import Ghost
 from ringserve.proof.simulator.world import Action, Process
 from ringserve.protocol import operator
 
@@ -162,8 +161,6 @@ class Faults:
             return None
         wake = self._freeze([old, *old.stages.values()])
         old.listed = False
-        self._site.ghosts.append(ghost := Ghost(old.name))
-        old.on_death[lambda silently: setattr(ghost, "gone_at", self._world.now)] = None
         for stage in old.stages.values():
             del self._site.stages[stage.listed]
         self._site.list_processes()
@@ -200,7 +197,8 @@ class Faults:
         for loader in cluster.loaders.values():
             loader.kill()
         lost = self._world.chance(0.5)
-        cluster.store.put_back(cluster.store.recovered() if lost else self._old_journal)
+        disks = [agent.disk.known for agent in cluster.agents.values() if agent.disk.known]
+        cluster.store.put_back(cluster.store.recovered() if lost else self._old_journal, disks)
         self._old_journal = cluster.store.backup()
         return "store", "store", partial(self._start_loaders, *cluster.loaders)
 
@@ -261,6 +259,6 @@ class Faults:
     def _drain(self) -> Injected:
         ask, hosts = self._cluster.operator.ask, (self._agent().name,)
         pause_s = self._random.choice(LENGTHS_S[:-1])
-        undrain = partial(ask, operator.Undrain(hosts))
+        undrain = partial(self._cluster.operator.undrain, hosts)
         ask(operator.Drain(hosts), lambda answer: self._world.after(pause_s, undrain))
         return None

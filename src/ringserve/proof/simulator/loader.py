@@ -10,12 +10,12 @@ import msgspec
 
 from ringserve.loader import core
 from ringserve.loader.election import POLL_S, Lead, Standby
-from ringserve.loader.records import Entry, JournalLost, NodeJoined
+from ringserve.loader.records import Entry, JournalLost
 from ringserve.loader.state import State
 from ringserve.proof.simulator.network import End
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import Process
-from ringserve.protocol.control import Assignment, Bind, Bound
+from ringserve.protocol.control import Assignment, Bind, Bound, Join
 from ringserve.protocol.handshake import Hello
 
 EPOCH_S = 1.8e9
@@ -47,14 +47,10 @@ class Store(Process):
         entry = Entry(1, EPOCH_S + self.world.now, JournalLost())
         return Journal(entries=(msgspec.msgpack.encode(entry),), sequence=1)
 
-    def put_back(self, journal: Journal) -> None:
-        self.journal, self._site.journaled_hosts = journal, set()
-        for entry in journal.entries:
-            self._note_host(_ENTRY.decode(entry))
-
-    def _note_host(self, entry: Entry) -> None:
-        if isinstance(entry.record, NodeJoined) and self._site.journaled_hosts is not None:
-            self._site.journaled_hosts.add(entry.record.name)
+    def put_back(self, journal: Journal, agents_disks: list[Assignment]) -> None:
+        self.journal = journal
+        records = (_ENTRY.decode(entry).record for entry in journal.entries)
+        self._site.limits.journal_put_back(records, agents_disks)
 
     def commit(self, commit: core.Commit) -> bool:
         journal = self.journal
@@ -65,7 +61,7 @@ class Store(Process):
             self.world.note(f"journal {entry.sequence}: {str(entry.record)[:160]}")
             journal.entries += (msgspec.msgpack.encode(entry),)
             journal.sequence = entry.sequence
-            self._note_host(entry)
+            self._site.limits.journaled(entry.record)
         return True
 
 
@@ -137,6 +133,8 @@ class Loader(Process):
     def _from_node(
         self, leader: core.Loader, link: int, end: End, message: core.FromNode | Bind
     ) -> None:
+        if isinstance(message, Join):
+            self._site.limits.node_joined(message.known)
         if not isinstance(message, Bind):
             leader.node_said(self.clock, link, message)
             return

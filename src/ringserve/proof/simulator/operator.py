@@ -127,12 +127,20 @@ class Operator(Process):
         def ended(answer: say.Answer) -> None:
             hosts = answer.unconfirmed_hosts if isinstance(answer, say.Unloaded) else ()
             error = answer.message if isinstance(answer, say.Failure) else ""
-            forgotten = self._site.forgotten_hosts()
-            world.reached["unload with a host that a lost journal never knew"] += bool(forgotten)
-            hosts += forgotten + self._site.doubled_hosts(since=began_at)
+            running = (stage.host for stage in self._site.stages)
+            hosts += tuple(self._site.limits.unnameable(generation, began_at, running))
             world.history.append(UnloadCommand(began_at, world.now, generation, error, hosts))
 
         self.ask(say.Unload(generation), ended)
+
+    def undrain(self, hosts: tuple[str, ...]) -> None:
+        """A loader whose journal was lost refuses until it has heard of the host."""
+
+        def ended(answer: say.Answer) -> None:
+            if isinstance(answer, say.Failure):
+                self.after(1, lambda: self.undrain(hosts))
+
+        self.ask(say.Undrain(hosts), ended)
 
     def amend(self) -> None:
         """Swap the newest load's last ring for a new one, and change its cache's size."""

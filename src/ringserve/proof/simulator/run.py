@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.stand_in import write_model
 from ringserve.proof.check import check
-from ringserve.proof.history import Event, Exchange, LoadCommand, Settled
+from ringserve.proof.history import Event, Exchange, LoadCommand, Processes, Settled
 from ringserve.proof.mix import Mix
 from ringserve.proof.oracle import Oracle
 from ringserve.proof.simulator.clients import Clients
@@ -69,15 +69,22 @@ def _play(world: World, models: list[Path]) -> list[Event]:
     for gateway in cluster.gateways.values():
         gateway.count_fences()
     world.history.append(cluster.site.usage.report())
-    # The checker knows one whole placement for each generation. An amended one has several, and a
-    # lost journal may take a ring's with it. `unsettled` has compared those with the loader's own.
-    unsure = operator.amended | cluster.partly_forgotten()
-    return [
-        replace(event, rings=())
-        if isinstance(event, LoadCommand) and event.generation in unsure
-        else event
-        for event in world.history
-    ]
+    world.reached["limit: ring lost with the journal"] += len(cluster.lost_rings)
+    return [_placed(cluster, e) if isinstance(e, LoadCommand) else e for e in world.history]
+
+
+def _placed(cluster: Cluster, load: LoadCommand) -> LoadCommand:
+    """The checker knows one placement for a generation. `unsettled` checks those with several."""
+    lost = {name for generation, name in cluster.lost_rings if generation == load.generation}
+    ran = lost and any(
+        stage.generation == load.generation and stage.ring in lost
+        for event in cluster.world.history
+        if isinstance(event, Processes)
+        for stage in event.stages
+    )
+    if ran or load.generation in cluster.operator.amended:
+        return replace(load, rings=())
+    return replace(load, rings=tuple(ring for ring in load.rings if ring.name not in lost))
 
 
 def _settle(cluster: Cluster) -> None:
@@ -87,6 +94,7 @@ def _settle(cluster: Cluster) -> None:
         world.run_for(0.37)  # Out of step with the probes, which hold a buffer for a moment.
     status = cluster.status()
     assert status
+    cluster.note_lost_rings()
     # A rollout that failed part of the way is shown as failed, and its serving rings stay.
     world.history.append(Settled(world.now, tuple({ring.generation for ring in status.rings})))
 
@@ -96,6 +104,13 @@ def _serve_afresh(cluster: Cluster, clients: Clients) -> None:
     world, operator = cluster.world, cluster.operator
     world.run_for(7)  # Commands that operators had put off until later.
     _settle(cluster)
+    status = cluster.status()
+    assert status
+    for host in [node.name for node in status.nodes if node.drained]:
+        world.require(host in cluster.site.limits.lost_undrains, f"{host} is drained again")
+        world.reached["limit: undrain lost with the journal"] += 1
+        operator.undrain((host,))
+        _settle(cluster)
     operator.load(operator.plan())
     _settle(cluster)
     load = next(event for event in reversed(world.history) if isinstance(event, LoadCommand))

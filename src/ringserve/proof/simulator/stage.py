@@ -86,7 +86,8 @@ class Stage(Process):
 
     def _require_unfenced(self, did: str) -> None:
         """One fenced host silences the ring within a lease, as each host's own clock counts it."""
-        late_s = self._site.fenced_for_s(self._id) - self._order.load.plan.lease_s(self._order.ring)
+        fenced_for_s = self._site.limits.fenced_for_s(self._id)
+        late_s = fenced_for_s - self._order.load.plan.lease_s(self._order.ring)
         self.world.reached["stale rows run under a frozen clock"] += late_s > 0
         self.world.require(
             late_s <= self._agent.frozen_s,

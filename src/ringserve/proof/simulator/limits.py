@@ -1,0 +1,108 @@
+"""The stated limits of the promises, each excused only where it applies, and counted.
+
+`docs/guarantees.md` has them all. They are judged from what really happened, and never from a
+loader's own account of it.
+"""
+
+import math
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+from ringserve.loader.records import NodeJoined, Record, RestingSet
+from ringserve.proof.simulator.world import World
+from ringserve.protocol.control import Assignment, RestOrder
+from ringserve.protocol.fence import RingId
+
+
+@dataclass
+class Machine:
+    host: str
+    address: str
+    known: Callable[[], Assignment | None]
+    gone_at: float = math.inf
+
+
+class Limits:
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self.machines: list[Machine] = []
+        """One for each start of an agent."""
+        self.lost_undrains: set[str] = set()
+        self._journal_forgot = False
+        self._joined: dict[str, tuple[str, float]] = {}
+        """The hosts in the present journal: the address of each, and since when."""
+        self._rest_orders: dict[str, RestOrder] = {}
+        """Each host's latest, in any journal."""
+        self._described: set[tuple[int, str]] = set()
+        """The rings that nodes have told the present journal of."""
+        self._closed_by: dict[RingId, set[str]] = {}
+        self._fenced_at: dict[RingId, float] = {}
+
+    def journaled(self, record: Record) -> None:
+        if isinstance(record, NodeJoined):
+            self._joined[record.name] = record.address, self._world.now
+        for order in record.orders if isinstance(record, RestingSet) else ():
+            if order.at >= self._rest_orders.get(order.name, order).at:
+                self._rest_orders[order.name] = order
+
+    def node_joined(self, known: Assignment | None) -> None:
+        for assigned in known.loads if known else ():
+            self._described.update((assigned.load.generation, name) for name in assigned.states)
+
+    def journal_put_back(self, records: Iterable[Record], disks: Iterable[Assignment]) -> None:
+        self._journal_forgot, self._joined, self._described = True, {}, set()
+        kept = {order for known in disks for order in known.rest_orders}
+        for record in records:
+            self.journaled(record)
+            kept.update(record.orders if isinstance(record, RestingSet) else ())
+        for host, order in self._rest_orders.items():
+            if not order.drained and order not in kept:
+                self.lost_undrains.add(host)
+
+    def may_be_lost(self, generation: int, ring: str) -> bool:
+        return self._journal_forgot and (generation, ring) not in self._described
+
+    def unnameable(self, generation: int, began_at: float, running: Iterable[str]) -> list[str]:
+        """The hosts that an unload could not know it had to name. `running` have stages."""
+        unknown = sorted(set(running) - self._joined.keys())
+        machines = [each for each in self.machines if each.gone_at >= began_at]
+        doubled = []
+        for machine in machines:
+            address, since = self._joined.get(machine.host, ("", math.inf))
+            known = machine.known()
+            if (
+                any(m.host == machine.host and m.address != machine.address for m in machines)
+                and (address != machine.address or since > began_at)
+                and known
+                and not known.tombstones.covers_generation(generation)
+            ):
+                doubled.append(machine.host)
+        self._world.reached["limit: unload with a host that the journal never knew"] += bool(
+            unknown
+        )
+        self._world.reached["limit: unload with two machines of one name"] += bool(doubled)
+        return unknown + doubled
+
+    def ring_closed(self, ring: RingId, host: str) -> None:
+        """An agent has stopped its stages, because it knows that the ring is retired."""
+        if ring not in self._fenced_at:
+            self._closed_by.setdefault(ring, set()).add(host)
+            self._fence()
+            self._world.reached["limit: fence on one of two machines"] += ring in self._closed_by
+
+    def machine_gone(self, machine: Machine) -> None:
+        machine.gone_at = self._world.now
+        self._fence()
+
+    def _fence(self) -> None:
+        """A host is fenced once all the machines that run under its name are."""
+        alive = [(each.host, each.known()) for each in self.machines if each.gone_at == math.inf]
+        for ring, hosts in list(self._closed_by.items()):
+            aware = {host for host, known in alive if known and known.tombstones.covers(ring)}
+            unaware = {host for host, known in alive if known and not known.tombstones.covers(ring)}
+            if (hosts & aware) - unaware:
+                self._fenced_at[ring] = self._world.now
+                del self._closed_by[ring]
+
+    def fenced_for_s(self, ring: RingId) -> float:
+        return self._world.now - self._fenced_at.get(ring, math.inf)
