@@ -1,0 +1,103 @@
+# Independent checks
+
+The project's tests and its history checker share their authors' assumptions. So a model that wrote
+none of the system checked it from the documents alone. This is a model-run check, not a human audit.
+
+## Method
+
+The check has its own recorder and judge, kept outside the repository, which import nothing from
+ringserve:
+
+- A stand-in written from its definition. It matches the 8 test vectors, and was compared with
+  `ringserve reference` on edge cases. The check also writes the weights files itself.
+- An HTTP and SSE client, beside the stock `openai` client.
+- The process list from `/proc`, about every 100 ms, with `nodes.json` and the commands' `--json`.
+
+Traffic was uneven: three tenants at 6:2:1, log-normal lengths, some prompts of thousands of tokens,
+up to five turns, streamed and whole answers, stop strings that span tokens, `min_tokens`, seeds
+beyond 64 bits, keys raced through gateways, resends by key and by id, and 10% hang-ups.
+
+A random run draws its plans (one stage, one host, a host visited twice, 1-layer stages, tiny caches).
+Two operators then load, hold, promote, abort, roll back, drain, slow and unload at once, while up to
+three nodes are killed, paused, wiped or given an old state folder. Directed cases cover the rest.
+
+## The promises, and how each was judged
+
+| Promise | Judged by |
+|---|---|
+| 1. An answer equals the reference, and a cut one is a prefix of it | Every stand-in text, finish reason and token count recomputed |
+| One generation an answer, named in the header and every chunk | Every response |
+| Any split, cache hit or failover | Random splits; 61 layers in 1, 2, 7, 12 and 30 stages; SmolLM2 through two agents' deaths, against `ringserve reference` |
+| Weights are pinned by content | A host with other, cut or missing bytes, under both strategies; a file overwritten with its time kept |
+| No older generation after a complete `load` | Every request's send time, also with gateways and rings frozen across the load, and a machine replaced under its name |
+| An old cache never meets new weights | No cached tokens after a reload across a frozen host |
+| 2. A woken host runs no waiting batch | Its usage stays at 0, with the host, the agent alone or the stage alone frozen |
+| A retired stage dies on a peer's word | The process list, with the loader dead |
+| 3. No command before the journal | A loader whose writes fail starts no stage |
+| No generation twice | Six loads at once; old, lost and recovered journals; unloads of unknown numbers up to 2^53 |
+| Processes converge, and none is doubled | The process list against the plan and `status`, also after `up` was killed in mid-swap |
+| A crashing load fails by name | A stage killed at every start |
+| `unload` always succeeds, and names silent hosts | Repeated, with every host and the loader down |
+| A node with an old or empty disk catches up | Old, wiped, truncated and zeroed state folders |
+| Serving needs no loader or store | The loader frozen for 30 s; PostgreSQL frozen and killed under two loaders |
+| 4. Every request ends, and errors have OpenAI's shape and `Retry-After` | Every request; all nodes frozen for 70 s; clients that read nothing for up to 85 s |
+| A cut stream never looks whole | The stock client, while the ring, the generation, the gateway or `up` ends |
+| A resend gets the same answer and id, or a refusal | Every key and id; 422 for six changed fields; an unseeded SmolLM2 answer |
+| Overload is refused, `/live` holds, and `/health` fails with the last ring | 150 clients on a stage 5 times slower; a killed and a frozen host |
+| Work stops for clients that left | Row counts stand still after a burst of 200 requests that hang up |
+| 5. Each row counts once | Each request's rows between the promised bounds, and exact where no fault ran; each layer's total; every layer of a sample |
+| Counts survive deaths, and a short report says so | A lost ledger or disk must give `complete: false`; deaths alone must not |
+| The interface's names, shapes, exit statuses and clean `--json` | Every command run; 12 bad plans; about 100 request variants |
+| The manual: HTTP limits, key files, metrics' names, canaries, amendments, drains, rollback, rotation, tenants' separate caches, no prompt or key in a log | Directed cases |
+| The README's and the manual's commands, links, options and test names | A fresh clone: 26 commands, `scripts/start` and `scripts/chat`; the deployment guide's nodes on loopback |
+| Memory and descriptors level off | 30 reloads in a minute: at most 7 MiB and 3 descriptors more at the 30th than at the 10th |
+
+## What was run
+
+All of it ran on one busy 32-core machine, at load averages of about 25 to 100. The counts are of runs
+that finished.
+
+| | First, `cff016c` to `4de50e8` | Second, `ab0ce8d` | Third, `d250c67` |
+|---|---|---|---|
+| Runs (random ones) | 32 (5) | 33 (4) | 7 (4) |
+| Requests | 18,250 | 13,689 | 7,604 |
+| Complete answers checked | 12,840 | 10,609 | 5,700 |
+| Requests whose rows were checked | 11,757 | 9,682 | 5,290 |
+| Loads, unloads | 144, 23 | 140, 18 | 47, 9 |
+| Nodes killed, nodes paused | 132, 76 | 109, 60 | 53, 34 |
+| Stages killed or paused, in random runs and storms | 81 | 85 | 11 |
+| Wiped or old disks | 46 | 32 | 30 |
+| Wrong answers, doubled stages, rows out of bounds | 0 | 0 | 0 |
+| Runs with an answer from a retired generation | 2 (finding 1) | 0, outside the stated limit | 0 |
+
+## Findings
+
+| | Finding | State at `d250c67` |
+|---|---|---|
+| 1 | **A retired generation answered again, after one old disk.** Generation 1's host was down while generation 2 completed on another. That one was then paused, the gateway restarted, and the loader came back with an old folder. The gateway had kept nothing on disk, so generation 1 was placed again and answered, and `status` listed no problem. | Fixed and checked again: gateways store their tombstones. A limit remains, now in the guarantees: with an old journal, while every node that heard of the load is out of reach or has an old disk too, the older generation answers. The check does see that. |
+| 2 | The manual said that a request waits at most `queue_s`. Admitted ones got their 429 after twice that: 19.9 s by default. | The manual now says twice. The wait is unchanged. |
+| 3 | A canary under another model name was listed, but 10 of 16 requests for it waited 10 s for a 503. With the older generation unloaded, requests outside a canary's share got 503 while `status` listed no problem. | Such a canary is refused, and `status` names the outage. Checked again. Requests outside the share still get 503 until `promote`. |
+| 4 | `usage --by request` showed a hash in place of the id for requests whose gateway was killed, which no page said. | Documented. |
+| 5 | `"logprobs": 0` was ignored. With a cache smaller than the context, a request that could never fit got a 200 and failed midway, and `/v1/models` overstated the context. | Fixed and checked again. |
+| 6 | A load whose only ring is drained waits for its whole deadline before it fails. | Left as it is. |
+| 7 | A killed agent's stage sometimes printed a traceback into the JSON log. | Fixed, and not seen since. |
+| 8 | The README had a placeholder for its figures, and linked to a performance page that did not exist yet. | Open. |
+| 9 | After an amendment that failed and then a new load, `rollback` loads the failed amendment, not the rings that had served. It fails, and the current load serves on. | Open. |
+| 10 | `slow --factor` had two limits that disagreed. | Fixed. |
+| 11 | With the new generation unloaded while the old one drains, `status` says that no ring "has started to serve yet". | Open. |
+
+## The check's own mistakes
+
+- It first convicted the hashed ids of finding 4 as missing rows. The rows were there.
+- Its first test of a woken host could not tell a waiting batch from the one under way. It now freezes
+  an idle host, and requires 0 rows.
+- It expected a gateway with no model folder to fail a load, but the stand-in's tokenizer needs no file.
+- It expected `"max_tokens": 8.0` to be accepted, and `forget` of an unknown node to fail. No document
+  promises either, so both expectations were dropped.
+
+## Not covered
+
+Separate machines, network cuts, power loss, skewed or frozen clocks, HTTPS, systemd and HAProxy; forged
+messages between nodes; `scripts/test`; speed, large fleets and a long soak. A doubled stage that lived
+under 100 ms could be missed. Where a request was retried and had cached tokens, its rows are checked
+only between bounds.
