@@ -143,6 +143,24 @@ def test_rollback_finds_the_last_load_that_was_complete(world):
     assert previous() == "b"
 
 
+def test_rollback_leaves_out_an_amendment_that_never_completed(world):
+    served = plan("a", {"east": "h1 h2", "north": "h3"})
+    world.ask(op.Amend(served, PIN))
+    assert world.ask(op.Wait(1)) == op.Settled(1)
+    world.ask(op.Amend(plan("a", {"south": "mistyped"}), PIN))
+    assert "no agent has joined" in world.ask(op.Wait(1)).message
+    world.load(plan("b"))
+    assert world.ask(op.GetLoad("previous")).load.plan == served
+
+
+def test_status_says_when_only_draining_rings_are_left(world):
+    world["g1"].busy = True
+    world.save(plan("b"))
+    world.run(2)
+    world.ask(op.Unload(2))
+    assert "the last ones are draining" in world.status().problems[0].text
+
+
 def test_a_drained_host_rests_only_the_rings_that_use_it(world):
     world["g1"].busy = True
     draining = world.begin(op.Drain(hosts=("h2",)))

@@ -271,7 +271,10 @@ def _unloaded(review: Review, generation: int) -> Unloaded | Progress:
 
 
 def fetch(state: State, request: operator.GetLoad) -> operator.Fetched:
-    loads = {generation: kept.load for generation, kept in (state.recent | state.live).items()}
+    loads = {
+        generation: replace(kept.load, plan=kept.completed_plan or kept.load.plan)
+        for generation, kept in (state.recent | state.live).items()
+    }
     if request.which == "newest":
         return operator.Fetched(state.newest.load if state.newest else None)
     if request.which != "previous":

@@ -288,7 +288,7 @@ class _Rollout:
         stopping = [host for host in self._hosts_with_leftovers() if host in self.fleet.agents]
         if stopping and self.review.waited(generation, "stop") < STOP_S:
             self.waits.append(f"waiting for {listed('host', stopping)} to stop the old stages")
-        elif not self.live.complete:
+        elif self.live.completed_plan != self.live.load.plan:
             self.journal.write(records.LoadCompleted(generation))
 
     def _await_health(self, awaited: list[LiveRing]) -> None:

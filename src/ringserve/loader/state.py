@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from ringserve.loader import records
 from ringserve.loader.records import Entry, NodeRole
-from ringserve.plan.schema import Ring
+from ringserve.plan.schema import Plan, Ring
 from ringserve.protocol.control import Load, RestOrder, RingState
 from ringserve.protocol.fence import RingId, Tombstones
 from ringserve.protocol.operator import Event, LoadRow, LoadState
@@ -44,6 +44,8 @@ class LiveLoad(Struct):
     complete: bool = False
     failed: bool = False
     outcome: str = ""
+    completed_plan: Plan | None = None
+    """What a rollback loads: an amendment counts only once it, too, is complete."""
 
     @property
     def generation(self) -> int:
@@ -161,7 +163,8 @@ class State(Struct):
                     ring.state, ring.sequence, ring.moved_at = record.state, self.sequence, entry.at
                     ring.served |= record.state == RingState.SERVING
             case records.LoadCompleted():
-                self.live[record.generation].complete = True
+                live = self.live[record.generation]
+                live.complete, live.completed_plan = True, live.load.plan
             case records.LoadStopped():
                 live = self.live[record.generation]
                 live.outcome, live.failed = record.outcome, record.failed

@@ -117,7 +117,8 @@ def _load_problems(review: Review) -> Iterator[Problem]:
     if state.live and not any(review.fleet.healthy(r) and not state.rests(r) for r in rings):
         why = "every serving ring is broken or drained"
         if not rings:
-            why = "none has started to serve yet"
+            starting = any(ring.state < RingState.SERVING for ring in state.rings())
+            why = "the new ones do not serve yet" if starting else "the last ones are draining"
         elif all(map(state.rests, rings)):
             why = "every ring is drained; `ringserve undrain` puts one back"
         yield Problem("no_ring", f"no ring can answer: {why}")
