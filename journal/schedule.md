@@ -34,10 +34,10 @@ include a seed in which the timetable collapsed (below), so they look worse than
 
 | Option | Good |
 |---|---|
-| Convoy with a fixed period of 193 ms, prompts by deadline, batches of 96 rows or fewer | 78% |
+| Convoy with a fixed period of 193 ms, prompts by deadline, batches of 64 rows | 78% |
 | ... first come, first served* | 60% |
 | ... shortest first, with ageing | 80% |
-| ... a third bulk turn while the backlog is small | 59% |
+| ... a third bulk turn while the backlog is small (late prompts last) | 59% |
 | ... extra cars to rescue prompts that bulk would bring in late* | 61% |
 | Period of 197 ms, batches of 32 rows* | 80% |
 | ... and streams with slack give up their car* | 79% |
@@ -78,6 +78,13 @@ include a seed in which the timetable collapsed (below), so they look worse than
   100% for equal batches. They are now limited to 60% of it.
 - A fast, shallow ring rounded its bulk turns to none and divided by that. The simulated cases were
   all slow rings. A property test now tries any costs and aims.
+- **Links slower than stages.** On separate machines with 65 MB/s links, chat collapsed to 155
+  tokens/s and refusals took 15 s. Cars alone did not reveal the link: a convoy with few streams has
+  small ones. A bulk turn that takes three times its transit now does. Simulated, the ring finds the
+  link's speed in 15 s, during which some 60 accepted prompts are still refused after `queue_s`.
+- **Accepted, then refused late**, when a full cache held prompts up. The estimate is now scaled by how
+  fast the queue has really moved, and accepts only 80% of `queue_s`. At three times a healthy ring's
+  capacity, 6% of the refusals are still late (simulated; 18% without the scaling).
 - Adaptive margins (96.9% against 99.2%) and looser spacing of cars (98.6%) did not help with jitter.
 
 ## The product's cores, simulated
@@ -115,3 +122,48 @@ the others 2. They were taken as the code evolved.
 - 1,000 stages cannot meet the gap aim. The ring stays spread, with a gap of 1.43 s.
 
 ## Real processes
+
+On a 32-core virtual machine that is slow to wake idle cores, otherwise quiet, with four clusters side
+by side and tracing on. One run each, fresh seeds, every answer checked, no chat request failed.
+
+| Workload | Result |
+|---|---|
+| chat, 4,087 offered | 94.4% good; nearly all misses are first tokens |
+| chat, 4,414 offered | 80.0% good |
+| chat through a reload, 3,675 offered | 84.2% good |
+| 800 closed loops | 2,923 tokens/s after 20 s of warm-up, 3,116 after 50 s; none refused |
+| One stream | 106 to 110 ms a token |
+| A stage 5x slow, 3,571 offered | 4,446 rows/s, 89% of what it allows; slowest refusal 16 ms |
+
+On a busy machine, a host killed among 4 rings at 8,400 offered lost no stream, and the p99 longest gap
+of the interrupted ones was 6.4 s. The other mixes were compared in simulation only.
+
+**The targets of 4,500 steady and 4,000 through a reload are missed there.** Of the 100 ms that a trip
+has for rows, the model loses about 10 and the real ring 32:
+
+| Loss on each trip | ms |
+|---|---|
+| Five links at 2.1 ms, the way back to the head, and waits behind bulk | 16 |
+| Handing 12 turns to stages and back: two wake-ups and cache-cold Python, 0.8 ms each | 9.5 |
+| The convoy's last car falling behind | 4 |
+| Oversleep | 2 |
+
+So cars hold 140 rows instead of 185. With hops, handover and jitter raised to about these values, the
+model gives 98.6% at 4,244 offered and 88% at 4,344, so it is still some 200 tokens/s too kind.
+
+Attempts at this loss:
+
+- Pinning each cluster to 4 cores, to keep them awake, made it 46 ms, and chat at 4,157 offered was
+  0.7% good. Threads that copy rows then delay wake-ups. With the convoy forbidden, the same setting
+  was already over its limit at 3,222 offered.
+- Writing a car took the head 1.1 ms, which opened a hole behind each car at every stage. It is now
+  written while the car before it runs. The machine was too noisy to measure that alone.
+- A stage's delay now starts when it takes the turn, before it decodes it.
+- With the larger losses modelled, fuller cars at low pressure and batches of 48 rows together gained
+  about 4 points past the knee. Neither was tried on real processes, and 48 would let the limit on
+  batches in flight cap 800 closed loops, so they were left. Expecting a longer transit gained nothing,
+  and sent prompts back that would have been on time.
+
+What I would try next, in order: queue the next turn at a stage before the present one ends (about
+7 ms of every period); let two stages of one host pass a car on without the agent (4 ms a trip); and
+send a car from the event loop, or in halves on two threads.

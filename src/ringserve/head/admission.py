@@ -29,6 +29,7 @@ class _Queue:
 class Waiting:
     def __init__(self) -> None:
         self.rows = 0
+        self.rows_served = 0
         self._counted: dict[Session, int] = {}
         """The rows that each session adds to `rows`."""
         self._replays = _Queue(served=-(2**62))
@@ -71,6 +72,7 @@ class Waiting:
 
     def served(self, session: Session, rows: int) -> None:
         self._queues[_key(session)].served += rows
+        self.rows_served += rows
         self._recount(session, session.unsent_prompt_rows)
         if not session.unsent_prompt_rows:
             self.remove(session)

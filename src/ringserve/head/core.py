@@ -21,8 +21,10 @@ from ringserve.rows import blocks_for, cache_blocks
 IDLE_PROBE_S = 3.0
 """An idle ring is probed this often, so that a hung or slow stage shows before a request comes."""
 SLOW_PROBE_S = 0.5
-OVERDUE_QUEUE = 2
-"""A prompt that has waited this many times `queue_s` is refused after all."""
+RATE_MEMORY_S, LEAST_ACHIEVED = 2.0, 0.1
+ACCEPTED_QUEUE = 0.8
+"""The longest expected wait, as a share of `queue_s`. The rest is for error in the estimate, so
+that few prompts are accepted only to be refused when `queue_s` is up."""
 
 
 class Head:
@@ -45,6 +47,8 @@ class Head:
         """Laps up to this one left before the last change, and say nothing about it."""
         self._served_s = 0.0
         """A clock that stops while the ring does, so that a pause makes no prompt overdue."""
+        self._achieved = 1.0
+        """The share of the predicted rate at which a standing queue has lately moved."""
         self._quiet_s = 0.0
         """Served time since a batch was last seen to move."""
 
@@ -102,7 +106,7 @@ class Head:
             self.close_epoch()  # No stage has the batches, and they have not come back.
         elif epoch and epoch.pace:
             self._judge_load(epoch.work, epoch.pace, served_s)
-            oldest = self._served_s - self.limits.queue_s * OVERDUE_QUEUE
+            oldest = self._served_s - self.limits.queue_s
             for session in list(epoch.work.waiting):
                 if session.opened_at < oldest and not session.started and not session.replay:
                     epoch.work.close(session)
@@ -118,6 +122,12 @@ class Head:
         wait_s = sum(min(session.unsent_prompt_rows / rows_per_s, most_s) for session in prompts)
         fullness = max(work.cache.promised, len(work.sessions) / self.limits.sessions)
         pace.observe_load(wait_s, fullness, served_s)
+        # The prediction knows nothing of a full cache, or of another generation.
+        moved_s, work.waiting.rows_served = work.waiting.rows_served / rows_per_s, 0
+        if wait_s < self.limits.first_token_s:
+            moved_s = served_s
+        achieved = self._achieved + (moved_s - self._achieved * served_s) / RATE_MEMORY_S
+        self._achieved = min(max(achieved, LEAST_ACHIEVED), 1)
 
     def open(self, gateway: int, request: Open, now: float) -> None:
         if not (self.epoch and self.epoch.pace):
@@ -131,11 +141,10 @@ class Head:
             self.out.append((gateway, Ended(self.id, session.id, "too_large")))
             return
         rows_per_s = self.epoch.pace.prompt_rows_per_s(work.decoding)
-        wait_s = work.waiting.rows_ahead(session.tenant) / rows_per_s
-        # The estimate knows nothing of a full cache or of another generation, but the queue does.
+        wait_s = work.waiting.rows_ahead(session.tenant) / (rows_per_s * self._achieved)
         wait_s = max(wait_s, self._served_s - work.waiting.waits_since(session.tenant))
         if len(work.sessions) >= self.limits.sessions or (
-            wait_s > self.limits.queue_s and not session.replay
+            wait_s > ACCEPTED_QUEUE * self.limits.queue_s and not session.replay
         ):
             self._refuse(session, wait_s)
             return

@@ -35,6 +35,7 @@ STRETCH_S = 10.0
 """Prompts that wait twice their allowance stretch the gap e-fold in this time."""
 PATIENCE = 0.5
 """How much of such stretching is held back, so that a passing burst causes none."""
+JAMMED = 3
 CROWDED = 0.85
 _GAIN = 0.03
 _FIRST_HOP = Cost(0.0003, 0.000004)
@@ -49,6 +50,7 @@ class Pace:
         self.shares_places = False
         """Another generation does, and one of the two may have a time limit to drain in."""
         self._trips = self._surprises = 0
+        self._jammed_at = math.inf
         self._slip_s = 0.0
         """How far convoys fall behind their timetable."""
         self._overload = -PATIENCE
@@ -130,6 +132,16 @@ class Pace:
         step_s = min(error_s, most_s) * gain / (1 + size**2)
         hops.fixed_s = max(0, hops.fixed_s + step_s)
         hops.row_s = max(0, hops.row_s + step_s * size / _USUAL_ROWS)
+
+    def observe_bulk(self, rows_ahead: int, sent_at: float, now: float) -> None:
+        """Take the trip of a bulk turn. Small cars do not show a slow link, but its queue does."""
+        if now - sent_at < JAMMED * self.transit_s[Lane.BULK] or self.costs.slow_stages:
+            self._jammed_at = math.inf
+        elif sent_at < self._jammed_at:  # One pause could have held up all of these.
+            self._jammed_at = min(self._jammed_at, now)
+        else:
+            seen_s = self._links * (now - sent_at) / rows_ahead
+            self._hops.row_s = max(self._hops.row_s, min(seen_s, 2 * self._hops.row_s))
 
     def observe_load(self, wait_s: float, fullness: float, elapsed_s: float) -> None:
         """`fullness` is the share of the cache, or of the sessions, that is taken."""

@@ -10,7 +10,7 @@ from ringserve.head.session import Session
 from ringserve.head.tables import Span
 from ringserve.protocol.ring import Lane
 
-STEP_BACK = 0.5
+STEP_BACK = 0.2
 """A prompt that will be late anyway lets others pass for this many times `queue_s`."""
 LATE_SHARE = 0.5
 """After that it may take this much of the room for prompts."""
