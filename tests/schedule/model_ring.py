@@ -153,7 +153,7 @@ class ModelRing:
                 case do.Forward(batch):
                     route, to = Route(batch.ring, batch.stage, batch.lane), batch.stage
                     call = self.ring.stages[to].host, "batch_arrived", route, batch
-                    self._send(route, batch.rows * self.shape.wire_us / 1e6, *call)
+                    self._send(to, batch.rows * self.shape.wire_us / 1e6, *call)
                 case do.RunTurn():
                     self._run_turn(host, order)
                 case do.Fill(batch, table):
