@@ -2,7 +2,8 @@
 
 from pathlib import Path
 
-from ringserve.proof.history import StageProcess
+from ringserve.loader.records import Retired
+from ringserve.proof.history import StageProcess, UnloadCommand
 from ringserve.proof.simulator.agent import Agent, Disk
 from ringserve.proof.simulator.gateway import Gateway
 from ringserve.proof.simulator.limits import Limits
@@ -31,6 +32,7 @@ class Cluster:
         self.gateways = {name: Gateway(site, name) for name in names("g", 1, 2)}
         self.operator = Operator(site, list(self.agents))
         self.lost_rings: set[tuple[int, str]] = set()
+        self.lost_unloads: set[UnloadCommand] = set()
 
     def status(self) -> Status | None:
         leaders = [loader.core for loader in self.loaders.values() if loader.core]
@@ -44,6 +46,21 @@ class Cluster:
                     lost = self.site.limits.may_be_lost(generation, name)
                     self.world.require(lost, f"the loader dropped ring {name} of {generation}")
                     self.lost_rings.add((generation, name))
+
+    def note_lost_unloads(self) -> None:
+        """After a disk is lost: an unload goes with it only if that was its last copy anywhere."""
+        memories = [agent.disk.known for agent in self.agents.values()]
+        memories += [gateway.core.rings.known for gateway in self.gateways.values()]
+        copies = [known.tombstones for known in memories if known]
+        copies += [each.tombstones for each in self.store.records() if isinstance(each, Retired)]
+        self.lost_unloads.update(
+            event
+            for event in self.world.history
+            if isinstance(event, UnloadCommand)
+            and self.site.limits.journal_forgot
+            and not event.error
+            and not any(copy.covers_generation(event.generation) for copy in copies)
+        )
 
     def unsettled(self) -> str:
         """Say what has yet to come to rest, if anything."""

@@ -178,7 +178,12 @@ class Faults:
         if not self._kill(gateways[name]):
             return None
         disk = gateways[name].core.rings.known if self._world.chance(0.7) else None
-        return "gateway", name, lambda: gateways.update({name: Gateway(self._site, name, disk)})
+
+        def restart() -> None:
+            gateways[name] = Gateway(self._site, name, disk)
+            self._cluster.note_lost_unloads()
+
+        return "gateway", name, restart
 
     def _kill_loader(self) -> Injected:
         name = self._random.choice(self._site.loaders)
@@ -199,6 +204,7 @@ class Faults:
         lost = self._world.chance(0.5)
         disks = [agent.disk.known for agent in cluster.agents.values() if agent.disk.known]
         cluster.store.put_back(cluster.store.recovered() if lost else self._old_journal, disks)
+        cluster.note_lost_unloads()
         self._old_journal = cluster.store.backup()
         return "store", "store", partial(self._start_loaders, *cluster.loaders)
 

@@ -28,7 +28,7 @@ class Limits:
         self.machines: list[Machine] = []
         """One for each start of an agent."""
         self.lost_undrains: set[str] = set()
-        self._journal_forgot = False
+        self.journal_forgot = False
         self._joined: dict[str, tuple[str, float]] = {}
         """The hosts in the present journal: the address of each, and since when."""
         self._rest_orders: dict[str, RestOrder] = {}
@@ -50,7 +50,7 @@ class Limits:
             self._described.update((assigned.load.generation, name) for name in assigned.states)
 
     def journal_put_back(self, records: Iterable[Record], disks: Iterable[Assignment]) -> None:
-        self._journal_forgot, self._joined, self._described = True, {}, set()
+        self.journal_forgot, self._joined, self._described = True, {}, set()
         kept = {order for known in disks for order in known.rest_orders}
         for record in records:
             self.journaled(record)
@@ -60,7 +60,7 @@ class Limits:
                 self.lost_undrains.add(host)
 
     def may_be_lost(self, generation: int, ring: str) -> bool:
-        return self._journal_forgot and (generation, ring) not in self._described
+        return self.journal_forgot and (generation, ring) not in self._described
 
     def unnameable(self, generation: int, began_at: float, running: Iterable[str]) -> list[str]:
         """The hosts that an unload could not know it had to name. `running` have stages."""

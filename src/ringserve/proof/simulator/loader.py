@@ -10,7 +10,7 @@ import msgspec
 
 from ringserve.loader import core
 from ringserve.loader.election import POLL_S, Lead, Standby
-from ringserve.loader.records import Entry, JournalLost
+from ringserve.loader.records import Entry, JournalLost, Record
 from ringserve.loader.state import State
 from ringserve.proof.simulator.network import End
 from ringserve.proof.simulator.site import Site
@@ -49,8 +49,10 @@ class Store(Process):
 
     def put_back(self, journal: Journal, agents_disks: list[Assignment]) -> None:
         self.journal = journal
-        records = (_ENTRY.decode(entry).record for entry in journal.entries)
-        self._site.limits.journal_put_back(records, agents_disks)
+        self._site.limits.journal_put_back(self.records(), agents_disks)
+
+    def records(self) -> list[Record]:
+        return [_ENTRY.decode(entry).record for entry in self.journal.entries]
 
     def commit(self, commit: core.Commit) -> bool:
         journal = self.journal

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.stand_in import write_model
 from ringserve.proof.check import check
-from ringserve.proof.history import Event, Exchange, LoadCommand, Processes, Settled
+from ringserve.proof.history import Event, Exchange, LoadCommand, Processes, Settled, UnloadCommand
 from ringserve.proof.mix import Mix
 from ringserve.proof.oracle import Oracle
 from ringserve.proof.simulator.clients import Clients
@@ -70,7 +70,12 @@ def _play(world: World, models: list[Path]) -> list[Event]:
         gateway.count_fences()
     world.history.append(cluster.site.usage.report())
     world.reached["limit: ring lost with the journal"] += len(cluster.lost_rings)
-    return [_placed(cluster, e) if isinstance(e, LoadCommand) else e for e in world.history]
+    world.reached["limit: unload lost with the journal"] += len(cluster.lost_unloads)
+    return [
+        _placed(cluster, event) if isinstance(event, LoadCommand) else event
+        for event in world.history
+        if not (isinstance(event, UnloadCommand) and event in cluster.lost_unloads)
+    ]
 
 
 def _placed(cluster: Cluster, load: LoadCommand) -> LoadCommand:
