@@ -11,7 +11,6 @@ from typing import Any
 import compare
 
 BASELINE = "baseline"
-_SHORT = "--tail 3"
 
 # A run is "CONTENDER WORKLOAD OPTIONS", after "@CORES" if it is pinned. Ray spins, so it is apart.
 PARTS = {
@@ -21,12 +20,7 @@ PARTS = {
         ["ray-graph:384:12 saturate"],
         ["gloo:32:24 saturate"],
         ["ringserve saturate --encrypt-rows"],
-        [
-            "@0-15 ray-graph:320:12 streams",
-            "@16-31 gloo:288:14 streams",
-            f"@16-31 ringserve streams {_SHORT}",
-            f"@16-31 baseline streams {_SHORT}",
-        ],
+        ["@0-15 ray-graph:320:12 streams", "@16-31 gloo:288:14 streams"],
         ["ray-graph:32:12 single"],
     ],
     "idle": [
@@ -41,14 +35,38 @@ PARTS = {
         ["ringserve fleet"],
         ["ringserve fleet --deep"],
     ],
+    "chat": [
+        [
+            "ringserve chat --tail 160 --rate 3900",
+            "ringserve chat --tail 160 --rate 4200",
+            "ringserve chat --tail 160 --reload --rate 3400",
+            "ringserve chat --tail 160 --reload --rate 3700",
+            "ringserve chat --tail 160 --encrypt-rows --rate 3400",
+            "baseline chat --tail 160 --rate 2300",
+        ],
+    ],
+    "stress": [
+        [
+            "ringserve failover --rate 11000 --warm 60 --window 40 --tail 10",
+            "ringserve streams --warm 50 --window 60 --tail 1",
+            "ringserve overload --tail 5",
+            "ringserve overload --tail 5 --slow 5",
+        ],
+    ],
 }
 SHOWN = {
+    "chat": "offered_tokens_per_s good_share worst_10_s.good_share sessions mean_gap_ms.p99"
+    " first_token_ms.p99 reload.took_s misses",
+    "failover": "offered_tokens_per_s good_share kill.interrupted kill.lost"
+    " kill.first_resumed_after_s kill.longest_gap_ms.p99",
+    "overload": "offered_tokens_per_s rows_per_s possible_share refusal_ms.p50 refusal_ms.p99"
+    " refusal_ms.max memory_before_mib.total memory_mib.total",
     "saturate": "tokens_per_s rows_per_s cpu_us_per_row.total cpu_us_per_row",
     "streams": "tokens_per_s rows_per_s gap_ms.p50 gap_p50_ms",
     "single": "mean_gap_ms.p50 gap_ms.p50 gap_p50_ms gap_ms.p99",
     "fleet": "start_s idle.memory_mib.total idle.cores.total idle.cores.loader status_s unload_s",
 }
-ALWAYS_SHOWN = "failed checked wrong traffic.seed seed"
+ALWAYS_SHOWN = "failed failed_by_code checked wrong traffic.seed seed"
 
 
 def shown(figures: compare.Figures, workload: str) -> str:
@@ -60,7 +78,24 @@ def shown(figures: compare.Figures, workload: str) -> str:
         if isinstance(value, int | float):
             digits = 4 if value < 1 else 2 if value < 1000 else None
             pairs.append(f"{path.removeprefix('traffic.')}={round(value, digits)}")
+        elif value and isinstance(value, dict) and path in ("misses", "failed_by_code"):
+            pairs += [f"{path}.{name.replace(' ', '_')}={n}" for name, n in value.items()]
     return " ".join(pairs)
+
+
+def take(run: str, baseline: str) -> compare.Figures | None:
+    words = run.split()
+    pinned = ["taskset", "-c", words.pop(0)[1:]] if run.startswith("@") else []
+    contender, workload, *options = words
+    chosen = f"ringserve={baseline}" if contender == BASELINE else contender
+    figures = compare.run(pinned + compare.command(chosen, workload, options))
+    print(f"{' '.join(words)}: {shown(figures, workload) if figures else 'FAILED'}", flush=True)
+    return figures
+
+
+def take_step(step: list[str], baseline: str) -> list[compare.Figures | None]:
+    with ThreadPoolExecutor(len(step)) as threads:
+        return list(threads.map(lambda run: take(run, baseline), step))
 
 
 def main() -> None:
@@ -68,21 +103,8 @@ def main() -> None:
     parser.add_argument("part", choices=PARTS)
     parser.add_argument("--baseline", required=True, help="an older ringserve executable")
     args = parser.parse_args()
-
-    def take(run: str) -> bool:
-        words = run.split()
-        pinned = ["taskset", "-c", words.pop(0)[1:]] if run.startswith("@") else []
-        contender, workload, *options = words
-        chosen = f"ringserve={args.baseline}" if contender == BASELINE else contender
-        figures = compare.run(pinned + compare.command(chosen, workload, options))
-        print(f"{' '.join(words)}: {shown(figures, workload) if figures else 'FAILED'}", flush=True)
-        return figures is not None
-
-    passed = True
-    for step in PARTS[args.part]:
-        with ThreadPoolExecutor(len(step)) as threads:
-            passed &= all(list(threads.map(take, step)))
-    sys.exit(not passed)
+    results = [figures for step in PARTS[args.part] for figures in take_step(step, args.baseline)]
+    sys.exit(None in results)
 
 
 if __name__ == "__main__":
