@@ -65,13 +65,12 @@ class Limits:
     def unnameable(self, generation: int, began_at: float, running: Iterable[str]) -> list[str]:
         """The hosts that an unload could not know it had to name. `running` have stages."""
         unknown = sorted(set(running) - self._joined.keys())
-        machines = [each for each in self.machines if each.gone_at >= began_at]
         doubled = []
-        for machine in machines:
+        for machine in [each for each in self.machines if each.gone_at >= began_at]:
             address, since = self._joined.get(machine.host, ("", math.inf))
             known = machine.known()
             if (
-                any(m.host == machine.host and m.address != machine.address for m in machines)
+                any(m.host == machine.host and m.address != machine.address for m in self.machines)
                 and (address != machine.address or since > began_at)
                 and known
                 and not known.tombstones.covers_generation(generation)
