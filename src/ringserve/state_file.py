@@ -10,6 +10,7 @@ from ringserve.files import write_durably
 from ringserve.protocol.control import Assignment
 
 VERSION = 1
+STORE_RETRY_S = 5.0
 log = logging.getLogger(__name__)
 
 

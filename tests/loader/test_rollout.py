@@ -201,6 +201,19 @@ def test_a_machine_that_took_over_a_name_cannot_silence_the_one_before_it():
     assert world.ask(Wait(2)) == Settled(2)
 
 
+def test_unload_names_a_host_whose_earlier_machine_a_cut_off_gateway_could_use():
+    world = World(gateways="g1 g2")
+    world.load(plan("a", {"east": "h1"}))
+    world["g2"].up = world["h1"].up = False
+    world.run(5)
+    world["h1"].port, world["h1"].up = 2, True
+    world.run(5)
+    assert world.ask(Unload(1)) == Unloaded(1, ("h1",))
+    world["g2"].up = True
+    world.run(1)
+    assert world.ask(Unload(1)) == Unloaded(1)
+
+
 def test_time_in_which_the_store_was_frozen_fails_no_load(world):
     world["h1"].slow_models.add("b")
     waiting = world.begin(Wait(world.save(plan("b")).generation))

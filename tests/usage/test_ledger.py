@@ -244,3 +244,12 @@ def test_files_of_the_first_format_still_open(tmp_path):
         books.report("h6", Harvest(kept / "stage.record").take(FIRST).part)
         (line,) = books.ask(by="tenant")[0]
     assert (line["tenant"], line["rows"], line["repeated_rows"]) == ("acme", 20, 12)
+
+
+def test_an_answered_request_whose_rows_no_host_reported_says_so(books):
+    books.outcomes(Outcome(request_id(1), 1, "acme", NOW, "completed", 8, 2, 5, "cmpl-1"))
+    assert "no host reported" in books.gaps(request=request_id(1))
+    books.report("h1", part("east", 3, (1, 1, 2, 11, NOW)))
+    assert "no host reported" in books.gaps(request=request_id(1))
+    books.report("h1", part("east", 3, (1, 1, 2, 12, NOW)))
+    assert books.gaps(request=request_id(1)) == ""

@@ -26,10 +26,9 @@ from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link, serve, stay_with_loader
 from ringserve.protocol.sessions import GatewayToHead
 from ringserve.stage.arena import HEADER_BYTES
-from ringserve.state_file import StateFile
+from ringserve.state_file import STORE_RETRY_S, StateFile
 from ringserve.usage.reporter import Reporter
 
-STORE_RETRY_S = 5.0
 SHUT_DOWN_S = 3.0
 _FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent)
 _FROM_GATEWAY = msgspec.msgpack.Decoder(GatewayToHead)

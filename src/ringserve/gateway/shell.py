@@ -41,7 +41,7 @@ from ringserve.protocol.control import SILENT_S, Assignment, Load, LoaderToGatew
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import REDIAL_S, Link, dial, stay_with_loader, tune
 from ringserve.protocol.sessions import HeadToGateway
-from ringserve.state_file import StateFile
+from ringserve.state_file import STORE_RETRY_S, StateFile
 from ringserve.usage.outcomes import OutcomeReporter
 
 MAX_CONNECTIONS = 32_768
@@ -161,6 +161,7 @@ class Shell:
             known = self._core.rings.known
             if known and (problem := await asyncio.to_thread(self._settings.state.write, known)):
                 log.warning("%s", problem)
+                asyncio.get_running_loop().call_later(STORE_RETRY_S, self._assigned.set)
 
     async def _keep_time(self) -> None:
         checked_at = clock.now()

@@ -258,6 +258,9 @@ def _unloaded(review: Review, generation: int) -> Unloaded | Progress:
     state, fleet = review.state, review.fleet
     unconfirmed = state.agents.keys() - fleet.caught_up
     unconfirmed.update(host for host, left in state.leftovers.items() if generation in left)
+    for (retired, _), kept in state.unsilenced.items():
+        if retired == generation:  # The machine that a name has left can confirm nothing.
+            unconfirmed.update(kept.moved_hosts)
     for host, agent in fleet.agents.items():
         if any(ring.generation == generation for ring, _ in agent.stages):
             unconfirmed.add(host)

@@ -124,6 +124,14 @@ class Request(Struct, array_like=True, gc=False):
                 counts["", 0, name] = getattr(outcome, name)
         return counts
 
+    def lacks_rows(self) -> bool:
+        """Whether its gateway got more tokens than the known rows could have given."""
+        outcome = self.outcome
+        if not (outcome and outcome.completion_tokens):
+            return False
+        needed = outcome.prompt_tokens - outcome.cached_tokens + outcome.completion_tokens - 1
+        return sum(credited for _, _, credited, _ in _credit(self.attempts)) < needed
+
     def shed_repeats(self) -> list[Attempt]:
         """Remove the attempts that hold no credit, and keep only their sum.
 

@@ -152,6 +152,8 @@ class Search:
             )
         for generation, details in sorted(found):
             self._add(key, generation, decode_request(details))
+        if any(request.lacks_rows() for _, _, request in self._requests):
+            self._gaps.append("a gateway has answered this request with rows that no host reported")
         if not found and horizon:
             self._gaps.append(f"details of requests up to {utc(horizon)} have expired")
 
