@@ -274,3 +274,11 @@ def test_an_unconfirmed_unload_excuses_no_answer_after_a_complete_load(honest, m
     honest["early unload"] = UnloadCommand(8, 9, 1, "", ("h1", "h2"))
     honest["stale"] = answer(models, 13, 1, "c3")
     assert (1, "stale answer") in rules(honest)
+
+
+def test_a_doubled_host_excuses_stages_left_by_an_unload_but_no_answer(honest, models):
+    honest["unload"] = replace(honest["unload"], doubled_hosts=("h1",))
+    honest["empty"] = Processes(62, NEW[:1])
+    assert rules(honest) == set()
+    honest["late"] = answer(models, 63, 2, "c4")
+    assert rules(honest) == {(3, "generation revived")}

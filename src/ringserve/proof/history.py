@@ -112,6 +112,8 @@ class UnloadCommand(Struct, frozen=True, tag=True):
     generation: int
     error: str = ""
     unconfirmed_hosts: tuple[str, ...] = ()
+    doubled_hosts: tuple[str, ...] = ()
+    """Names with a second machine that the loader did not hear. Its stages may stay, but silent."""
 
 
 class StageProcess(Struct, frozen=True, order=True, array_like=True):

@@ -56,10 +56,11 @@ def _unloads(facts: Facts, verdict: Verdict) -> None:
             verdict.convict(3, "unload failed", repr(unload.error[-300:]), unload)
             continue
         after = unload.ended_at + facts.slack.skew_s
+        excused = unload.unconfirmed_hosts + unload.doubled_hosts
         next_lists = {each.hosts: each for each in facts.lists[::-1] if each.at > after}
         for listing in next_lists.values():
             for stage in listing.stages:
-                confirmed = stage.host and stage.host not in unload.unconfirmed_hosts
+                confirmed = stage.host and stage.host not in excused
                 if stage.generation == unload.generation and confirmed:
                     why = f"{stage} is left on a host that was not named as unconfirmed"
                     verdict.convict(3, "stage left by unload", why, unload, listing)

@@ -62,9 +62,14 @@ class Limits:
     def may_be_lost(self, generation: int, ring: str) -> bool:
         return self.journal_forgot and (generation, ring) not in self._described
 
-    def unnameable(self, generation: int, began_at: float, running: Iterable[str]) -> list[str]:
-        """The hosts that an unload could not know it had to name. `running` have stages."""
-        unknown = sorted(set(running) - self._joined.keys())
+    def unknown_hosts(self, running: Iterable[str]) -> tuple[str, ...]:
+        """Of the hosts with stages, those that an unload could not know it had to name."""
+        hosts = tuple(sorted(set(running) - self._joined.keys()))
+        self._world.reached["limit: unload with a host that the journal never knew"] += bool(hosts)
+        return hosts
+
+    def doubled_hosts(self, generation: int, began_at: float) -> tuple[str, ...]:
+        """Names with a machine that missed an unload while the loader was hearing another."""
         doubled = []
         for machine in [each for each in self.machines if each.gone_at >= began_at]:
             address, since = self._joined.get(machine.host, ("", math.inf))
@@ -76,11 +81,8 @@ class Limits:
                 and not known.tombstones.covers_generation(generation)
             ):
                 doubled.append(machine.host)
-        self._world.reached["limit: unload with a host that the journal never knew"] += bool(
-            unknown
-        )
         self._world.reached["limit: unload with two machines of one name"] += bool(doubled)
-        return unknown + doubled
+        return tuple(doubled)
 
     def ring_closed(self, ring: RingId, host: str) -> None:
         """An agent has stopped its stages, because it knows that the ring is retired."""

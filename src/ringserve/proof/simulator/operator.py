@@ -128,8 +128,11 @@ class Operator(Process):
             hosts = answer.unconfirmed_hosts if isinstance(answer, say.Unloaded) else ()
             error = answer.message if isinstance(answer, say.Failure) else ""
             running = (stage.host for stage in self._site.stages)
-            hosts += tuple(self._site.limits.unnameable(generation, began_at, running))
-            world.history.append(UnloadCommand(began_at, world.now, generation, error, hosts))
+            hosts += self._site.limits.unknown_hosts(running)
+            doubled = self._site.limits.doubled_hosts(generation, began_at)
+            world.history.append(
+                UnloadCommand(began_at, world.now, generation, error, hosts, doubled)
+            )
 
         self.ask(say.Unload(generation), ended)
 
