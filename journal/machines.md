@@ -1,0 +1,169 @@
+# On separate machines
+
+Everything else in this journal was measured on one machine, where a peer always acknowledges or
+resets, a killed process keeps its page cache, and a link costs nothing. This page is the first run
+without those comforts, by someone who had written none of the system.
+
+## The machines
+
+Rented virtual machines with 1 to 4 cores (most had 2; AMD EPYC), on a tunnelled network with an MTU
+of 60,000 and round trips of 1 to 3 ms. The tunnels use the machines' own cores, about 0.6 of a core
+at 112 MB/s each way. Larger requests were refused or only partly met, so 27 at once was the most.
+
+One plain TCP connection carried 160 to 270 MB/s within either of two groups of machines (a few
+senders managed about 100), and about 65 MB/s between the groups. They probably sat on two physical
+hosts. Speeds vary between runs.
+
+## Following the deployment guide
+
+The install from a checkout, `init` with SQLite and with PostgreSQL (`sslmode=verify-full`), the
+credentials by role, the nodes' command lines under the `ringserve` user, `check --hosts`, `load`
+and the `curl` line worked. So did an upgrade in place from ab6c8a2 to 205565d, with all nodes
+killed: the SQLite journal resumed its generation. Afterwards `usage` named that ring's three hosts
+as having lost power or a disk, which they had not. We did not find out why; it errs on the safe side.
+
+It was not word for word. **The machines had no systemd, so the unit file is untested**; a shell loop
+ran its command line as its user, and restarted it after 1 s. They had no `rsync` or `ssh`, so the
+exported folders were copied another way, and each machine wrote the stand-in from its seed. There
+was no load balancer: clients chose a gateway at random.
+
+What the guide got wrong at ab6c8a2, both since put right:
+
+- It said that a node is named after its host, but a loader was named `loader`. With a standby, the
+  logs said "loader loader is a standby, and loader leads", and `status` could not say which led.
+- It left out that `init` needs the database's password too, that `.pgpass` needs mode 600, and where
+  `verify-full` looks for its root certificate.
+
+## Faults
+
+Commit ab6c8a2, on 12 machines: 6 hosts (two rings of 6 stages, three hosts each), 2 gateways,
+2 loaders, and PostgreSQL 15 with a synchronous replica. A 13th ran 50 to 170 clients of
+`drill --traffic`. Cuts drop packets in silence, and a power loss drops unsynced writes.
+
+**All five promises held** in the merged history: 15,832 requests, 14,842 whole and 378 partial
+answers equal to the reference, 1,499 answered resends, 12 loads and 6,121 process lists. No node
+crashed or logged a traceback.
+
+| Fault | Longest gap in a stream | Requests that failed |
+|---|---|---|
+| A host paused for 20 s, with a reload | 4.5 s | none |
+| A host cut off both ways, 15 s | 4.5 s | none |
+| A middle host not heard, 12 s | 5.1 s | none |
+| A head that hears nothing, 12 s | 5.3 s | none |
+| Two neighbours cut from each other alone, 12 s | 4.3 s | none |
+| A gateway cut from hosts and loaders for 20 s, with a reload | | at that gateway: 38 streams ended in `generation_retired`, 32 `no_ring` |
+| Power loss on a host | 4.8 s | none |
+| The leading loader cut off for 15 s, with a reload | 0.3 s | none |
+| Clocks of two hosts, both loaders, a gateway and the primary set a day ahead or back, and reset, with a reload | 0.4 s | none |
+| Power loss on all 12, 2 s into a reload | | 97 left hanging, 59 connections refused, 18 `no_ring` |
+| Full disks on two hosts and a gateway for 42 s, with a reload | 0.2 s | none, but the reload failed by name |
+| The leading loader's machine destroyed 1.5 s into a reload | 0.3 s | none; the standby led 2.8 s later |
+| The primary destroyed 1.5 s into a reload, the replica promoted 11.5 s later | 0.3 s | 26 `store_unavailable`; the load completed |
+| A head's machine destroyed, and replaced by an empty one 87 s later | 4.8 s | none; its ring served again within 7 s |
+
+The last column leaves out 20 requests with a key that were refused with `generation_retired`, as a
+resend is after a reload.
+
+With SQLite (205565d, 903 requests, none failed, all promises held), the loader's machine lost power
+within a second of `load --no-wait`, twice. The first time it was also cut off, so that no other node
+could know of the load. Both loads served after the restart, with no further command.
+
+How far that evidence goes:
+
+- Each fault was struck once, and the process lists of the destroyed host's last 15 s went with it.
+- Usage was checked between bounds, not exactly, since the traffic has cached prefixes and hang-ups.
+  From the first power loss on, the report rightly said that it may lack rows.
+- The loader's and the database's own disks were not filled.
+
+What we learned:
+
+- **No stage can start on a full disk**, because it first creates its usage record. Running stages
+  serve on, and `status` names the disk. A reload fails in 0.8 s, and the old generation stays.
+- **A silent failure costs a stream 4.3 to 5.3 s**, with another ring to go to.
+- **A power loss tells no client.** Those waiting on the gateways heard nothing until their own 150 s
+  ran out. We first took the idle rings for a failure to recover. Clients need a read timeout.
+- **Our first full disk was not full.** `cat /dev/zero` failed, but 80 KB came free afterwards, which
+  was enough for a whole reload. The run in the table kept refilling, and `df` showed 0.
+- **After the power loss on all machines, nothing served for about 75 s, by our own mistake:** we had never
+  synced `postgresql.conf`, and it came back with zeros in it. Restarted nodes wait for a loader, and
+  the loader for its store. The new generation served 6 s after the primary was back.
+
+`tests/hosts/` keeps three of these for every run of the suite: cuts in each direction, a primary and
+a leading loader that vanish together, and a full disk. It uses network namespaces on one machine.
+The packets are really lost and the rows really cross TLS, but they are not separate machines. Its
+first full-disk test expected the reload to succeed, which nothing had promised; it now holds the
+failure by name.
+
+## Chat
+
+The Tessaly profile with full-size rows in TLS, every answer checked and none wrong. Each line is one
+run on a fresh seed, with 60 s of warm-up and a window of 60 s: shorter than the standard, so the
+caches were colder (33 to 54% of prompt tokens). Up to five small clusters ran at once, on different
+hosts. Commit 205565d, with BBR, the machines' default. Gaps are medians over the requests.
+
+| Machines in the ring | Offered tokens/s | Good | Mean gap | Longest gap |
+|---|---|---|---|---|
+| 6 | 710, through a reload | 100% | 176 ms | 292 ms |
+| 6 | 888 | 53% | 200 ms | 406 ms |
+| 6 | 1,274 | 12%* | 217 ms | 595 ms |
+| 6 | 1,804 | 2%* | 269 ms | 863 ms |
+| 6 | 2,369 | 0%* | 343 ms | 900 ms |
+| 3 | 1,306, through a reload | 100% | 176 ms | 367 ms |
+| 3 | 1,479 | 100% | 159 ms | 314 ms |
+| 3 | 1,575 | 97%* | 175 ms | 357 ms |
+| 3 | 1,970 | 100% | 177 ms | 318 ms |
+| 3 | 2,186 | 32%* | 213 ms | 536 ms |
+| 3 | 2,455 | 3%* | 263 ms | 541 ms |
+
+\* With a tail of 50 to 70 s. That was our mistake: long answers were still open, and count as misses.
+
+**The target of 4,500 tokens/s is missed by far on these machines.** The links are the main reason.
+A row is 16 KiB, so at 200 MB/s each link takes 80 µs a row, twice what a stage does. Five of them
+nearly double a row's trip, and the idle gap is 137 ms instead of 101. At about three rows a token,
+4,500 tokens/s would need 220 MB/s on every link, which is all that they had.
+
+The very first run (ab6c8a2) had two links of 65 MB/s and 2,533 tokens/s offered. It delivered 155,
+with gaps of 2.9 s, and took 15 s over each refusal. The head has since learnt to allow for slow
+links, but that case was not run again on machines.
+
+The links did not explain a miss at 888 tokens/s, or a gap of 600 ms in most streams at 1,274. One
+guess was BBR's pauses to probe the round trip. These runs are of f55e925, with a window of 30 s and
+a tail too short for a share:
+
+| Congestion control | Machines | Offered tokens/s | Mean gap | Longest gap |
+|---|---|---|---|---|
+| Reno | the six of the run at 1,274 | 1,242 | 172 ms | 316 ms |
+| BBR | six others | 1,257 | 177 ms | 290 ms |
+| Reno | the six of the run at 1,804 | 1,710 | 306 ms | 739 ms |
+
+The six links that we looked at resent at most 0.12% of their segments.
+
+## More rings
+
+Each ring had 12 stages on three machines of its own, so 2 of its 11 links for rows crossed
+machines, as did the tokens' way back. We placed each ring within one of the two fast groups. Two
+gateways and one SQLite loader served all rings; the loader and one gateway each shared a machine with stages.
+
+| Rings | Machines with stages | Offered tokens/s | Good | Open requests at the peak | Answers checked, wrong |
+|---|---|---|---|---|---|
+| 1 | 3 | 1,970 | 100% | 376 | 2,754, 0 |
+| 8 | 24 | 12,504 | 99.8% | 2,903 | 20,041, 0 |
+| 8, with a reload and a destroyed machine | 24, then 23 | 10,564 | 50.4% | 2,396 | 13,268, 0 |
+
+Eight rings carried 79% of eight times the one, against a target of 90%. Neither figure is a searched
+maximum: eight rings had one steady run, and the one ring was on three of the faster machines. With
+the 99th percentile of the mean gap at 197 ms, little room was left. The links were the limit again.
+Each gateway used 0.3 of a core, and the middle hosts that we sampled had 0.5 to 0.9 of their 2 cores
+idle. The ledger showed the same 11,475,653 rows for all 12 slices, with none repeated, within the
+bounds of 10.3 to 13.6 million that the clients' records give.
+
+The last line is of f55e925, with three tenants. The reload began 20 s into the window, and a ring's
+middle machine was destroyed 20 s later, while both generations ran on it. No accepted stream failed,
+the reload completed in 174 s, and the longest gap was 13.1 s (99th percentile 6.5 s). **But only half
+of the requests were good.** Seven rings, each with two generations and a cold cache, could not carry
+the load. After the window it grew further, and 3,423 requests were refused as `overloaded`. We did
+not run the reload alone, so we cannot split the blame. The ledger had 3,376,851 to 3,377,311 rows a
+slice for the old generation, where the clients' whole answers need 3,326,571, and 120,793 repeated
+rows for both. The upper bound was too loose to mean much.
+
+**83 rings, 64,000 sessions and 250,000 tokens/s were not measured.** The machines were not to be had.
