@@ -62,9 +62,9 @@ class Limits:
     def may_be_lost(self, generation: int, ring: str) -> bool:
         return self.journal_forgot and (generation, ring) not in self._described
 
-    def unknown_hosts(self, running: Iterable[str]) -> tuple[str, ...]:
-        """Of the hosts with stages, those that an unload could not know it had to name."""
-        hosts = tuple(sorted(set(running) - self._joined.keys()))
+    def unknown_hosts(self, used: set[str]) -> tuple[str, ...]:
+        """Of a generation's hosts, those that an unload could not know it had to name."""
+        hosts = tuple(sorted(used - self._joined.keys())) if self.journal_forgot else ()
         self._world.reached["limit: unload with a host that the journal never knew"] += bool(hosts)
         return hosts
 

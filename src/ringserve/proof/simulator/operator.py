@@ -127,8 +127,9 @@ class Operator(Process):
         def ended(answer: say.Answer) -> None:
             hosts = answer.unconfirmed_hosts if isinstance(answer, say.Unloaded) else ()
             error = answer.message if isinstance(answer, say.Failure) else ""
-            running = (stage.host for stage in self._site.stages)
-            hosts += self._site.limits.unknown_hosts(running)
+            used = {host for ring in self.generations[generation].rings for host in ring.hosts}
+            used.update(stage.host for stage in self._site.stages if stage.generation == generation)
+            hosts += self._site.limits.unknown_hosts(used)
             doubled = self._site.limits.doubled_hosts(generation, began_at)
             world.history.append(
                 UnloadCommand(began_at, world.now, generation, error, hosts, doubled)
