@@ -127,16 +127,20 @@ with gaps of 2.9 s, and took 15 s over each refusal. The head has since learnt t
 links, but that case was not run again on machines.
 
 The links did not explain a miss at 888 tokens/s, or a gap of 600 ms in most streams at 1,274. One
-guess was BBR's pauses to probe the round trip. These runs are of f55e925, with a window of 30 s and
-a tail too short for a share:
+guess was BBR's pauses to probe the round trip. These runs are of f55e925, with 55 s of warm-up and a
+window of 30 s. Only the first had a tail long enough for a share:
 
 | Congestion control | Machines | Offered tokens/s | Mean gap | Longest gap |
 |---|---|---|---|---|
-| Reno | the six of the run at 1,274 | 1,242 | 172 ms | 316 ms |
+| BBR | the six of the run at 1,274 | 1,265, **100% good** | 181 ms | 317 ms |
+| Reno | the same six | 1,242 | 172 ms | 316 ms |
 | BBR | six others | 1,257 | 177 ms | 290 ms |
 | Reno | the six of the run at 1,804 | 1,710 | 306 ms | 739 ms |
 
-The six links that we looked at resent at most 0.12% of their segments.
+The six links that we looked at resent at most 0.12% of their segments. So the guess was wrong: BBR
+and Reno do alike. Either the head's changes between the two commits or a quieter network ended the
+misses, and we did not run the old commit again to tell which. The best figure on six machines is
+thus 1,265 tokens/s, on 230 scored requests.
 
 ## More rings
 
