@@ -47,12 +47,14 @@ class Cluster:
                     self.world.require(lost, f"the loader dropped ring {name} of {generation}")
                     self.lost_rings.add((generation, name))
 
-    def note_lost_unloads(self) -> None:
-        """After a disk is lost: an unload goes with it only if that was its last copy anywhere."""
+    def note_lost_retirements(self) -> None:
+        """After a node or a journal forgets: a retirement is lost only with its last copy."""
         memories = [agent.disk.known for agent in self.agents.values()]
         memories += [gateway.core.rings.known for gateway in self.gateways.values()]
         copies = [known.tombstones for known in memories if known]
         copies += [each.tombstones for each in self.store.records() if isinstance(each, Retired)]
+        running = [agent.core.known for agent in self.agents.values() if agent.alive]
+        self.site.limits.keep_fences(copies + [known.tombstones for known in running if known])
         self.lost_unloads.update(
             event
             for event in self.world.history

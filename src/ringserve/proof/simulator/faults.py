@@ -153,6 +153,7 @@ class Faults:
 
     def _start_agent(self, name: str, machine: str, disk: Disk) -> None:
         self._cluster.agents[name] = Agent(self._site, name, machine, disk)
+        self._cluster.note_lost_retirements()
 
     def _replace_host(self) -> Injected:
         """Another machine takes the name of a paused one, which then wakes and is switched off."""
@@ -181,7 +182,7 @@ class Faults:
 
         def restart() -> None:
             gateways[name] = Gateway(self._site, name, disk)
-            self._cluster.note_lost_unloads()
+            self._cluster.note_lost_retirements()
 
         return "gateway", name, restart
 
@@ -204,7 +205,7 @@ class Faults:
         lost = self._world.chance(0.5)
         disks = [agent.disk.known for agent in cluster.agents.values() if agent.disk.known]
         cluster.store.put_back(cluster.store.recovered() if lost else self._old_journal, disks)
-        cluster.note_lost_unloads()
+        cluster.note_lost_retirements()
         self._old_journal = cluster.store.backup()
         return "store", "store", partial(self._start_loaders, *cluster.loaders)
 

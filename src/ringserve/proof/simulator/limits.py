@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from ringserve.loader.records import NodeJoined, Record, RestingSet
 from ringserve.proof.simulator.world import World
 from ringserve.protocol.control import Assignment, RestOrder
-from ringserve.protocol.fence import RingId
+from ringserve.protocol.fence import RingId, Tombstones
 
 
 @dataclass
@@ -104,6 +104,13 @@ class Limits:
             if (hosts & aware) - unaware:
                 self._fenced_at[ring] = self._world.now
                 del self._closed_by[ring]
+
+    def keep_fences(self, copies: list[Tombstones]) -> None:
+        """An agent that dies before it has stored a fence may have been the last to know of it."""
+        for ring in list(self._fenced_at) if self.journal_forgot else ():
+            if not any(copy.covers(ring) for copy in copies):
+                del self._fenced_at[ring]
+                self._world.reached["limit: fence lost with the journal"] += 1
 
     def fenced_for_s(self, ring: RingId) -> float:
         return self._world.now - self._fenced_at.get(ring, math.inf)
