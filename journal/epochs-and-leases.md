@@ -39,4 +39,6 @@ from a 20 s pause would have restarted its own stages as hung.
 |---|---|
 | A stage that stalled in mid-batch and recovered stayed "overdue" while it held its output for a lease. Laps were withheld for that, so no lease could come, and the ring was down for 30 s. | A fault test that pauses one stage. The simulator missed it, since the restart came within its time to converge. |
 | A loop variable in the trimmer kept a closed ring's memory mapped. | The test that `unload` leaves nothing. |
+| An old machine that came back after another had taken its name kept evicting the new one's links for rows, and the ring gave no token while both ran. A link now says where its dialler listens. | An independent check, with network namespaces. The simulator switches such a machine off within 5 s. |
+| A sender blocked on a closed window did not see its link end for up to 60 s. | The same check, by `ss`. |
 | A stage that was killed reported only "the process died". | The test of a stage that crashes at every start. |

@@ -4,6 +4,7 @@ import contextlib
 import queue
 import socket
 import threading
+import time
 
 import msgspec
 import numpy as np
@@ -15,6 +16,7 @@ from ringserve.agent.row_links import Receiver, Sender
 from ringserve.cluster import Cluster, Settings
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity
+from ringserve.protocol.link import DEAD_PEER_S
 from ringserve.protocol.ring import Batch, Lane, Route
 
 ROUTE = Route(RingId(1, 2, "east"), 1, Lane.BULK)
@@ -69,7 +71,7 @@ class Hop:
     def route_changed(self, route, up):
         self.changes.put(up)
 
-    def accept(self, receiver, host, route):
+    def accept(self, receiver, host, offer):
         return self.far
 
     def arrived(self, receiver, route, leg, batch):
@@ -96,6 +98,21 @@ def test_an_idle_sender_sees_its_link_end(tmp_path):
     with contextlib.closing(Hop(tmp_path)) as hop:
         hop.receiver.interrupt()
         assert hop.changes.get(timeout=WAIT_S) is False
+
+
+def test_a_sender_that_is_blocked_sees_its_link_end(tmp_path):
+    with contextlib.closing(Hop(tmp_path)) as hop:
+        stuck, release = threading.Event(), threading.Event()
+        hop.arrived = lambda *batch: (stuck.set(), release.wait())
+        for _ in range(20):
+            hop.send(256)
+        assert stuck.wait(WAIT_S)
+        time.sleep(0.5)  # For the window to close.
+        hop.receiver.interrupt()
+        try:
+            assert hop.changes.get(timeout=DEAD_PEER_S / 2) is False
+        finally:
+            release.set()
 
 
 def test_rows_stay_encrypted_through_a_proxy_on_the_same_machine(tmp_path):

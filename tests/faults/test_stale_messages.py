@@ -59,7 +59,7 @@ def offer_rows(identity, address, ring):
         plain.sendall(ROWS)
         with identity.cluster.tls("agent", server=False).wrap_socket(plain) as secured:
             offer = Offer(
-                Route(ring, 2, Lane.EXPRESS), (secured.getsockname(), secured.getpeername())
+                Route(ring, 2, Lane.EXPRESS), "", (secured.getsockname(), secured.getpeername())
             )
             secured.sendall(frame(identity.hello("rows")) + frame(offer))
             with secured.makefile("rb") as replies:

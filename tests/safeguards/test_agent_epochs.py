@@ -107,7 +107,7 @@ def test_a_replaced_link_delivers_nothing_more():
         routes.open(member.load, member.ring)
         links = Mock(), Mock()
         for link in links:
-            leg = await asyncio.to_thread(routes.accept, link, "h1", ROUTE)
+            leg = await asyncio.to_thread(routes.accept, link, "h1", Mock(route=ROUTE))
         for number, link in enumerate(links):
             batch = Batch(RING, EPOCH, ROUTE.lane, number, 1, buffer=leg.take(1))
             routes.arrived(link, ROUTE, leg, batch)

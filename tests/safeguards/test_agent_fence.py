@@ -45,8 +45,15 @@ def test_a_batch_on_the_other_lanes_link_reaches_no_stage(agent):
 
 def test_only_the_host_before_may_open_a_link_for_rows(agent):
     route = Route(RING, 1, Lane.BULK)
-    assert agent.core.refuse_route("h1", route) is None
-    assert agent.core.refuse_route("h3", route) == Refused(RING, retired=False)
+    assert agent.core.refuse_route("h1", "h1:1", route) is None
+    assert agent.core.refuse_route("h3", "h3:1", route) == Refused(RING, retired=False)
+
+
+def test_a_machine_that_lost_its_name_may_open_no_link_for_rows(agent):
+    route = Route(RING, 1, Lane.BULK)
+    agent.core.known.addresses["h1"] = "new:1"
+    assert agent.core.refuse_route("h1", "new:1", route) is None
+    assert agent.core.refuse_route("h1", "old:1", route) == Refused(RING, retired=False)
 
 
 def test_a_peers_news_of_retirement_kills_the_stage_and_goes_to_the_loader(agent):

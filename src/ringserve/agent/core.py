@@ -224,11 +224,14 @@ class AgentCore:
                 member.lose("the link from the last stage broke")
                 self._flush(member, now)
 
-    def refuse_route(self, host: str, route: Route) -> Refused | None:
-        """Judge a link for rows that `host` has dialled."""
+    def refuse_route(self, host: str, origin: str, route: Route) -> Refused | None:
+        """Judge a link for rows that `host` has dialled, which listens at `origin`."""
         member = self._member(route.ring)
         if member is None:
             return self._refusal(route.ring)
+        # A machine that has lost its name to another would keep evicting that one's link.
+        if self.known and self.known.addresses.get(host, origin) != origin:
+            return Refused(route.ring, retired=False)
         if (
             route in member.routes
             and member.ring.stages[route.stage - 1].host == host != self._host

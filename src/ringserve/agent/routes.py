@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from ringserve import clock
 from ringserve.agent.core import AgentCore
 from ringserve.agent.leg import Leg
-from ringserve.agent.row_links import Receiver, Sender
+from ringserve.agent.row_links import Offer, Receiver, Sender
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Load
 from ringserve.protocol.fence import Refused, RingId
@@ -64,6 +64,7 @@ class Routes:
     def aim(self, addresses: dict[str, str]) -> None:
         for own in self._rings.values():
             for sender in own.senders.values():
+                sender.origin = addresses.get(self._identity.name, "")
                 sender.aim(addresses.get(sender.host, ""))
 
     def leg(self, ring: RingId, index: int) -> Leg:
@@ -101,9 +102,9 @@ class Routes:
     def refused(self, refusal: Refused) -> None:
         self._soon(self._refused, refusal)
 
-    def accept(self, receiver: Receiver, host: str, route: Route) -> Leg | Refused:
+    def accept(self, receiver: Receiver, host: str, offer: Offer) -> Leg | Refused:
         answer: Future[Leg | Refused] = Future()
-        self._soon(lambda: answer.set_result(self._accept(receiver, host, route)))
+        self._soon(lambda: answer.set_result(self._accept(receiver, host, offer)))
         return answer.result()
 
     def arrived(self, receiver: Receiver, route: Route, leg: Leg, batch: Batch) -> None:
@@ -120,8 +121,9 @@ class Routes:
         self._core.refused(refusal, clock.now())
         self._drain()
 
-    def _accept(self, receiver: Receiver, host: str, route: Route) -> Leg | Refused:
-        if refusal := self._core.refuse_route(host, route):
+    def _accept(self, receiver: Receiver, host: str, offer: Offer) -> Leg | Refused:
+        route = offer.route
+        if refusal := self._core.refuse_route(host, offer.origin, route):
             return refusal
         own = self._rings[route.ring]
         if replaced := own.receivers.get(route):

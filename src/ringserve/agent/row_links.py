@@ -46,6 +46,8 @@ log = logging.getLogger(__name__)
 
 class Offer(msgspec.Struct, frozen=True, tag=True):
     route: Route
+    origin: str
+    """Where the dialler listens, by its own assignment."""
     ends: tuple[Address, Address]
     """The dialler's and the listener's address, as the dialler sees them."""
 
@@ -63,7 +65,7 @@ class Events(Protocol):
 
     def route_changed(self, route: Route, up: bool) -> None: ...
     def refused(self, refusal: Refused) -> None: ...
-    def accept(self, receiver: "Receiver", host: str, route: Route) -> Leg | Refused: ...
+    def accept(self, receiver: "Receiver", host: str, offer: Offer) -> Leg | Refused: ...
     def arrived(self, receiver: "Receiver", route: Route, leg: Leg, batch: Batch) -> None: ...
     def receiver_ended(self, receiver: "Receiver") -> None: ...
 
@@ -97,6 +99,7 @@ class Sender(_End):
         self, identity: Identity, events: Events, route: Route, leg: Leg, host: str
     ) -> None:
         self.host = host
+        self.origin = ""
         self._route = route
         self._leg = leg
         self._address = ""
@@ -138,7 +141,7 @@ class Sender(_End):
         tune(plain, KEEPALIVE_S)
         plain.sendall(ROWS)
         sock = self._secure(plain, server=False)
-        offer = Offer(self._route, (sock.getsockname()[:2], sock.getpeername()[:2]))
+        offer = Offer(self._route, self.origin, (sock.getsockname()[:2], sock.getpeername()[:2]))
         sock.sendall(frame(self._identity.hello("rows")) + frame(offer))
         peer = self._identity.check(_read(sock, GREETING), sock.getpeercert(), dialled="rows")
         if peer.name != self.host:
@@ -168,6 +171,7 @@ class Sender(_End):
         ended = select.poll()
         ended.register(sock, select.POLLRDHUP)
         ended.poll()
+        self.interrupt()  # A send into a closed window would otherwise wait for TCP to give up.
         self._queue.put(None)
 
 
@@ -184,7 +188,7 @@ class Receiver(_End):
             peer = self._identity.check(_read(sock, GREETING), sock.getpeercert(), dialled=None)
             offer = _read(sock, _OFFER)
             sock.sendall(frame(self._identity.hello("rows")))
-            leg = self._events.accept(self, peer.name, offer.route)
+            leg = self._events.accept(self, peer.name, offer)
             if isinstance(leg, Refused):
                 sock.sendall(frame(leg))
                 return

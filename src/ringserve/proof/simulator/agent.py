@@ -138,7 +138,7 @@ class Agent(Process):
             self._feed(self.core.peer_left, host, self.clock)
 
     def _accept_rows(self, end: End, host: str, route: Route) -> bool:
-        if self.core.refuse_route(host, route):
+        if self.core.refuse_route(host, end.other.process.machine, route):
             return False
         if route in self._receivers:
             self._receivers[route].close()
