@@ -59,3 +59,9 @@ the journal was lost or no node remembers anything. A first load waits up to 8 s
 Merging believes what an authenticated node reports. Signing each load and ring with a key that only
 loaders hold would stop a stolen host credential from inventing one. That key must outlive the journal
 and survive rotation, and it has not been built.
+
+## A deadlock over keys
+
+Two loaders that first bound keys at the same moment could deadlock in PostgreSQL, because
+`CREATE INDEX IF NOT EXISTS` locks the table even when the index exists. A store test met it once, on
+a busy machine. A loader now looks for the table first.

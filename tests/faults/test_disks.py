@@ -7,6 +7,7 @@ import pytest
 from ringserve.proof.check.usage import rows_by_layer
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
+from ringserve.proof.processes import alive
 from ringserve.proof.watch import settle, usage
 from tests.faults.scenario import BRISK, COUNTABLE, EAST, KEYLESS, WEST, completion
 
@@ -55,6 +56,7 @@ def test_a_journal_that_forgot_reuses_and_revives_nothing(cluster, start, journa
     cluster.restart("loader")
     forgot_at = cluster.history[-1].at
     if journal == "lost":
+        wait_for(lambda: not alive(cluster.node("loader").process), "the loader to give up")
         refusal = cluster.run(*cluster.node("loader").argv[4:], check=False)
         assert refusal.returncode and "recover" in refusal.stderr
         cluster.kill("loader")

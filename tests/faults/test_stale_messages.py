@@ -51,7 +51,7 @@ def reloaded(cluster, start):
     assert {s.generation for each in run.process_lists()[-5:] for s in each.stages} == {2}
 
 
-def offer_rows(identity, address, ring):
+def offer_rows(identity, origin, address, ring):
     """Dial as the stage before, send a frame without waiting for leave, and return the reply."""
     whole = memoryview(bytearray(HEADER_BYTES + ENTRY.itemsize + 16_384))
     frames.seal(Batch(ring, 10**6, Lane.EXPRESS, 0, 1, probe=True, stage=2), whole)
@@ -59,7 +59,7 @@ def offer_rows(identity, address, ring):
         plain.sendall(ROWS)
         with identity.cluster.tls("agent", server=False).wrap_socket(plain) as secured:
             offer = Offer(
-                Route(ring, 2, Lane.EXPRESS), "", (secured.getsockname(), secured.getpeername())
+                Route(ring, 2, Lane.EXPRESS), origin, (secured.getsockname(), secured.getpeername())
             )
             secured.sendall(frame(identity.hello("rows")) + frame(offer))
             with secured.makefile("rb") as replies:
@@ -90,7 +90,10 @@ def test_frames_of_another_generation_change_nothing(cluster, reloaded):
     for ring in (retired, same_number, replace(current, generation=3)):
         refusal = Refused(ring, retired=ring is retired)
         agent = Identity(credentials, "agent", "h1")
-        assert offer_rows(agent, cluster.node("h2").address, ring) == refusal
+        assert (
+            offer_rows(agent, cluster.node("h1").address, cluster.node("h2").address, ring)
+            == refusal
+        )
         between_agents = [
             Refused(ring, retired=True),
             Lap(ring, (1, 2), (1, 1), ready=False),

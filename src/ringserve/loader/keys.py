@@ -36,7 +36,8 @@ class Keys:
         database = self._database
         keys = list(dict.fromkeys(bind.request for bind in binds))
         with database.transaction():
-            if not self._created:
+            # Even with IF NOT EXISTS, making an index locks the table against another loader.
+            if not self._created and not database.has_table("keys"):
                 database.execute(
                     "CREATE TABLE IF NOT EXISTS keys (request BYTEA PRIMARY KEY, input_hash BYTEA"
                     " NOT NULL, generation BIGINT NOT NULL, bound_at DOUBLE PRECISION NOT NULL)"
