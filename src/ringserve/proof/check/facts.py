@@ -46,6 +46,7 @@ class Facts:
             if fault.role in ("loader", "store") and fault.kind in ("wipe", "old-disk")
         ]
         self.lists = self.all(Processes)
+        self.settlements = self.all(Settled)
         self.first_load: dict[int, LoadCommand] = {}
         for load in self.loads:
             if load.generation is not None:

@@ -11,7 +11,7 @@ from itertools import pairwise
 
 from ringserve.proof.check.facts import Facts
 from ringserve.proof.check.verdict import Verdict
-from ringserve.proof.history import Exchange, Settled, UsageReport
+from ringserve.proof.history import Exchange, UsageReport
 from ringserve.proof.oracle import max_tokens
 
 DISK_LOSSES = ("wipe", "old-disk", "power-loss")
@@ -91,7 +91,7 @@ def _check_report(
 
 def _at_rest(facts: Facts, report: UsageReport) -> bool:
     """Whether every host could be asked."""
-    settled = [each.at for each in facts.all(Settled) if each.at <= report.at]
+    settled = [each.at for each in facts.settlements if each.at <= report.at]
     return bool(settled) and not any(
         fault.at < report.ended_at and fault.ended_at > settled[-1] for fault in facts.faults
     )
