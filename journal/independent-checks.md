@@ -1,7 +1,8 @@
 # Independent checks
 
 The project's tests and its history checker share their authors' assumptions. So a model that wrote
-none of the system checked it from the documents alone. This is a model-run check, not a human audit.
+none of the system checked it from the documents alone. A second one, which also wrote none of it,
+[checked again](#the-second-check) once the code was finished. These are model-run checks, not human audits.
 
 ## Method
 
@@ -72,19 +73,19 @@ that finished.
 
 ## Findings
 
-| | Finding | State at `d250c67` |
+| | Finding | State at `54e27b8` |
 |---|---|---|
 | 1 | **A retired generation answered again, after one old disk.** Generation 1's host was down while generation 2 completed on another. That one was then paused, the gateway restarted, and the loader came back with an old folder. The gateway had kept nothing on disk, so generation 1 was placed again and answered, and `status` listed no problem. | Fixed and checked again: gateways store their tombstones. A limit remains, now in the guarantees: with an old journal, while every node that heard of the load is out of reach or has an old disk too, the older generation answers. The check does see that. |
-| 2 | The manual said that a request waits at most `queue_s`. Admitted ones got their 429 after twice that: 19.9 s by default. | The manual now says twice. The wait is unchanged. |
+| 2 | The manual said that a request waits at most `queue_s`. Admitted ones got their 429 after twice that: 19.9 s by default. | Fixed and checked again: with `queue_s = 3` and a full cache, the latest of 99 refusals took 3.03 s. See also finding 15. |
 | 3 | A canary under another model name was listed, but 10 of 16 requests for it waited 10 s for a 503. With the older generation unloaded, requests outside a canary's share got 503 while `status` listed no problem. | Such a canary is refused, and `status` names the outage. Checked again. Requests outside the share still get 503 until `promote`. |
 | 4 | `usage --by request` showed a hash in place of the id for requests whose gateway was killed, which no page said. | Documented. |
 | 5 | `"logprobs": 0` was ignored. With a cache smaller than the context, a request that could never fit got a 200 and failed midway, and `/v1/models` overstated the context. | Fixed and checked again. |
 | 6 | A load whose only ring is drained waits for its whole deadline before it fails. | Left as it is. |
 | 7 | A killed agent's stage sometimes printed a traceback into the JSON log. | Fixed, and not seen since. |
-| 8 | The README had a placeholder for its figures, and linked to a performance page that did not exist yet. | Open. |
-| 9 | After an amendment that failed and then a new load, `rollback` loads the failed amendment, not the rings that had served. It fails, and the current load serves on. | Open. |
+| 8 | The README had a placeholder for its figures, and linked to a performance page that did not exist yet. | The page exists. The placeholder was still there at `a18bcf4`. |
+| 9 | After an amendment that failed and then a new load, `rollback` loads the failed amendment, not the rings that had served. It fails, and the current load serves on. | Fixed and checked again, also across loader restarts and with `--no-wait`. |
 | 10 | `slow --factor` had two limits that disagreed. | Fixed. |
-| 11 | With the new generation unloaded while the old one drains, `status` says that no ring "has started to serve yet". | Open. |
+| 11 | With the new generation unloaded while the old one drains, `status` says that no ring "has started to serve yet". | Fixed and checked again. |
 
 ## The check's own mistakes
 
@@ -95,9 +96,86 @@ that finished.
 - It expected `"max_tokens": 8.0` to be accepted, and `forget` of an unknown node to fail. No document
   promises either, so both expectations were dropped.
 
+## The second check
+
+It listed the promises afresh. The table above lacked only what the manual had added since, and the
+rule that a stale node never disturbs a current stage. It kept the recorder, and made the judge stricter
+in three places: a key may be forgotten only if it was sent before the store's loss, a refused
+connection needs a killed gateway, and the overload cases limit the time of each 429.
+
+| Added | Judged by |
+|---|---|
+| Refusals come within `queue_s`, and spare other tenants, an idle ring and prompts held by a pause | A flood beside a small tenant, a full cache, `queue_s = 0.05`, an 8 s pause |
+| Rollback takes the last complete plan | Failed, complete and unawaited amendments, loader restarts and `recover` |
+| A gateway's stored tombstones stop an old journal | The gateway as the only witness of a load, of an unload, and after a full disk |
+| A name may move to another address | Heads and middle hosts, two hosts that trade addresses, in mid-load, with no loader and with an old journal |
+| A replaced machine that returns harms nothing | Its answers, its usage, `unload`, and the ring of its successor |
+| Drains outlast an old or lost journal | Which rings' rows grow |
+| The promises hold through network cuts | Seven nodes in network namespaces behind a router: one-way and two-way cuts, and an island of a gateway and a whole ring, during reloads |
+| They hold under heavy load | Tessaly with the chat mix, through a reload, two pauses, and the deaths of a stage, the loader, a gateway and an agent |
+
+Every run had fresh seeds, on the same busy machine, at load averages of about 20 to 60.
+
+| | `e8eaaeb` to `e677a9e` | The whole check, `54e27b8` |
+|---|---|---|
+| Runs (random ones) | 33 (5) | 48 (4) |
+| Requests | 18,620 | 18,035 |
+| Complete answers checked | 12,758 | 12,446 |
+| Requests whose rows were checked | 12,712 | 11,919 |
+| Loads, unloads | 111, 11 | 173, 20 |
+| Nodes killed, nodes paused | 117, 52 | 138, 70 |
+| Stages killed or paused | 16 | 92 |
+| Wiped or old disks, network cuts | 52, 29 | 40, 14 |
+| Wrong tokens, doubled stages, rows counted twice | 0 | 0 |
+| Other broken promises | Findings 12 to 17 | 0 |
+
+At `54e27b8`, `scripts/start --port 0` and the README's commands after it worked as written in a fresh
+clone, and so did the manual's. One product change followed, in `a18bcf4`, to how the table of keys is
+created. Four cases ran again there with no violation: PostgreSQL, a resumed cluster, a lost journal,
+and Tessaly without faults.
+
+**Tessaly never reached the 3,000 tokens/s that were aimed at.** It carried 2,700 at `f55e925`, at a
+load average of 27. In the two last runs, at 48 to 59, it carried at most 1,700. The busier machine is
+the likely cause, but the check did not show that.
+
+### Its findings
+
+| | Finding | State at `54e27b8` |
+|---|---|---|
+| 12 | **A report with no rows called itself complete.** A frozen machine was replaced under its name, woke, and answered through a stale gateway. The loader refuses it, so its rows were never booked. | `usage --request` now says so; checked again. **Totals still do not**, which the guarantees state. |
+| 13 | **A generation answered after an `unload` that named no host**, from the same pair: 10 of 10 requests. | Fixed and checked again: the host is named. |
+| 14 | A gateway whose disk was full never stored a tombstone. With its restart, an old journal and the other witness down, the older generation answered 26 requests. | It retries the write; checked again. While the disk stays full the gap remains, which the guarantees state. |
+| 15 | With a Tessaly host down for about 11 s, 429s came after up to 26.8 s, where the manual allowed 20. | The manual now says that the ring's outage counts only towards `stall_s`. |
+| 16 | **A replaced machine that came back stopped its successor's ring**, for as long as both ran. Each evicted the other's links for rows. On one kernel a lock hides this, so it took namespaces to see. | Fixed and checked again, for the head, a middle host and the last. |
+| 17 | After that the ring stayed down for another 52 s. `ss` showed a sender blocked on a closed window, which missed the end of its link. | Fixed and checked again. |
+| 18 | `load`, run again within a second of a healed cut, can repeat its earlier failure at once. After a failed amendment and then a lost journal, `rollback` no longer finds that generation. | Left as they are. Both fail with a message. |
+
+### Expectations that were changed after they failed
+
+It read every change to the history checker, the simulator's excuses and `tests/faults/` up to `a18bcf4`,
+and the full-disk test between namespaces.
+
+| Change | Verdict |
+|---|---|
+| A doubled host counted as named by `unload` | **Hid finding 13.** It switched off the rule against later answers, while the guarantees admitted only leftover stages. 1,200 fresh simulated runs used the excuse 32 times and never reached the answer. It now excuses stages alone. |
+| An empty origin in the stale-frames test, after finding 16 | **Weakened it**: that origin is refused by itself. Mended in `a18bcf4`. |
+| A key forgotten with the store's disk | A stated limit. A little wide: it also excuses a key that the restored copy had. |
+| A host, ring, unload, fence or undrain lost with the journal | Stated limits. A little wide: an unload counts as lost if a running agent has heard but not stored it, and an undrain although a gateway has it. |
+| Rows after an unconfirmed unload; lower bounds after a lost disk | They match the guarantees. The checker never convicts a needless `complete: false`; this check does, and saw none. |
+| A reload on a full disk fails by name | Matches the manual, and allows no failed request. |
+| The test of a lost journal waits for the first loader to exit | As strict as before. |
+| The other edits in `tests/faults/` | None loosens an assertion. One drops three of six pairs of store and strategy, for time. |
+
+### Its own mistakes
+
+- It first replaced a frozen host on the same kernel, and convicted the successor for not serving. That
+  was the lock against doubled stages at work.
+- It blamed finding 17 on `hung_s`, until it timed the outage.
+
 ## Not covered
 
-Separate machines, network cuts, power loss, skewed or frozen clocks, HTTPS, systemd and HAProxy; forged
+Separate machines, power loss, skewed or frozen clocks, HTTPS, systemd and HAProxy; forged
 messages between nodes; `scripts/test`; speed, large fleets and a long soak. A doubled stage that lived
 under 100 ms could be missed. Where a request was retried and had cached tokens, its rows are checked
-only between bounds.
+only between bounds. No command shows which schedule a ring runs, so the convoy was inferred from a lap
+time just under the gap aim.
