@@ -7,6 +7,7 @@ import pytest
 
 from ringserve.loader.core import SNAPSHOT_ENTRIES
 from ringserve.loader.state import KEPT_PLANS, State
+from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.operator import (
     Drain,
     GetHistory,
@@ -243,3 +244,19 @@ def test_a_drain_that_a_returning_node_remembers_yields_to_a_later_undrain(world
     world["g1"].up = True
     world.run(1)
     assert drained(world) == set()
+
+
+def test_a_load_stays_superseded_when_the_journal_is_lost():
+    world = World(hosts="h1 h2")
+    world["h1"].slow_models.add("a")
+    world["h2"].slow_models.add("b")
+    world.save(plan("a", {"east": "h1"}))
+    world.run(1)
+    world["h1"].up = False
+    world.save(plan("b", {"east": "h2"}))
+    world.run(1)
+    world["g1"].known = None
+    world.lose_journal()
+    world["h2"].known = msgspec.structs.replace(world["h2"].known, tombstones=Tombstones())
+    world["h1"].up = True
+    assert "superseded by generation 2" in world.ask(Wait(1), within_s=10).message

@@ -46,8 +46,18 @@ def advance(review: Review) -> dict[int, Outlook]:
             continue
         outlooks[live.generation] = _Rollout(review, live).advance()
         if not live.held:
+            _supersede_unstarted(review, live.generation)
             break
     return outlooks
+
+
+def _supersede_unstarted(review: Review, by: int) -> None:
+    """Saving a load does this, but no node remembers it for a journal that is lost."""
+    for live in review.state.live.values():
+        started = live.complete or live.within(RingState.SERVING, RingState.DRAINING)
+        if live.generation < by and not started and not review.state.stopped(live):
+            outcome = f"superseded by generation {by}"
+            review.journal.write(records.LoadStopped(live.generation, outcome))
 
 
 class _Rollout:
