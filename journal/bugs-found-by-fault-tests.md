@@ -81,3 +81,24 @@ wipe. It now applies whenever some disk in reach must still have the rows.
 
 **Finding one cluster's processes.** Ancestry loses orphans, which are what a leak test looks for,
 and a process title overwrites the environment. A working directory of its own survives both.
+
+## A 30-minute drill, as a soak
+
+`ringserve drill --seconds 1800` at `e8eaaeb`, seed 725883, on a busy machine: 393 faults, 44 complete
+loads, 16 unloads and 39,848 whole answers. All five promises held, and no log has a traceback. Two
+resends were answered anew after the loader's disk, with their keys, was put back from a copy. That is
+the stated limit of a SQLite store. Only 70 of the 8,451 usage counts could be judged exactly, and the
+rest between bounds.
+
+| Median of each 5 minutes | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Memory of all processes, MiB | 415 | 406 | 418 | 412 | 397 | 414 |
+| File descriptors | 380 | 382 | 386 | 383 | 383 | 390 |
+| Shared memory, MiB | 67 | 46 | 56 | 57 | 40 | 45 |
+| Disk, MiB | 7 | 10 | 13 | 14 | 16 | 18 |
+
+Disk did not level off: the ledger keeps details for 7 days. The drill also restarts every node now and
+then, so it would hide a slow leak in one process.
+
+The drill's own check was still running after 6 minutes, because it scanned the whole history for every
+report and generation. It was interrupted, and the saved history was judged with that fixed.
