@@ -21,9 +21,12 @@ below, showed up only in simulated runs.
 | A load could complete without naming a ring that was lost with the journal | Later batches | It names the ring as missing |
 | An old journal revived a drain that had been undone | 2 runs: a healed cluster answered `no_ring`, and a load on one failed | Nodes remember the latest drain or undrain of each name, and the loader merges them |
 | A ring added by a `swap` amendment waited for ever if a host had once lacked the weights | 2 runs never converged | The loader asks the host again 10 s after each refusal |
+| `unload` named no host, yet a replaced machine and a paused gateway woke and answered from that generation | Seed 4016740. It was first taken for a limit and excused | It names a host whose name has moved until the ring is silenced |
+| After a lost journal, a superseded load was neither advanced nor stopped while the newer one was stuck, so its command waited for ever | Seeds 7048980 and 7082247 | The loader supersedes again an older load that has no serving ring. One that partly serves can still wait |
 
-The last two were each found twice in 40,000 runs, so the 600 runs of the test suite would most
-likely never have met them. Each now has a unit test.
+The drain and the amendment were each found twice in 40,000 runs, and the last two only in the long
+runs below, so the 600 runs of the test suite would most likely never have met them. The drain, the
+amendment and the superseded load have unit tests.
 
 The manual had listed drains among the things that a lost journal takes with it, with the advice to
 repeat them. That overlooked the other direction, in which a restored copy brings back a drain and
@@ -65,9 +68,102 @@ writing. They now stand together in `proof/simulator/limits.py`, and each is cou
 
 | Limit | As first written | After the review |
 |---|---|---|
-| `unload` cannot name a host that the journal never knew | Hosts with stages that the present journal lacks | The same |
-| `unload` hears only one of two machines with one name | Any name with two machines | Only if a machine that the loader was not hearing has missed the retirement |
+| `unload` cannot name a host that the journal never knew | Hosts with any stage that the present journal lacks | Hosts of that generation, also between a stage's restarts |
+| `unload` hears only one of two machines with one name | Any name with two machines | Only if a machine that the loader was not hearing has missed the retirement. It excuses stages left, and no answer |
 | A fence on one of two such machines | Never counted, even once both knew or one had died | Counts from that moment |
 | A ring lost with the journal | Took the loader's word, and dropped all placement checks for the generation | Only if no node has described the ring since the loss. The other rings stay checked, unless the lost one ever ran |
 | An undrain lost with the journal | New | Only if neither the restored copy nor the host's disk had it |
+| An unload or a fence lost with the journal | New | Only once no journal, agent or gateway has a copy |
 
+## The long runs
+
+**The aim of 100,000 passing runs on one commit was not met.** Each attempt took fresh seeds.
+
+| Commit | First seed | Runs | Failed | Cause |
+|---|---|---|---|---|
+| b5c51e8 | 3000000 | 75,000 | 3027407 | Stated limit with no excuse yet: an unload that no node heard of |
+| c282d50 | 4000000 | 25,000 | 4016740 | Product bug, above |
+| 138e3c9 | 5000000 | 60,000 | 5053729 | Stated limit, excused too narrowly: an unknown host between a stage's restarts |
+| 570cae4 | 7000000 | 100,000 | 7013859 | Stated limit with no excuse yet: a fence that no node had stored |
+| | | | 7048980, 7082247 | Product bug, above |
+| d6f2520 | 9000000 | 3,000 | None | Has all the fixes |
+
+Each failing seed passes on its own commit with its fix added. None gave a wrong token or a wrong
+count. A new kind turned up about every 50,000 runs, all but one after a lost journal, so more
+probably remain there.
+
+The run on 570cae4 covered 617 simulated hours, and reached:
+
+| What | Times |
+|---|---|
+| abort failure | 12 |
+| abort unloaded | 2,618 |
+| agent fenced by a gateway | 1,231 |
+| agent fenced by a peer | 8,559 |
+| amend failure | 38,102 |
+| amend saved | 20,574 |
+| batch not started for want of a lease | 2,425 |
+| cut | 58,365 |
+| delay | 58,339 |
+| drain done | 44,033 |
+| drain failure | 14,614 |
+| empty disk | 32,477 |
+| epoch closed | 130,370 |
+| key bound elsewhere | 11,115 |
+| kill of a gateway | 45,999 |
+| kill of a loader | 44,869 |
+| kill of a stage | 30,676 |
+| kill of an agent | 48,618 |
+| limit: fence on one of two machines | 4,789 |
+| limit: ring lost with the journal | 5 |
+| limit: undrain lost with the journal | 4 |
+| limit: unload lost with the journal | 14 |
+| limit: unload with a host that the journal never knew | 369 |
+| limit: unload with two machines of one name | 3,655 |
+| loader deposed | 2,878 |
+| old disk | 32,570 |
+| old or lost journal | 12,121 |
+| one-way cut | 58,123 |
+| other weights | 58,532 |
+| other weights refused | 22,749 |
+| output held for want of a lease | 5,447 |
+| pause | 48,106 |
+| pause of a gateway | 58,165 |
+| pause of a loader | 58,222 |
+| pause of a stage | 30,935 |
+| pause of an agent alone | 58,358 |
+| pause of the store | 58,423 |
+| pause with a frozen clock | 48,153 |
+| power loss | 81,546 |
+| promote failure | 789 |
+| promote saved | 2,942 |
+| prompt tokens cached | 23,979,328 |
+| replaced while paused | 34,710 |
+| request broken | 406,282 |
+| request complete | 2,505,875 |
+| request error generation_retired | 27,453 |
+| request error stalled | 2,608 |
+| request hung_up | 248,543 |
+| request refused generation_retired | 50,103 |
+| request refused no_ring | 730,280 |
+| request refused overloaded | 217,714 |
+| request refused stalled | 16,176 |
+| request refused store_unavailable | 32,721 |
+| request started over on another generation | 4,825 |
+| reset | 58,324 |
+| rows repeated | 37,696,516 |
+| save failure | 33,264 |
+| save saved | 342,455 |
+| session lost | 66,689 |
+| session overloaded | 244,952 |
+| slow | 58,754 |
+| slow done | 95,144 |
+| slow failure | 22,364 |
+| stale rows run under a frozen clock | 155 |
+| stale tokens refused by a gateway | 476 |
+| stream replayed | 59,969 |
+| undrain done | 53,591 |
+| undrain failure | 72 |
+| unload unloaded | 58,125 |
+| wait failure | 147,896 |
+| wait settled | 197,498 |
