@@ -260,3 +260,22 @@ def test_a_load_stays_superseded_when_the_journal_is_lost():
     world["h2"].known = msgspec.structs.replace(world["h2"].known, tombstones=Tombstones())
     world["h1"].up = True
     assert "superseded by generation 2" in world.ask(Wait(1), within_s=10).message
+
+
+def test_an_old_journal_does_not_supersede_a_serving_load_whose_hosts_are_late():
+    world = World(hosts="h1 h2 h3 h4")
+    world["h2"].slow_models.add("a")
+    world["h4"].slow_models.add("b")
+    world.save(plan("a", {"east": "h1 h2"}))
+    world.run(1)
+    copy = world.term, list(world.disk)
+    world["h2"].slow_models.clear()
+    assert world.ask(Wait(1)) == Settled(1)
+    world.save(plan("b", {"east": "h3 h4"}))
+    world.run(1)
+    world.term, world.disk = copy
+    world.restart()
+    for up in False, True:
+        world["h1"].up = world["h2"].up = world["g1"].up = up
+        world.run(6)
+    assert world.routes() == {(1, "east")}

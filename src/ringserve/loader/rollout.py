@@ -55,7 +55,9 @@ def _supersede_unstarted(review: Review, by: int) -> None:
     """Saving a load does this, but no node remembers it for a journal that is lost."""
     for live in review.state.live.values():
         started = live.complete or live.within(RingState.SERVING, RingState.DRAINING)
-        if live.generation < by and not started and not review.state.stopped(live):
+        # An old journal may not know that the load serves. Only its hosts can say that it does not.
+        unheard = any(review.fleet.silent(ring.hosts) for ring in live.planned())
+        if live.generation < by and not (started or unheard or review.state.stopped(live)):
             outcome = f"superseded by generation {by}"
             review.journal.write(records.LoadStopped(live.generation, outcome))
 
