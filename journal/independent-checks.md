@@ -2,7 +2,8 @@
 
 The project's tests and its history checker share their authors' assumptions. So a model that wrote
 none of the system checked it from the documents alone. A second one, which also wrote none of it,
-[checked again](#the-second-check) once the code was finished. These are model-run checks, not human audits.
+[checked again](#the-second-check) once the code was finished, and [a third](#the-third-check) after the
+last fixes. These are model-run checks, not human audits.
 
 ## Method
 
@@ -82,7 +83,7 @@ that finished.
 | 5 | `"logprobs": 0` was ignored. With a cache smaller than the context, a request that could never fit got a 200 and failed midway, and `/v1/models` overstated the context. | Fixed and checked again. |
 | 6 | A load whose only ring is drained waits for its whole deadline before it fails. | Left as it is. |
 | 7 | A killed agent's stage sometimes printed a traceback into the JSON log. | Fixed, and not seen since. |
-| 8 | The README had a placeholder for its figures, and linked to a performance page that did not exist yet. | The page exists. The placeholder was still there at `a18bcf4`. |
+| 8 | The README had a placeholder for its figures, and linked to a performance page that did not exist yet. | The page exists, and the placeholder is gone at `4154764`. |
 | 9 | After an amendment that failed and then a new load, `rollback` loads the failed amendment, not the rings that had served. It fails, and the current load serves on. | Fixed and checked again, also across loader restarts and with `--no-wait`. |
 | 10 | `slow --factor` had two limits that disagreed. | Fixed. |
 | 11 | With the new generation unloaded while the old one drains, `status` says that no ring "has started to serve yet". | Fixed and checked again. |
@@ -171,6 +172,46 @@ and the full-disk test between namespaces.
 - It first replaced a frozen host on the same kernel, and convicted the successor for not serving. That
   was the lock against doubled stages at work.
 - It blamed finding 17 on `hung_s`, until it timed the outage.
+
+## The third check
+
+Another model, which wrote none of the system, ran the second check's recorder and judge unchanged,
+with fresh seeds, on the same busy machine. It chose random faults, and the cases on old and lost
+journals, overlapping loads, canaries and rollback. This was a part of the check, not the whole.
+
+| | `9450850` | `4154764` |
+|---|---|---|
+| Runs (random ones) | 18 (4) | 5 (2) |
+| Requests | 10,556 | 3,150 |
+| Complete answers checked | 8,543 | 2,568 |
+| Loads, unloads | 76, 15 | 28, 6 |
+| Nodes killed, nodes paused | 88, 53 | 25, 9 |
+| Wiped or old disks | 45 | 15 |
+| Requests that the judge convicted | 1, wrongly | 0 |
+
+**The conviction was the judge's mistake.** It guesses a rollback's weights from the first text that
+fits, and this answer, cut by a stop string, was one space, which fits any. With the weights of the
+generation that `rollback` named, that answer, its token count and all 62 complete answers of its
+generation equal the reference. The judge still has this fault.
+
+**Finding 19: `d6f2520` could retire the only serving load.** Reading the change found it; no run above
+did. The journal is put back from a copy taken while a load was placing. That load has since completed,
+and a newer one is placing on other hosts. If the serving hosts and the gateway rejoined 3 s late, the
+loader superseded their load for good. On real processes a request then got 503, and no wrong answer.
+`4154764` first waits for those hosts, and the same case now answers from the undisturbed load. By the
+code, a load whose superseding was forgotten still keeps its command waiting while one of its hosts is
+silent and the newer load is stuck.
+
+It also read the changed expectations, and counted their use in 2,299 fresh simulated runs at
+`9450850`, with 1,275 unloads. No run failed.
+
+| Change | Verdict |
+|---|---|
+| The upper bound on rows after an unconfirmed unload | A stated limit, but wider: it does not ask for a cut-off gateway. It widened the bound for 174 generations. One unload was followed by an answer, and it had named a host. |
+| "Settled" waits for retired stages | Sound. The deadline of 150 s and the rule on stages left by `unload` stand. It waited 3 times, each under a second. |
+| Two machines of one name; a host that the journal never knew | Stated limits, used for 103 and 3 unloads. The first excuses no answer. |
+| An unload or undrain lost with the journal | Still a little wide, as the second check found. Neither was used, nor was a lost ring or fence. |
+| The operator retries a refused undrain | **Wider than its reason**: it retries any refusal, for ever, even with no journal lost. Only the 30% of runs that end with a fresh load would notice. All 13 refusals followed an old or lost journal and named an unknown host, so it hid nothing here. The guarantees do not state that refusal. |
 
 ## Not covered
 
