@@ -167,3 +167,8 @@ The run on 570cae4 covered 617 simulated hours, and reached:
 | unload unloaded | 58,125 |
 | wait failure | 147,896 |
 | wait settled | 197,498 |
+
+## The first clean 100,000
+
+At `4154764`, seeds 12,000,000 to 12,099,999 all passed. Earlier commits met a new kind of failure
+about every 50,000 runs, so one clean set does not show that none is left.
