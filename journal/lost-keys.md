@@ -34,7 +34,24 @@ from the loader's start, so that a loader which stalls at its start does not use
 appends 49 bytes for each keyed request, and keeps them for 25 hours.
 
 Waiting for a silent gateway without end would close the rest of the gap, but then one dead gateway
-and any restart of the loader would stop all keyed requests. So a key is still forgotten if the store
-loses it while its gateway is away, or has lost it too.
+and any restart of the loader would stop all keyed requests.
 
 The simulator now loses keys with the journal. 600 runs gave back 109, and none broke the promise.
+
+## More copies
+
+That left a key forgotten if the store lost it while its gateway was away. It counted as two faults,
+but it is one where the loader and a gateway share a machine.
+
+| Option | Verdict |
+|---|---|
+| Wait for a silent gateway only once a loss is known | An old copy is often not known for one, and a lost journal does not know which gateways to wait for. |
+| Send each key to every gateway | The loader's sends grow with keys times gateways. |
+| Send each key to two more gateways | Chosen. It needs no new message: a gateway of 0.2.0 already logs a `Bound` that it did not ask for. |
+
+The copies are not waited for, so they cost a request nothing. A key is now forgotten only if every
+gateway that had it is away or has lost it too, and the checker excuses no less than that.
+
+The log was written and read on the gateway's event loop, where a stalled disk would have held up
+every stream. It is now used on a thread, in batches. Questions to the store pass through the same
+queue, or on a new link one could overtake the offer that holds its own key.

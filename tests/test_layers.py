@@ -13,7 +13,7 @@ SOURCE = Path(ringserve.__file__).parent
 SHELLS = {
     "agent": "children frames leg peers routes row_links shell stages state_file",
     "api": "",
-    "gateway": "chores http key_log metrics output shell site tenants",
+    "gateway": "chores http key_keeper key_log metrics output shell site tenants",
     "head": "",
     "loader": "keys shell store",
     "protocol": "handshake link",

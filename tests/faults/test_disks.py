@@ -259,3 +259,21 @@ def test_a_resend_does_not_hide_that_the_ledger_forgot_the_first_attempt(cluster
     assert run.ask(first.body, key=first.completion).tokens[1] > 100
     assert not usage(cluster, first.completion).complete
     run.judge()
+
+
+@pytest.mark.parametrize("gateway", ["dead", "wiped"])
+def test_a_key_outlives_the_store_and_its_own_gateway_together(cluster, start, gateway):
+    run = start(cluster.plan(EAST, stand_in=BRISK), "--gateways", 2)
+    old_disk = cluster.copy_disk("loader")
+    assert run.ask(completion(seed=1), gateway=1).generation == 1
+    first = run.ask(completion(), key="k")
+    reload(cluster, 2)
+    cluster.wipe("gw1")
+    cluster.wipe("loader", old_disk)
+    for node in ("gw1", "loader") if gateway == "wiped" else ("loader",):
+        cluster.restart(node)
+    assert (first.generation, run.ask(first.body, key="k", gateway=1).status) == (1, 410)
+    assert run.ask(first.body, key="new", gateway=1).generation == 2
+    if gateway == "dead":
+        cluster.restart("gw1")
+    run.judge()

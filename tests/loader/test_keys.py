@@ -1,15 +1,18 @@
 """Keys that a store has lost come back from a gateway's log."""
 
+import asyncio
+import threading
 import time
 from contextlib import closing
 
 import pytest
 
 from ringserve.gateway import key_log
+from ringserve.gateway.key_keeper import KeyKeeper
 from ringserve.gateway.key_log import KeyLog
 from ringserve.loader.keys import Keys
 from ringserve.protocol.control import Bind, Bound, Restore, Restored
-from ringserve.protocol.keys import MAX_HOLD_S, MIN_HOLD_S, PAGE, RETENTION_S, Hold, Offer
+from ringserve.protocol.keys import MAX_HOLD_S, MIN_HOLD_S, PAGE, RETENTION_S, Hold, Offer, copy_to
 
 COUNT, AT = 4 * PAGE + 7, time.time()
 
@@ -60,7 +63,7 @@ def test_an_interrupted_offer_does_not_stop_at_what_it_restored_itself(log, stor
     give_back(offer, store, pages=2)
     for key in bind(store, range(COUNT, COUNT + PAGE), 1):
         log.add(key)
-        offer.logged()
+        offer.logged(1)
     give_back(offer, store, pages=1)
     give_back(offer, store)
     assert generations(store) == {1}
@@ -109,3 +112,38 @@ def test_keys_wait_for_every_gateway_but_not_for_ever():
         assert hold.holds(100 + MIN_HOLD_S) and not hold.holds(100 + MAX_HOLD_S)
     silent.heard(200, "b", page)
     assert silent.holds(201) and not silent.holds(210)
+
+
+def test_each_gateways_keys_are_copied_to_two_others_evenly():
+    assert [copy_to(name, "dbca") for name in "abcd"] == [
+        list(pair) for pair in ("bc", "cd", "da", "ab")
+    ]
+    assert (copy_to("a", "a"), copy_to("a", "ab"), copy_to("old", "ab")) == ([], ["b"], ["a", "b"])
+
+
+def test_a_stalled_disk_holds_up_only_keys_and_nothing_overtakes_the_log(tmp_path):
+    stalled, go_on = threading.Event(), threading.Event()
+    key, question = Bound(7, bytes(16), 1, b"k" * 16, AT, True), Bind(8, b"l" * 16, bytes(16), 1)
+
+    class Slow(KeyLog):
+        def add(self, *keys):
+            stalled.set()
+            assert go_on.wait(60)
+            super().add(*keys)
+
+    async def tell():
+        keeper, heard = KeyKeeper(Slow(tmp_path)), asyncio.Queue()
+        task = asyncio.create_task(keeper.run(heard.put_nowait))
+        keeper.take(heard.put_nowait, key)
+        while heard.empty() and not stalled.is_set():
+            await asyncio.sleep(0.01)
+        keeper.linked(heard.put_nowait)
+        keeper.take(heard.put_nowait, question)
+        await asyncio.sleep(0.05)
+        assert heard.empty()
+        go_on.set()
+        logged = Bound(0, key.input_hash, 1, key.request, AT, True)
+        assert [await heard.get() for _ in range(3)] == [key, Restore((logged,)), question]
+        task.cancel()
+
+    asyncio.run(tell())

@@ -1,6 +1,6 @@
-"""A gateway's copy of the keys that it has answered under, a file an hour. `protocol.keys` has why.
+"""A gateway's copy of idempotency keys, a file an hour. `protocol.keys` has why.
 
-Writes are not synced: the copy is there for the loss of another machine's disk.
+Every call blocks. Writes are not synced: the copy is there for the loss of another machine's disk.
 """
 
 import logging
@@ -25,18 +25,18 @@ class KeyLog:
         self._hour = 0
         self._failing = False
 
-    def add(self, key: Bound) -> None:
-        entry = ENTRY.pack(key.request, key.input_hash, key.generation, key.at, key.new)
+    def add(self, *keys: Bound) -> None:
+        entries = [ENTRY.pack(k.request, k.input_hash, k.generation, k.at, k.new) for k in keys]
         try:
             if (hour := int(time.time() // HOUR_S)) > self._hour:
                 self._begin(hour)
             with open(self._folder / f"{self._hour}{SUFFIX}", "ab") as file:
                 if torn := file.tell() % ENTRY.size:
                     file.truncate(file.tell() - torn)
-                file.write(entry)
+                file.write(b"".join(entries))
         except OSError as error:
             if not self._failing:
-                log.warning("only the store has idempotency keys from now on: %s", error)
+                log.warning("this gateway keeps no copy of new idempotency keys: %s", error)
             self._failing, self._hour = True, 0
         else:
             self._failing = False

@@ -33,14 +33,22 @@ from ringserve.gateway.instructions import (
     Tokenize,
     ToLoader,
 )
+from ringserve.gateway.key_keeper import KeyKeeper
 from ringserve.gateway.key_log import KeyLog
 from ringserve.gateway.output import Flusher
 from ringserve.gateway.site import Site
 from ringserve.gateway.tenants import ApiKeys
 from ringserve.node import raise_file_limit
-from ringserve.protocol.control import SILENT_S, Assignment, Bound, Load, LoaderToGateway, Restored
+from ringserve.protocol.control import (
+    SILENT_S,
+    Assignment,
+    Bind,
+    Bound,
+    Load,
+    LoaderToGateway,
+    Restored,
+)
 from ringserve.protocol.handshake import Identity, LinkError
-from ringserve.protocol.keys import Offer
 from ringserve.protocol.link import REDIAL_S, Link, dial, stay_with_loader, tune
 from ringserve.protocol.sessions import HeadToGateway
 from ringserve.state_file import StateFile
@@ -88,7 +96,7 @@ class Shell:
         self._outcomes = OutcomeReporter(
             identity, lambda: incarnations(self._diallers, self._heads)
         )
-        self._offer = Offer(settings.key_log.newest_first)
+        self._keeper = KeyKeeper(settings.key_log)
         self._loader: Link | None = None
         self._heads: dict[str, Link] = {}
         self._diallers: dict[str, asyncio.Task[None]] = {}
@@ -113,6 +121,7 @@ class Shell:
         )
         log.info("listening on %s", settings.address)
         self._start(stay_with_loader(self._identity, "control", self._talk_to_loader))
+        self._start(self._keeper.run(self._from_loader))
         self._start(self._outcomes.run())
         self._start(self._site.chores.run())
         self._start(self._keep_time())
@@ -213,7 +222,9 @@ class Shell:
             case Fail():
                 self._site.fail(instruction)
             case ToLoader(message):
-                if self._loader:
+                if self._loader and isinstance(message, Bind):
+                    self._keeper.take(self._loader.send, message)
+                elif self._loader:
                     self._loader.send(message)
             case Dial(host, address):
                 self._redial(host, address)
@@ -229,22 +240,22 @@ class Shell:
             return
         self._loader = link
         try:
+            self._keeper.linked(link.send)
             self._core.loader_linked(clock.now(), self._settings.address)
             self._act()
-            link.send(self._offer.linked())
             while True:
-                self._act()
                 message = await link.receive(_FROM_LOADER, SILENT_S)
-                if isinstance(message, Restored):
-                    link.send(self._offer.restored(message))
-                    continue
-                if isinstance(message, Bound) and message.request:
-                    self._settings.key_log.add(message)
-                    self._offer.logged()
-                self._core.from_loader(clock.now(), message)
-                self._settings.state.keep(self._core.rings.known)
+                if isinstance(message, Bound | Restored):
+                    self._keeper.take(link.send, message)
+                else:
+                    self._from_loader(message)
         finally:
             self._loader = None
+
+    def _from_loader(self, message: LoaderToGateway) -> None:
+        self._core.from_loader(clock.now(), message)
+        self._settings.state.keep(self._core.rings.known)
+        self._act()
 
     def _redial(self, host: str, address: str | None) -> None:
         if link := self._heads.pop(host, None):

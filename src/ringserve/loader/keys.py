@@ -19,7 +19,8 @@ from msgspec.structs import replace
 from ringserve import clock
 from ringserve.protocol.control import Bind, Bound, Restore, Restored
 from ringserve.protocol.handshake import LinkError
-from ringserve.protocol.keys import PAGE, RETENTION_S, Hold
+from ringserve.protocol.keys import PAGE, RETENTION_S, Hold, copy_to
+from ringserve.protocol.link import Link
 from ringserve.sql import Database, StoreError
 from ringserve.sql_worker import Worker
 
@@ -99,23 +100,31 @@ class KeyService:
         self, location: str | Path, gateways: Callable[[], Collection[str]], *, lost: bool
     ) -> None:
         self._location, self._hold = location, Hold(gateways, lost=lost)
-        self._offers: dict[str, tuple[Restore, Callable[[Restored], None]]] = {}
-        self._waiting: list[tuple[Bind, Callable[[Bound], None]]] = []
+        self._keepers: dict[str, Link] = {}
+        """The linked gateways that keep a log."""
+        self._offers: dict[str, tuple[Restore, Link]] = {}
+        self._waiting: list[tuple[Bind, Link]] = []
         self._wanted = asyncio.Event()
 
-    def ask(self, bind: Bind, reply: Callable[[Bound], None]) -> None:
+    def ask(self, link: Link, bind: Bind) -> None:
         """Past the limit no answer comes, and the gateway refuses the request at its deadline."""
         if len(self._waiting) < MAX_WAITING:
-            self._waiting.append((bind, reply))
+            self._waiting.append((bind, link))
             self._wanted.set()
 
-    def restore(self, gateway: str, page: Restore, reply: Callable[[Restored], None]) -> None:
+    def restore(self, link: Link, page: Restore) -> None:
         if len(page.keys) > PAGE:
             raise LinkError(f"a page may have {PAGE} keys")
+        gateway = link.peer.name
+        self._keepers[gateway] = link
         self._hold.heard(clock.now(), gateway, page)
         if page.keys:
-            self._offers[gateway] = page, reply
+            self._offers[gateway] = page, link
             self._wanted.set()
+
+    def disconnected(self, link: Link) -> None:
+        if self._keepers.get(link.peer.name) is link:
+            del self._keepers[link.peer.name]
 
     async def run(self) -> NoReturn:
         while True:
@@ -141,15 +150,21 @@ class KeyService:
                 binds = [bind for bind, _ in batch]
                 answers = await worker.call(partial(keys.bind, binds, time.time()))
                 del self._waiting[: len(batch)]
-                for (_, reply), bound in zip(batch, answers, strict=True):
-                    reply(bound)
+                self._hand_out([link for _, link in batch], answers)
+
+    def _hand_out(self, links: list[Link], answers: list[Bound]) -> None:
+        others = {link: copy_to(link.peer.name, self._keepers) for link in set(links)}
+        for link, bound in zip(links, answers, strict=True):
+            for name in others[link]:
+                self._keepers[name].send(replace(bound, question=0))
+            link.send(bound)
 
     async def _restore_a_page(self, keys: Keys, worker: Worker) -> None:
         gateway, offer = next(iter(self._offers.items()))
-        page, reply = offer
+        page, link = offer
         if missing := await worker.call(partial(keys.restore, page.keys, time.time())):
             log.warning("gateway %s offered %d keys that the store once lost", gateway, missing)
         if self._offers[gateway] is offer:
             del self._offers[gateway]
             self._hold.heard(clock.now(), gateway, page)  # A slow store is no silent gateway.
-            reply(Restored(missing))
+            link.send(Restored(missing))

@@ -82,13 +82,14 @@ class Leadership:
                 while True:
                     said = await link.receive(FROM_NODE[peer.role])
                     if isinstance(said, Bind):
-                        self._keys.ask(said, link.send)
+                        self._keys.ask(link, said)
                     elif isinstance(said, Restore):
-                        self._keys.restore(peer.name, said, link.send)
+                        self._keys.restore(link, said)
                     else:
                         core.node_said(clock.now(), number, said)
         finally:
             del self._links[number]
+            self._keys.disconnected(link)
             core.disconnected(clock.now(), number)
 
     async def _tick(self) -> NoReturn:

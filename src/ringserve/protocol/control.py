@@ -194,6 +194,7 @@ class Bound(Struct, frozen=True, tag=True):
     """What the store durably holds for the key. With no store, no answer comes."""
 
     question: int
+    """0 in a copy, which is only to be logged."""
     input_hash: bytes
     generation: int
     request: bytes = b""

@@ -2,7 +2,8 @@
 
 A store cannot tell a key that it has lost from a new one, and would bind it to today's generation.
 So a gateway logs each `Bound` before the first token leaves, and offers its log on every new link,
-newest first. A loader binds no key until the gateways have had their say.
+newest first. A loader binds no key until the gateways have had their say. It cannot wait for ever,
+and a gateway may share the store's fate, so it also sends each `Bound` to two other gateways.
 
 A store that went back in time lacks only the newest keys. So an offer ends at a page of which
 nothing was ever missing, usually the first. A key that any offer has restored counts as missing.
@@ -22,6 +23,13 @@ PAGE = 500
 MIN_HOLD_S = 1.0
 """For a gateway that an old journal does not know to dial."""
 MAX_HOLD_S = 5.0
+COPIES = 2
+
+
+def copy_to(gateway: str, linked: Collection[str]) -> list[str]:
+    """Who else logs this gateway's keys: the next by name, so that all get as many."""
+    others = sorted(set(linked) - {gateway}, key=lambda name: (name < gateway, name))
+    return others[:COPIES]
 
 
 class Offer:
@@ -38,9 +46,10 @@ class Offer:
         self._since = 0
         """Keys logged since this offer began."""
 
-    def logged(self) -> None:
-        self._since += 1
-        self._reach += bool(self._reach)
+    def logged(self, count: int) -> None:
+        self._since += count
+        if self._reach:
+            self._reach += count
 
     def linked(self) -> Restore:
         self._rest, self._sent, self._doubtful = self._newest_first(), 0, self._reach

@@ -1,8 +1,11 @@
 """Promise 4: every request ends, says truthfully how, and has at most one answer."""
 
+from functools import partial
+
 from ringserve.proof.check.facts import DISK_LOSSES, Facts
 from ringserve.proof.check.verdict import Verdict
-from ringserve.proof.history import Exchange
+from ringserve.proof.history import Exchange, Fault
+from ringserve.protocol.keys import COPIES
 
 _EVIDENCE = {
     "complete": "answers",
@@ -32,7 +35,7 @@ def check(facts: Facts, verdict: Verdict) -> None:
             if same and resend.body == first.body:
                 continue
             if first.key and _key_lost(facts, first, resend):
-                verdict.evidence[4]["answered anew after both copies of their key were lost"] += 1
+                verdict.evidence[4]["answered anew after every copy of their key was lost"] += 1
                 first = resend
             else:
                 why = "a resend got another id or generation, or had another body"
@@ -43,24 +46,41 @@ def check(facts: Facts, verdict: Verdict) -> None:
 
 
 def _key_lost(facts: Facts, first: Exchange, resend: Exchange) -> bool:
-    """The stated limit: the store lost the key, and its gateway could not give it back in time."""
-    own = [each for each in facts.faults if (each.role, each.name) == ("gateway", first.gateway)]
+    """The stated limit: the store lost the key, and no gateway could give it back in time."""
+    # Another gateway has a copy only if it was in touch with the loader as the key was bound.
+    copied = [
+        gateway
+        for gateway in facts.gateways - {first.gateway}
+        if not facts.cut_off(gateway, first.at, first.chunks[0].at)
+    ]
+    # The history does not say which were chosen, so those that may have missed it count first.
+    others = len(facts.gateways) - 1
+    sure = min(COPIES, others) - (others - len(copied))
+    for loss in facts.store_losses + [each for each in facts.faults if each.kind == "lost-keys"]:
+        bound_between = loss.copied_at <= first.chunks[0].at and first.at <= loss.ended_at
+        if not bound_between or loss.at > resend.ended_at:
+            continue
+        failed = partial(_could_not_give_back, facts, first, resend, loss)
+        if failed(first.gateway) and sum(map(failed, copied)) >= sure:
+            return True
+    return False
+
+
+def _could_not_give_back(
+    facts: Facts, first: Exchange, resend: Exchange, loss: Fault, gateway: str
+) -> bool:
+    own = [each for each in facts.faults if (each.role, each.name) == ("gateway", gateway)]
     forgot = any(
         fault.kind in (*DISK_LOSSES, "full-disk")
         and first.at <= fault.ended_at
         and fault.at <= resend.ended_at
         for fault in own
     )
-    for loss in facts.store_losses + [each for each in facts.faults if each.kind == "lost-keys"]:
-        bound_between = loss.copied_at <= first.chunks[0].at and first.at <= loss.ended_at
-        apart = any(
-            fault in own
-            or (fault.role == "loader" and not fault.kind.startswith(("kill", *DISK_LOSSES)))
-            for fault in facts.faults_during(loss.at, resend.ended_at)
-        )
-        if bound_between and loss.at <= resend.ended_at and (forgot or apart):
-            return True
-    return False
+    return forgot or any(
+        fault in own
+        or (fault.role == "loader" and not fault.kind.startswith(("kill", *DISK_LOSSES)))
+        for fault in facts.faults_during(loss.at, resend.ended_at)
+    )
 
 
 def _bad_ending(facts: Facts, exchange: Exchange) -> tuple[str, str] | None:

@@ -38,6 +38,7 @@ class Facts:
         self.oracle, self.slack = oracle, slack
         self.began_at = self.events[0].at if self.events else 0.0
         self.exchanges = self.all(Exchange)
+        self.gateways = {exchange.gateway for exchange in self.exchanges}
         self.loads = self.all(LoadCommand)
         self.unloads = self.all(UnloadCommand)
         self.faults = self.all(Fault)

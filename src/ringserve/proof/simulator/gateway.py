@@ -72,7 +72,7 @@ class Gateway(Process):
             return
         if isinstance(message, Bound):
             self.keys.append(message)
-            self._offer.logged()
+            self._offer.logged(1)
         self._feed(self.core.from_loader, self.clock, message)
 
     def call(self, call: Call, hang_up_s: float | None) -> None:

@@ -18,7 +18,7 @@ from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import EPOCH_S, Process
 from ringserve.protocol.control import Assignment, Bind, Bound, Join, Restore, Restored
 from ringserve.protocol.handshake import Hello
-from ringserve.protocol.keys import Hold
+from ringserve.protocol.keys import Hold, copy_to
 from ringserve.protocol.signing import Signer
 
 TICK_S = core.REVIEW_S
@@ -88,6 +88,7 @@ class Loader(Process):
         self._site, self._store = site, store
         self._standby = Standby()
         self._links: dict[int, End] = {}
+        self._keepers: dict[str, int] = {}
         site.network.listeners[name] = self, self._accept
         self.every(TICK_S, self._tick)
         self._stand()
@@ -160,21 +161,28 @@ class Loader(Process):
             for notify in self._site.on_join:
                 notify()
         if isinstance(message, Bind):
-            self._bind(leader, end, message)
+            self._bind(leader, end, name, message)
         elif isinstance(message, Restore):
+            self._keepers[name] = link
             self._hold.heard(self.clock, name, message)
             if message.keys:
                 self._ask_store(partial(self._store.restore, message), end.send)
         else:
             leader.node_said(self.clock, link, message)
 
-    def _bind(self, leader: core.Loader, end: End, bind: Bind) -> None:
+    def _bind(self, leader: core.Loader, end: End, name: str, bind: Bind) -> None:
         if leader is not self.core:
             return
         if self._hold.holds(self.clock):
-            self.after(TICK_S, partial(self._bind, leader, end, bind))
+            self.after(TICK_S, partial(self._bind, leader, end, name, bind))
         else:
-            self._ask_store(partial(self._store.bind, bind), end.send)
+            self._ask_store(partial(self._store.bind, bind), partial(self._hand_out, end, name))
+
+    def _hand_out(self, end: End, gateway: str, bound: Bound) -> None:
+        ends = {name: self._links[n] for name, n in self._keepers.items() if n in self._links}
+        for name in copy_to(gateway, ends):
+            ends[name].send(msgspec.structs.replace(bound, question=0))
+        end.send(bound)
 
     def _tick(self) -> None:
         if self.core:
