@@ -277,3 +277,17 @@ def test_a_key_outlives_the_store_and_its_own_gateway_together(cluster, start, g
     if gateway == "dead":
         cluster.restart("gw1")
     run.judge()
+
+
+def test_usage_is_not_complete_after_the_ledger_and_all_its_witnesses_forgot(cluster, start):
+    run = start(cluster.plan(ring("east", "h1", 12), stand_in=BRISK))
+    assert run.ask(completion()).generation == 1 and usage(cluster).complete
+    for node in "loader", "h1", "gw1":
+        cluster.wipe(node)
+    cluster.run("recover", "--state-dir", cluster.node("loader").state_dir)
+    for node in "loader", "h1", "gw1":
+        cluster.restart(node)
+    settle(cluster)
+    assert not usage(cluster).complete
+    newest = reload(cluster, 2, ring("east", "h1", 12))
+    assert cluster.json("usage", "--generation", newest)["complete"]

@@ -4,7 +4,7 @@ from contextlib import closing
 
 from ringserve.protocol.usage import Report
 from ringserve.sql import Database
-from ringserve.usage import ledger, losses
+from ringserve.usage import booking, losses
 from ringserve.usage.harvest import FIRST, Harvest
 from ringserve.usage.record import Record
 from ringserve.usage.reporter import Reporter
@@ -13,7 +13,7 @@ from tests.usage.test_ledger import NOW, Books
 
 
 def test_a_row_counts_once_however_often_it_is_run_or_reported(tmp_path, monkeypatch):
-    monkeypatch.setattr(ledger, "MAX_ATTEMPTS", 2)
+    monkeypatch.setattr(booking, "MAX_ATTEMPTS", 2)
     with closing(Database(tmp_path, "ledger")) as database:
         books = Books(database)
         for end in 3, 5, 5, 3:

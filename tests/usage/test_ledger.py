@@ -14,10 +14,11 @@ from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import Outcome, Outcomes, Query, Report
 from ringserve.sql import Database, StoreError
-from ringserve.usage import ledger, losses, search
+from ringserve.usage import booking, losses, search
+from ringserve.usage.booking import Arrival
 from ringserve.usage.gaps import DAY_S
 from ringserve.usage.harvest import FIRST, Harvest
-from ringserve.usage.ledger import Arrival, Ledger
+from ringserve.usage.ledger import Ledger
 from ringserve.usage.roll import Caller, Roll
 from ringserve.usage.search import Search
 from tests.postgres import postgres  # noqa: F401
@@ -81,7 +82,7 @@ def books(request, tmp_path):
 @settings(max_examples=40, deadline=None, suppress_health_check=list(HealthCheck))
 @given(histories(NOW + 2000, most=20), st.integers(1, 30))
 def test_totals_and_details_both_give_the_row_by_row_count(books, monkeypatch, history, at_once):
-    monkeypatch.setattr(ledger, "MAX_ATTEMPTS", 2)
+    monkeypatch.setattr(booking, "MAX_ATTEMPTS", 2)
     with books.db.transaction():
         for table in "totals", "requests", "repeats":
             books.db.execute(f"DELETE FROM usage_{table}")
@@ -321,7 +322,7 @@ def test_a_request_that_keeps_being_resent_outlives_the_retention_and_stays_smal
     )
     (line,) = books.ask(by="generation")[0]
     assert (line["rows"], line["repeated_rows"]) == (10, 590)
-    assert books.size("repeats") >= 60 - ledger.MAX_ATTEMPTS
+    assert books.size("repeats") >= 60 - booking.MAX_ATTEMPTS
     books.ledger.expire(books.now + 8 * DAY_S)
     assert books.size("repeats") == books.size("requests") == 0
 

@@ -2,19 +2,22 @@
 
 import asyncio
 import errno
+import gc
 import os
 import shutil
 import subprocess
 import time
 from contextlib import asynccontextmanager
 
+import psutil
 import pytest
+from msgspec.structs import replace
 
 from ringserve import credentials
 from ringserve.cli.usage import ask
 from ringserve.cluster import Cluster, Settings
 from ringserve.protocol.control import RingState
-from ringserve.protocol.handshake import Identity
+from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import advertised, bind, serve
 from ringserve.protocol.usage import Outcome, Query
 from ringserve.sql import Database
@@ -47,9 +50,12 @@ class World:
                 assert isinstance(ending, asyncio.CancelledError), ending
 
     @asynccontextmanager
-    async def loader(self, gateways=()):
+    async def loader(self, gateways=(), has_a_past=False):
         ledger = service.LedgerService(
-            Database(self.folder / "store", "ledger"), lambda: self.loads, lambda: gateways
+            Database(self.folder / "store", "ledger"),
+            lambda: self.loads,
+            lambda: gateways,
+            has_a_past=has_a_past,
         )
         links = serve(Identity(self.cluster, "loader", "l"), self.listener, ledger.converse)
         async with self.running(ledger.run(), links):
@@ -257,7 +263,7 @@ def test_a_ledger_that_comes_back_with_less_says_so(story, tmp_path, copy):
 def test_a_gateway_reveals_a_ledger_that_forgot_when_no_host_can(story, tmp_path, copy):
     async def tell(world):
         world.loads = []
-        gateway = OutcomeReporter(Identity(world.cluster, "gateway", "g"))
+        gateway = OutcomeReporter(Identity(world.cluster, "gateway", "g"), dict)
         async with world.running(gateway.run()):
             for name in "empty", "old", "whole":
                 shutil.copytree(tmp_path / "store", tmp_path / name)
@@ -303,7 +309,7 @@ def test_usage_of_a_load_that_the_loader_does_not_know_yet_is_kept(story):
 
 def test_a_gateway_sends_its_outcomes_before_it_exits(story):
     async def tell(world):
-        outcomes = OutcomeReporter(Identity(world.cluster, "gateway", "g"))
+        outcomes = OutcomeReporter(Identity(world.cluster, "gateway", "g"), dict)
         async with world.loader(), world.agent():
             async with world.running(outcomes.run()):
                 await linked(outcomes)
@@ -312,5 +318,77 @@ def test_a_gateway_sends_its_outcomes_before_it_exits(story):
                 await outcomes.flush()
             (tenant,), _ = await ask(Identity(world.cluster, "operator", "o"), Query("tenant"))
         assert (tenant["tenant"], tenant["refused"]) == ("a\0b", 3000)
+
+    story(tell)
+
+
+def test_a_lost_ledger_is_noticed_with_no_witness_and_taints_no_later_load(story, tmp_path):
+    async def tell(world):
+        async with world.loader(), world.agent() as reporter:
+            reporter.close(run_stage(reporter, [(1, 0, 0, 5)]))
+            assert await world.usage() == (5, "")
+        async with world.loader(has_a_past=True), world.agent():
+            assert await world.usage() == (5, "")
+        shutil.rmtree(tmp_path / "store")
+        (tmp_path / "store").mkdir()
+        shutil.rmtree(tmp_path / "h6")
+        world.loads = []
+        async with world.loader(has_a_past=True), world.agent():
+            rows, gaps = await world.usage()
+            assert rows == 0 and gaps.startswith(losses.NEW_LEDGER)
+            assigned, served = journaled(2, rings=("solo",))
+            later = replace(assigned.load, saved_at=time.time())
+            world.loads.append((replace(assigned, load=later), served))
+            assert await world.usage(generation=2) == (0, "")
+
+    story(tell)
+
+
+def during_the_first_ranges(reporter, action):
+    exchange = reporter._line.exchange
+
+    async def once(report):
+        if report.parts:
+            reporter._line.exchange = exchange
+            action()
+        return await exchange(report)
+
+    reporter._line.exchange = once
+
+
+def test_a_link_that_breaks_in_a_report_leaves_no_record_open(story, request):
+    def cut():
+        raise LinkError("cut")
+
+    async def tell(world):
+        async with world.loader(), world.agent() as reporter:
+            during_the_first_ranges(reporter, cut)
+            reporter.close(run_stage(reporter, [(1, 0, 0, 5)]))
+            assert await world.usage() == (5, "")
+            await reporter.flush()
+            mapped = [each.path for each in psutil.Process().memory_maps()]
+            assert [path for path in mapped if path.startswith(f"{world.folder}/h6")] == []
+
+    gc.disable()  # An idle agent makes too little garbage to start a collection.
+    request.addfinalizer(gc.enable)
+    story(tell)
+
+
+def test_a_record_that_is_used_again_during_a_report_counts_for_its_new_stage(story):
+    async def tell(world):
+        def reuse():
+            reporter._spares.wanted += 1  # As on a full disk.
+            reporter.close(unused)
+            run_stage(reporter, [(9999, 0, 0, 5)], generation=2)
+
+        world.loads.append(journaled(2, rings=("solo",)))
+        async with world.loader(), world.agent() as reporter:
+            await linked(reporter)
+            sessions = [[(n * 100 + s + 1, s, 0, 2) for s in range(100)] for n in range(50)]
+            run_stage(reporter, *sessions)
+            unused = run_stage(reporter)
+            during_the_first_ranges(reporter, reuse)
+            assert await world.usage(generation=1) == (10_000, "")
+            assert await world.usage(generation=2) == (5, "")
 
     story(tell)

@@ -50,7 +50,10 @@ class Leadership:
         self.core, self.term = core, term
         self._keys = KeyService(location, lambda: core.state.gateways, lost=core.state.lost)
         self._ledger = LedgerService(
-            Database(location, "ledger"), lambda: self._loads.values(), lambda: core.state.gateways
+            Database(location, "ledger"),
+            lambda: self._loads.values(),
+            lambda: core.state.gateways,
+            has_a_past=core.state.lost or core.state.highest_generation > 0,
         )
         self._loads: dict[int, JournaledLoad] = {}
         self._live: list[int] = []

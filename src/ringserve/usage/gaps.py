@@ -34,10 +34,6 @@ def add(
 
 
 def hear_gateway(db: Database, name: str, incarnation: int, confirmed: int, now: float) -> None:
-    db.execute(
-        "CREATE TABLE IF NOT EXISTS usage_gateways (gateway TEXT, incarnation BIGINT, "
-        "heard BIGINT, heard_at DOUBLE PRECISION, PRIMARY KEY (gateway, incarnation))"
-    )
     key, where = (name, incarnation & LARGEST), "WHERE gateway = ? AND incarnation = ?"
     known = db.execute(f"SELECT heard, heard_at FROM usage_gateways {where}", key)
     heard, heard_at = known[0] if known else (0, 0)

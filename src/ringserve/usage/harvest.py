@@ -47,6 +47,11 @@ class Harvest:
     def ever_used(self) -> bool:
         return self.mapping.header[USED] > 0
 
+    def close(self) -> None:
+        """Also unmap it. A traceback may hold on to this object until the next collection."""
+        self.mapping.close()
+        del self.mapping
+
     def windows(self) -> range:
         used = self.mapping.header[USED]
         if used > len(self.mapping.entries):

@@ -10,6 +10,7 @@ LOST_RECORDS = "lost power or its disk, or came back with an old copy"
 LOST_LEDGER = "had reported rows that the ledger has since lost"
 LOST_OUTCOMES = "had reported requests that the ledger has since lost"
 """Of a gateway, which reveals an old ledger even if the hosts are away or have forgotten too."""
+NEW_LEDGER = "the ledger was lost, and began again empty"
 DROPPED = "had no room to record some sessions"
 EXPIRED = "reported sessions after their details had expired"
 

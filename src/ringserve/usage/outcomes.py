@@ -17,7 +17,7 @@ SEND_S = 1.0
 
 
 class OutcomeReporter:
-    def __init__(self, identity: Identity, peers: Peers = dict) -> None:
+    def __init__(self, identity: Identity, peers: Peers) -> None:
         self._line = LedgerLine(identity, self._talk, peers)
         self._waiting: deque[Outcome] = deque()
         self._confirmed = 0

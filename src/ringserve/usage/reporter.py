@@ -71,7 +71,7 @@ class Reporter:
         self._open.discard(path)
         # A stage that fails at every start must not pile up files while the loader is away.
         if path in self._records and not self._records[path].ever_used:
-            self._records.pop(path).mapping.close()
+            self._records.pop(path).close()
             with suppress(OSError):
                 if self._spares.short and path.stat().st_size == spares.SPARE_BYTES:
                     self._spares.add(path)
@@ -86,7 +86,7 @@ class Reporter:
     async def _dispose(self, harvest: Harvest) -> None:
         """Of a record that has ended, and that the ledger has whole."""
         if self._records.pop(harvest.path, None):
-            harvest.mapping.close()
+            harvest.close()
             with suppress(OSError):
                 if self._spares.short:
                     self._spares.add(await asyncio.to_thread(spares.blank, harvest.path))
@@ -151,7 +151,8 @@ class Reporter:
         due = bool(question)
         ended = [harvest for harvest in self._records.values() if self._has_ended(harvest)]
         for harvest in list(self._records.values()):
-            if harvest.label.ring in self._refused:
+            # One that was closed during a report may be another stage's file by now.
+            if harvest.label.ring in self._refused or harvest.path not in self._records:
                 continue
             for window in harvest.windows():
                 if sheaf := harvest.take(window, math.inf if harvest in ended else began_before):

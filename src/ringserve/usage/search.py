@@ -242,10 +242,13 @@ class Search:
             if self._query.generation is None or oldest <= self._query.generation <= newest:
                 found[host, cause] = noticed
         self._gaps += (
-            f"{'gateway' if cause == LOST_OUTCOMES else 'host'} {host} {cause} "
-            f"(requests up to {STILL_OPEN if at == OPEN else utc(at)})"
+            f"{_loss(host, cause)} (requests up to {STILL_OPEN if at == OPEN else utc(at)})"
             for (host, cause), at in found.items()
         )
+
+
+def _loss(node: str, cause: str) -> str:
+    return f"{'gateway' if cause == LOST_OUTCOMES else 'host'} {node} {cause}" if node else cause
 
 
 def _summary(counts: dict[tuple[str, int, str], int], *, results: bool = True) -> Line:

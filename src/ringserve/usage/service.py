@@ -19,8 +19,9 @@ from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.link import Link
 from ringserve.sql import Database, StoreError
 from ringserve.sql_worker import Worker
+from ringserve.usage.booking import Arrival
 from ringserve.usage.gaps import LARGEST
-from ringserve.usage.ledger import Arrival, JournaledLoad, Ledger
+from ringserve.usage.ledger import JournaledLoad, Ledger
 from ringserve.usage.roll import Caller, Roll
 from ringserve.usage.search import Search
 
@@ -74,10 +75,12 @@ class LedgerService:
         self,
         database: Database,
         loads: Callable[[], Iterable[JournaledLoad]],
-        gateways: Callable[[], Collection[str]] = tuple,
+        gateways: Callable[[], Collection[str]],
+        *,
+        has_a_past: bool,
     ) -> None:
         """`loads` and `gateways` give all that are in the journal, retired loads too."""
-        self._gateways = gateways
+        self._gateways, self._expected = gateways, has_a_past
         self._db, self._ledger, self._loads = database, Ledger(database), loads
         self._worker = Worker(database.close)
         self._stopped, self._began_at = False, clock.now()
@@ -186,6 +189,10 @@ class LedgerService:
     async def _call(self, work: Callable[[], T]) -> T:
         if self._stopped:
             raise LinkError("this loader no longer leads")
+        if self._expected:
+            await self._worker.call(partial(self._ledger.expect, time.time()), within_s=None)
+            self._expected = False
+            return await self._call(work)
         return await self._worker.call(work, within_s=None)
 
     async def _learn(self) -> None:

@@ -35,6 +35,11 @@ TABLES = {
         PRIMARY KEY (request, generation)""",
     "repeats": """request BYTEA, generation BIGINT, session BYTEA, attempt BYTEA,
         PRIMARY KEY (request, generation, session)""",
+    # How many messages each of a gateway's latest processes has had confirmed.
+    "gateways": f"""gateway TEXT, incarnation BIGINT, heard BIGINT, heard_at {TIME},
+        PRIMARY KEY (gateway, incarnation)""",
+    # The operator's limit, if there is one.
+    "limits": "requests BIGINT",
 }
 
 encode = msgspec.msgpack.Encoder().encode
@@ -48,15 +53,22 @@ def read_host(db: Database, name: str) -> Host:
     return decode_host(stored[0][0]) if stored else Host()
 
 
+def create(db: Database) -> None:
+    """Make the tables that are missing. Up to release 0.2.0, the last two came only with use."""
+    missing = [name for name in TABLES if not db.has_table(f"usage_{name}")]
+    for name in missing:
+        db.execute(f"CREATE TABLE usage_{name} ({TABLES[name]})")
+    if "ledger" in missing:
+        db.execute("CREATE INDEX usage_requests_began ON usage_requests (began)")
+        db.execute("INSERT INTO usage_ledger VALUES (?, 0, 0)", (VERSION,))
+
+
 @contextmanager
 def turn(db: Database) -> Iterator[float]:
     """A transaction that excludes any other loader's. Gives the horizon."""
     with db.transaction():
-        if not db.has_table("usage_ledger"):
-            for name, columns in TABLES.items():
-                db.execute(f"CREATE TABLE usage_{name} ({columns})")
-            db.execute("CREATE INDEX usage_requests_began ON usage_requests (began)")
-            db.execute("INSERT INTO usage_ledger VALUES (?, 0, 0)", (VERSION,))
+        if not (db.has_table("usage_gateways") and db.has_table("usage_limits")):
+            create(db)
         lock = "" if db.path else " FOR UPDATE"
         ((version, horizon),) = db.execute("SELECT version, horizon FROM usage_ledger" + lock)
         if version > VERSION:

@@ -20,7 +20,8 @@ from ringserve.proof.simulator.world import EPOCH_S, Process
 from ringserve.protocol.handshake import Hello
 from ringserve.protocol.usage import Query, Report
 from ringserve.sql import Database
-from ringserve.usage.ledger import Arrival, Ledger
+from ringserve.usage.booking import Arrival
+from ringserve.usage.ledger import Ledger
 from ringserve.usage.roll import Caller, Roll
 from ringserve.usage.search import Search
 
