@@ -35,6 +35,8 @@ class Database:
         """`location` is a PostgreSQL URL, or the folder for the SQLite file `name`.sqlite."""
         self._url = location if isinstance(location, str) else None
         self.path = location / f"{name}.sqlite" if isinstance(location, Path) else None
+        self.for_update = "" if self.path else " FOR UPDATE"
+        """Ends a SELECT that must lock its rows. A file has only one connection."""
         self._connection: Any = None
         self._lock: int | None = None
         self._warnings: list[str] = []
@@ -132,6 +134,7 @@ class Database:
         )
         connection.add_notice_handler(self._noticed)
         connection.execute("SET client_min_messages = warning")
+        connection.execute("SET extra_float_digits = 3")  # Or times may come back rounded.
         connection.execute(f"SET idle_in_transaction_session_timeout = {STALLED_MS}")
         connection.execute(
             "SELECT set_config('synchronous_commit', 'on', false) "

@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from ringserve.backends.conformance import Conformance, ConformanceError
+from ringserve.backends.folder import WEIGHTS, open_tensors
 from ringserve.backends.registry import resolve_model
 from ringserve.backends.stand_in import backend, layers, write_model
 
@@ -54,3 +55,13 @@ def test_what_a_gateway_needs_imports_no_torch():
     pytest.importorskip("tokenizers")
     code = "import sys, ringserve.backends.llama.backend; assert 'torch' not in sys.modules"
     subprocess.run([sys.executable, "-c", code], check=True)
+
+
+def test_a_tensor_that_has_been_read_is_not_changed_by_its_file(tmp_path):
+    """The library maps the file. A digest pins nothing unless it is of a copy."""
+    write_model(tmp_path, 1, 1)
+    with open_tensors(tmp_path / WEIGHTS, "numpy") as file:
+        tensor = file.get_tensor("embed")
+    with (tmp_path / WEIGHTS).open("r+b") as file:
+        file.write(bytes((tmp_path / WEIGHTS).stat().st_size))
+    assert tensor.all()

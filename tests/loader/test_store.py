@@ -18,9 +18,10 @@ from ringserve.loader.keys import BATCH, RETENTION_S, Keys
 from ringserve.loader.records import Entry, NodeJoined, Record
 from ringserve.loader.state import State
 from ringserve.loader.store import DeposedError, Store
+from ringserve.proof.local import wait_for
 from ringserve.protocol.control import Bind, Bound
 from ringserve.sql import Database, StoreError
-from tests.postgres import postgres  # noqa: F401
+from tests.postgres import Postgres, postgres  # noqa: F401
 
 
 @pytest.fixture(params=["sqlite", "postgres"])
@@ -188,3 +189,20 @@ def test_two_loaders_that_bind_the_same_keys_agree(url):
     with ThreadPoolExecutor() as pool:
         first, second = pool.map(bind, (1, 2))
     assert first == second
+
+
+def test_a_key_is_not_confirmed_at_a_second_try_while_no_replica_has_it():
+    """A commit stands if its wait for the replica is cancelled, and reading never waits."""
+    binds = [Bind(1, b"k" * 16, b"", 1)]
+    cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+    with closing(Postgres()) as server, closing(Keys(server.database())) as keys:
+        server.execute("ALTER SYSTEM SET synchronous_standby_names = 'absent'")
+        server.crash()
+        server.start()
+        idle = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'CheckpointerMain'"
+        wait_for(lambda: server.execute(idle), "the checkpointer, which applies that setting")
+        for _ in range(2):
+            with ThreadPoolExecutor(1) as pool:
+                bound = pool.submit(keys.bind, binds, time.time())
+                wait_for(lambda bound=bound: bound.done() or server.execute(cancel), "the commit")
+                assert isinstance(bound.exception(), StoreError)

@@ -358,3 +358,13 @@ def test_an_answered_request_whose_rows_no_host_reported_says_so(books):
     assert "no host reported" in books.gaps(request=request_id(1))
     books.report("h1", part("east", 3, (1, 1, 2, 12, NOW)))
     assert books.gaps(request=request_id(1)) == ""
+
+
+def test_a_server_that_rounds_its_floats_drops_no_request(request, monkeypatch):
+    """PostgreSQL did so by default before version 12, and may still be told to."""
+    url = request.getfixturevalue("postgres").database()
+    monkeypatch.setenv("PGOPTIONS", "-c extra_float_digits=0")
+    with closing(Database(url, "ledger")) as db:
+        books = Books(db)
+        books.report("h6", part("solo", 0, (1, 1, 0, 5, NOW + 0.1234567)))
+        assert books.rows(since=NOW, until=NOW + 1) == 5

@@ -77,7 +77,8 @@ class Keys:
                 " ON CONFLICT DO NOTHING",
                 [v for key in keys for v in (key.request, key.input_hash, key.generation, key.at)],
             )
-            held = {row[0]: row for row in database.execute(find, requests)}
+            # A key may be there and yet on no replica. Locking it makes this commit wait for one.
+            held = {row[0]: row for row in database.execute(find + database.for_update, requests)}
         self._created = True
         return [
             Bound(key.question, input_hash, generation, request, at, request not in known)
