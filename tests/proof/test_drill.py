@@ -51,6 +51,14 @@ def test_a_leak_is_not_level_though_warming_up_and_reloads_are():
     assert found == [[True] * 4, [True, False, True, False]]
 
 
+def test_a_disk_that_swings_with_each_reload_hides_no_growth_in_its_spread():
+    def sample(n):
+        size = (30 + n // 25 + 3 * (n % 3 == 0)) * levels.MIB
+        return Resources(n, {}, {}, 0, size)
+
+    assert [each.level for each in levels.judge([*map(sample, range(100))])] == [True, True, False]
+
+
 def test_traffic_recorded_apart_is_judged_afterwards(cluster):
     plan = cluster.plan(ring("a", "h1 h2", 12), stand_in={"batch_ms": 1})
     cluster.up(plan)

@@ -20,6 +20,7 @@ from ringserve.errors import RingserveError
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import REDIAL_S, Link, dial_loader
 from ringserve.protocol.usage import (
+    FEWEST_KEPT,
     Answer,
     Grouping,
     Keep,
@@ -29,16 +30,16 @@ from ringserve.protocol.usage import (
     Query,
     Unanswerable,
 )
+from ringserve.usage.accounting import REPEATED, RESULTS, ROWS, TOKENS
 
 UNITS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 LATEST_TIME = 1e11
 MAX_TRIES = 3
-SUMS = ("rows", "repeated_rows", "prompt_tokens", "cached_tokens", "completion_tokens")
-RESULTS = ("completed", "cancelled", "failed", "refused")
+SUMS = (ROWS, REPEATED, *TOKENS)
 COLUMNS = {
-    "stage": ("generation", "ring", "index", "host", "layers", "rows", "repeated_rows"),
-    "generation": ("generation", *SUMS, *RESULTS),
-    "tenant": ("tenant", *SUMS, *RESULTS),
+    "stage": ("generation", "ring", "index", "host", "layers", ROWS, REPEATED),
+    "generation": ("generation", *SUMS, *reversed(RESULTS)),
+    "tenant": ("tenant", *SUMS, *reversed(RESULTS)),
     "request": ("id", "generation", "tenant", "began", "result", *SUMS),
 }
 DECODER = msgspec.msgpack.Decoder(LedgerToOperator)
@@ -62,7 +63,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument(
         "--keep",
-        type=options.whole_number(1000, 10**12),
+        type=options.whole_number(FEWEST_KEPT, 10**12),
         metavar="N",
         help="report nothing, and from now on keep details of N requests (at first: 30 million)",
     )

@@ -25,6 +25,7 @@ from ringserve.proof.plans import PlanFile
 from ringserve.proof.schedule import Strike, draw
 from ringserve.proof.trial import Trial
 from ringserve.proof.watch import resources, settle, usage
+from ringserve.protocol.usage import FEWEST_KEPT
 
 SPARE = "drill-spare"
 MODELS = 3
@@ -32,8 +33,6 @@ MODELS = 3
 RESOURCES_S = 2.0
 AUDIT_S = 5.0
 SOAK_RELOADS = 16
-SOAK_KEPT = 5000
-"""Requests whose details a soak's ledger keeps, so that it reaches its limit early."""
 SOAK_MIX = Mix(keyed=0.01, pause_s=0.2)
 """Few keys, since each is kept for a day, and enough conversations to fill a gateway's memory."""
 TENANTS = ("north", "south", "west")
@@ -114,7 +113,6 @@ class Drill:
     def soak(self, seconds: float, clients: int, tell: Callable[[int], None]) -> list[Resources]:
         """Reload at even intervals and restart nothing, which would hide a leak. Give samples."""
         cluster, samples = self.cluster, []
-        cluster.run("usage", "--keep", SOAK_KEPT)
         self.trial.traffic.start_clients(clients, SOAK_MIX)
         began_at, period_s = now(), seconds / SOAK_RELOADS
         with ThreadPoolExecutor(1) as pool:
@@ -128,9 +126,16 @@ class Drill:
                 tell(load.result().generation or 0)
                 if not usage(cluster).complete:
                     raise RingserveError("with no fault, usage is incomplete")
+                if number == SOAK_RELOADS // 2:
+                    self._limit_ledger()
         cluster.history += samples
         self.trial.answers(clients)
         return samples
+
+    def _limit_ledger(self) -> None:
+        """To what it has. Under a lower limit it would hold its last ten minutes, however busy."""
+        answered = {each.completion for each in list(self.trial.traffic.exchanges)}
+        self.cluster.run("usage", "--keep", max(FEWEST_KEPT, len(answered)))
 
     def _audit(self) -> None:
         """Ask for usage in the midst of the faults: the totals, and the latest slowest request."""

@@ -2,7 +2,8 @@
 
 The first half is for warming up. A level is the median of a quarter, which ignores the moments at
 which a reload doubles the stages. The last quarter may exceed the third only by noise: a small
-share, or the third's own interquartile range. A steady leak rises by twice that range.
+share. Shared memory alone follows the last few seconds' bursts, so it may also rise by the third's
+own interquartile range. A steady leak rises by twice that range.
 """
 
 from collections.abc import Sequence
@@ -36,15 +37,17 @@ def judge(samples: Sequence[Resources]) -> list[Level]:
     return [
         *levels,
         _level("descriptors", [sum(s.descriptors.values()) for s in samples], 2, share=0),
-        _level("shared memory (MiB)", [s.shared_bytes / MIB for s in samples], 1),
+        _level("shared memory (MiB)", [s.shared_bytes / MIB for s in samples], 1, swings=True),
         _level("disk (MiB)", [s.disk_bytes / MIB for s in samples], 0.25),
     ]
 
 
-def _level(name: str, values: Sequence[float], least: float, share: float = NOISE) -> Level:
+def _level(
+    name: str, values: Sequence[float], least: float, share: float = NOISE, swings: bool = False
+) -> Level:
     """A rise of `least` is noise, however small the level."""
     count = len(values)
     quarters = [values[count * n // 4 : count * (n + 1) // 4] for n in range(4)]
     low, third, high = quantiles(quarters[2])
-    level = median(quarters[3]) - third <= max(least, share * third, high - low)
+    level = median(quarters[3]) - third <= max(least, share * third, high - low if swings else 0)
     return Level(name, tuple(map(median, quarters)), level)

@@ -28,6 +28,8 @@ RANGE = np.dtype(
 MAX_REPORT_RANGES = 4096
 MAX_OUTCOMES = 1024
 """In one message."""
+FEWEST_KEPT = 1000
+"""The least that an operator may ask the ledger to `Keep`."""
 HEARTBEAT_S = 4.0
 CONFIRM_S = 10.0
 """A node that waits this long and hears nothing dials again, in case another loader leads now."""
