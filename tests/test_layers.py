@@ -13,7 +13,7 @@ SOURCE = Path(ringserve.__file__).parent
 SHELLS = {
     "agent": "children frames leg peers routes row_links shell stages state_file",
     "api": "",
-    "gateway": "chores http key_keeper key_log metrics output shell site tenants",
+    "gateway": "chores key_keeper key_log metrics shell site tenants",
     "head": "",
     "loader": "keys shell store",
     "protocol": "handshake link",
@@ -24,6 +24,7 @@ IO = {
     *("asyncio", "select", "selectors", "socket", "ssl", "subprocess", "threading", "uvloop"),
     *("concurrent", "fcntl", "io", "logging", "mmap", "os", "pathlib", "shutil", "sqlite3"),
     *("datetime", "secrets", "time", "uuid", "ringserve.clock", "ringserve.files", "ringserve.sql"),
+    "ringserve.web",
     *(f"ringserve.{package}.{name}" for package in SHELLS for name in SHELLS[package].split()),
 }
 SHAPES = {"ringserve.protocol.handshake.Hello"}
@@ -60,7 +61,15 @@ def test_an_agent_and_the_stages_that_it_forks_hold_no_http_or_sql():
     )
     loaded = subprocess.check_output([sys.executable, "-c", program], text=True).split()
     assert "ringserve.stage.process" in loaded
-    banned = "http", "httptools", "httpx", "prometheus_client", "sqlite3", "psycopg"
+    banned = (
+        "http",
+        "httptools",
+        "httpx",
+        "prometheus_client",
+        "sqlite3",
+        "psycopg",
+        "ringserve.web",
+    )
     assert within(loaded, (*banned, "ringserve.api", "ringserve.gateway", "ringserve.sql")) == []
 
 

@@ -1,10 +1,12 @@
 """Promise 4 under overload: bounded memory, quick refusals, and no one starved."""
 
+import asyncio
 import json
 import socket
 import statistics
 import time
 from dataclasses import replace
+from random import Random
 
 from ringserve.proof.history import now
 from ringserve.proof.local import wait_for
@@ -20,6 +22,20 @@ SLOW_ROWS_PER_S = 1e6 / (5 * 3 * DELAY["row_us"])
 """What a stage of three layers allows at 5x, if batches cost nothing."""
 PROMPTS = replace(COUNTABLE, prompt=230, answer=20, sigma=0.4, may_stop=0, resent=0, pause_s=0)
 ROWS_PER_REQUEST = 270
+
+
+def start_arrivals(traffic, per_s, mix):
+    """Conversations start at random, whatever the cluster is doing."""
+
+    async def arrive(random):
+        due = now()
+        async with asyncio.TaskGroup() as group:
+            while not traffic._stopping:
+                due += random.expovariate(per_s)
+                await asyncio.sleep(due - now())
+                group.create_task(traffic._converse(Random(random.getrandbits(64)), mix))
+
+    traffic._clients.append(traffic._start(arrive(next(traffic._seeds))))
 
 
 def memory(cluster):
@@ -40,7 +56,7 @@ def slow_stages(cluster):
 def test_two_minutes_at_three_times_what_a_slow_stage_allows(cluster, start, record_property):
     run = start(cluster.plan(FOUR, stand_in=DELAY))
     cluster.run("slow", "--ring", "east", "--stage", 2, "--factor", 5)
-    run.traffic.start_arrivals(3 * SLOW_ROWS_PER_S / ROWS_PER_REQUEST, PROMPTS)
+    start_arrivals(run.traffic, 3 * SLOW_ROWS_PER_S / ROWS_PER_REQUEST, PROMPTS)
     wait_for(lambda: slow_stages(cluster) == [("east", 2)], "status to name the slow stage")
 
     with cluster.paused("loader"):

@@ -46,8 +46,9 @@ def test_a_half_saved_or_missing_file_changes_nothing(tmp_path):
         keys.tenant(b"Bearer old")
 
 
-def test_floods_leave_room_for_the_next_tenant():
-    budget, held = Budget(10_000), []
+def test_floods_leave_room_for_the_next_tenant(monkeypatch):
+    monkeypatch.setattr("ringserve.gateway.tenants.BUDGET_BYTES", 10_000)
+    budget, held = Budget(), []
     for tenant in "abc":
         before = budget.used_bytes
         with suppress(ApiError):

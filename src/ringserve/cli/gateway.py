@@ -6,7 +6,6 @@ import socket
 from ipaddress import ip_address
 from pathlib import Path
 
-from ringserve import https
 from ringserve.cli import options
 from ringserve.cluster import Cluster
 from ringserve.errors import RingserveError
@@ -17,6 +16,7 @@ from ringserve.node import run_node
 from ringserve.protocol.handshake import Identity, split_address
 from ringserve.protocol.link import advertised, bind
 from ringserve.state_file import StateFile
+from ringserve.web import https
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -14,8 +14,6 @@ from prometheus_client.core import (
 from ringserve.gateway.core import Gateway
 from ringserve.gateway.tally import Histogram
 
-CONTENT_TYPE = b"text/plain; version=0.0.4; charset=utf-8"
-
 
 def render(core: Gateway, connections: int, held_bytes: int) -> bytes:
     return generate_latest(_Page(core, connections, held_bytes))

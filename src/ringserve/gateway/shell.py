@@ -21,7 +21,6 @@ from ringserve.backends.interface import Tokenizer
 from ringserve.backends.registry import backend_named
 from ringserve.errors import RingserveError
 from ringserve.gateway.core import PAUSE_S, TICK_S, Gateway
-from ringserve.gateway.http import HEAD_S, Connection
 from ringserve.gateway.instructions import (
     Begin,
     Dial,
@@ -35,7 +34,6 @@ from ringserve.gateway.instructions import (
 )
 from ringserve.gateway.key_keeper import KeyKeeper
 from ringserve.gateway.key_log import KeyLog
-from ringserve.gateway.output import Flusher
 from ringserve.gateway.site import Site
 from ringserve.gateway.tenants import ApiKeys
 from ringserve.node import raise_file_limit
@@ -54,6 +52,8 @@ from ringserve.protocol.sessions import HeadToGateway
 from ringserve.state_file import StateFile
 from ringserve.usage.line import incarnations
 from ringserve.usage.outcomes import OutcomeReporter
+from ringserve.web.connection import HEAD_S, Connection
+from ringserve.web.output import Flusher
 
 MAX_CONNECTIONS = 32_768
 SPARE_FILES = 256

@@ -19,11 +19,11 @@ from ringserve.api.response import Events, Heading, error_event, whole
 from ringserve.gateway import metrics
 from ringserve.gateway.chores import Chores
 from ringserve.gateway.core import Gateway, stopping
-from ringserve.gateway.http import Connection, Exchange
 from ringserve.gateway.instructions import Begin, Fail, Text, Tokenize
 from ringserve.gateway.requests import Arrival
 from ringserve.gateway.tenants import ANYONE, REQUEST_BYTES, ApiKeys, Budget
 from ringserve.protocol.control import Load
+from ringserve.web.connection import METRICS_TYPE, Connection, Exchange
 
 MAX_KEY_BYTES = 255
 INLINE_BYTES = 64 << 10
@@ -228,7 +228,7 @@ class Site:
     def _page(self, path: bytes) -> tuple[bytes, bytes]:
         if path == METRICS:
             page = metrics.render(self._core, len(self.connections), self._budget.used_bytes)
-            return b"Content-Type: %b\r\n" % metrics.CONTENT_TYPE, page
+            return METRICS_TYPE, page
         if path in (HEALTH, LIVE):
             return JSON, b'{"status":"ok"}'
         models = {name: self._describe(load) for name, load in self._core.rings.models.items()}

@@ -82,13 +82,12 @@ class ApiKeys:
 class Budget:
     """Shares out memory. The more is in use, the less any one tenant may hold."""
 
-    def __init__(self, total_bytes: int = BUDGET_BYTES) -> None:
-        self._total_bytes = total_bytes
+    def __init__(self) -> None:
         self.used_bytes = 0
         self._held: Counter[str] = Counter()
 
     def take(self, tenant: str, size: int) -> None:
-        free = self._total_bytes - self.used_bytes - size
+        free = BUDGET_BYTES - self.used_bytes - size
         if self._held[tenant] + size > GREED * free:
             raise ApiError("overloaded", "the gateway holds too many of this tenant's requests")
         self._held[tenant] += size

@@ -19,14 +19,14 @@ from urllib.parse import parse_qs
 
 import msgspec
 
-from ringserve import clock, https
+from ringserve import clock
 from ringserve.api.errors import ApiError
 from ringserve.errors import RingserveError
-from ringserve.gateway.http import HEAD_S, Connection, Exchange
-from ringserve.gateway.metrics import CONTENT_TYPE
-from ringserve.gateway.output import Flusher
 from ringserve.monitor import metrics, tokens
 from ringserve.protocol.operator import Status
+from ringserve.web import https
+from ringserve.web.connection import HEAD_S, METRICS_TYPE, Connection, Exchange
+from ringserve.web.output import Flusher
 
 MAX_CONNECTIONS = 128
 MAX_REQUEST_BYTES = 64 << 10
@@ -140,7 +140,7 @@ class Monitor:
         status = await self._status()
         if path == METRICS:  # A thousand stages take longer than the loader's loop should wait.
             page = await asyncio.to_thread(metrics.render, status)
-            return 200, b"Content-Type: %b\r\n" % CONTENT_TYPE, page
+            return 200, METRICS_TYPE, page
         if status is None:
             return 503, TEXT, b"No leading loader answers here.\n"
         return 200, b"Content-Type: application/json\r\n", msgspec.json.encode(status)

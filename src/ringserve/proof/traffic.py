@@ -56,11 +56,6 @@ class Traffic:
         self._stopping = False
         self._clients += [self._start(self._client(next(self._seeds), mix)) for _ in range(clients)]
 
-    def start_arrivals(self, per_s: float, mix: Mix) -> None:
-        """Conversations start at random, whatever the cluster is doing."""
-        self._stopping = False
-        self._clients.append(self._start(self._arrivals(next(self._seeds), per_s, mix)))
-
     def streaming(self) -> int:
         """How many of the requests in flight have part of their answer."""
         return sum(1 for call in list(self.calls) if call.chunks)
@@ -107,14 +102,6 @@ class Traffic:
     async def _client(self, random: Random, mix: Mix) -> None:
         while not self._stopping:
             await self._converse(random, mix)
-
-    async def _arrivals(self, random: Random, per_s: float, mix: Mix) -> None:
-        due = now()
-        async with asyncio.TaskGroup() as group:
-            while not self._stopping:
-                due += random.expovariate(per_s)
-                await asyncio.sleep(due - now())
-                group.create_task(self._converse(Random(random.getrandbits(64)), mix))
 
     async def _converse(self, random: Random, mix: Mix) -> None:
         tenant, api_key = random.choice(self._tenants)

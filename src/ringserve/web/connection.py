@@ -21,7 +21,7 @@ import httptools
 from ringserve import clock
 from ringserve.api.errors import ApiError
 from ringserve.api.request import MAX_BODY_BYTES
-from ringserve.gateway.output import Flusher, Output
+from ringserve.web.output import Flusher, Output
 
 MAX_HEAD_BYTES = 32 << 10
 MAX_HEADERS = 128
@@ -36,6 +36,8 @@ LINGER_S = 5.0
 """Closing on a client that is still sending would reset the connection and lose the response."""
 UNSENT_BYTES = 32 << 10
 NEVER = float("inf")
+METRICS_TYPE = b"Content-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
+"""Prometheus's text format."""
 
 _STATUS_LINES = {s.value: b"HTTP/1.1 %d %b\r\n" % (s.value, s.phrase.encode()) for s in HTTPStatus}
 _ORIGIN = re.compile(rb"^https?://[^/?]*", re.IGNORECASE)
