@@ -11,7 +11,7 @@ import ringserve
 
 SOURCE = Path(ringserve.__file__).parent
 SHELLS = {
-    "agent": "children frames leg peers routes row_links shell stages state_file",
+    "agent": "children frames leg peers routes row_links shell stages state_file wires",
     "api": "",
     "gateway": "chores key_keeper key_log metrics shell site tenants",
     "head": "",

@@ -36,7 +36,7 @@ class Hop:
         self.reading.set()
         self.stuck = threading.Event()
         self.near, self.far = new_leg(16384), new_leg(16384)
-        self.listeners = []
+        self.listeners, self.receiver = [], None
         address = self.listen(self.receive)
         if relay:
             address = self.listen(lambda sock, to=address: self.proxy(sock, to, relay))
@@ -47,12 +47,18 @@ class Hop:
     def listen(self, take):
         listener = socket.create_server(("127.0.0.1", 0))
         self.listeners.append(listener)
-        threading.Thread(target=lambda: take(listener.accept()[0]), daemon=True).start()
+
+        def accept():
+            with contextlib.suppress(OSError):
+                while True:
+                    threading.Thread(target=take, args=listener.accept()[:1], daemon=True).start()
+
+        threading.Thread(target=accept, daemon=True).start()
         return listener.getsockname()
 
     def receive(self, sock):
         sock.recv(1)
-        self.receiver = Receiver(Identity(self.cluster, "agent", "h2"), self, sock)
+        Receiver(Identity(self.cluster, "agent", "h2"), self, sock)
 
     def proxy(self, near, address, relay):
         def copy(source, sink, change):
@@ -78,6 +84,7 @@ class Hop:
         self.changes.put(up)
 
     def accept(self, receiver, host, offer):
+        self.receiver = receiver
         return self.far
 
     def arrived(self, receiver, route, leg, batch):
@@ -90,12 +97,14 @@ class Hop:
         self.events.put(self.far.gates.wait(gate))
 
     def receiver_ended(self, receiver, goodbye):
-        self.events.put("ended")
+        if receiver is self.receiver:
+            self.events.put("ended")
 
     def close(self):
         self.sender.close()
         self.receiver.interrupt()
         for each in self.listeners:
+            each.shutdown(socket.SHUT_RDWR)
             each.close()
 
 
@@ -162,8 +171,11 @@ def test_lent_buffers_come_back(tmp_path):
 
 
 def test_a_receiver_times_its_link(tmp_path):
+    cable = threading.Lock()
+
     def crawl(data):
-        time.sleep(len(data) / 16384 * 0.002)
+        with cable:
+            time.sleep(len(data) / 16384 * 0.002)
         return data
 
     with contextlib.closing(Hop(tmp_path, crawl)) as hop:

@@ -1,7 +1,7 @@
 """A batch on the wire: a header of fixed size, and then its table and rows as they lie in memory.
 
-The header is a length and the `Batch` in MessagePack. There is no checksum, because TLS
-authenticates every byte that leaves the kernel. The header of a batch with a gate goes first, so
+The header is a length and the `Batch` in MessagePack. There is no checksum, because the wire
+authenticates each byte that leaves the kernel. The header of a batch with a gate goes first, so
 that the next host is awake when the rows come.
 
 Inside one kernel, a large frame is *lent*: the socket refers to the buffer's own pages, which saves
@@ -21,6 +21,7 @@ import msgspec
 
 from ringserve import clock
 from ringserve.agent.leg import Leg
+from ringserve.agent.wires import Wire
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.ring import LEAD_S, NEVER, Batch
 from ringserve.rows import MAX_BATCH_ROWS
@@ -47,20 +48,10 @@ def parse(header: memoryview) -> Batch:
     return batch
 
 
-def fill(sock: socket.socket, view: memoryview, flags: int = 0) -> None:
-    done, size = 0, len(view)
-    while done < size:
-        count = sock.recv_into(view[done:], 0, flags)
-        if not count:
-            raise LinkError("the other end closed it")
-        done += count
-
-
 class Writer:
-    def __init__(
-        self, sock: socket.socket, leg: Leg, lends: bool, closed: Callable[[], bool]
-    ) -> None:
-        self._socket, self._leg, self._lends, self._closed = sock, leg, lends, closed
+    def __init__(self, wire: Wire, leg: Leg, lends: bool, closed: Callable[[], bool]) -> None:
+        self._wire, self._leg, self._lends, self._closed = wire, leg, lends, closed
+        self._socket = wire.sockets[0]
         self.lent: deque[Batch] = deque()
 
     def write(self, batch: Batch) -> None:
@@ -68,12 +59,12 @@ class Writer:
         frame = leg.arena.frame(batch.buffer, batch.rows)
         seal(batch, frame)
         if batch.gate:
-            self._socket.sendall(frame[: (sent := HEADER_BYTES)])
+            self._wire.send(frame[: (sent := HEADER_BYTES)])
         while (gate := batch.gate) and not leg.gates.wait(gate):
             if gate == NEVER or self._closed():
                 raise LinkError("a stage ended before it had released its rows")
         if not self._lends or len(frame) < LARGE_BYTES:
-            self._socket.sendall(frame[sent:])
+            self._wire.send(frame, sent)
             return
         leg.keep(batch.buffer)
         self.lent.append(batch)
@@ -84,7 +75,7 @@ class Writer:
             )
 
     def say_goodbye(self) -> None:
-        self._socket.sendall(_HEADER.pack(b""))
+        self._wire.send(memoryview(_HEADER.pack(b"")))
 
     def take_back(self) -> None:
         """Free the lent buffers that the reader has finished with."""
@@ -101,44 +92,62 @@ class Writer:
 
 
 class Reader:
-    def __init__(self, sock: socket.socket, leg: Leg, same_machine: bool, borrows: bool) -> None:
-        self._socket, self._leg, self._borrows = sock, leg, borrows
-        self._flags = socket.MSG_WAITALL if same_machine else 0  # TLS takes no flags.
+    """`arrived` hears of each batch. If it has a gate, `filled` follows once the rows are whole."""
+
+    def __init__(
+        self,
+        wire: Wire,
+        leg: Leg,
+        borrows: bool,
+        arrived: Callable[[Batch], None],
+        filled: Callable[[Batch, int], None],
+    ) -> None:
+        self._wire, self._leg, self._borrows = wire, leg, borrows
+        self._arrived, self._filled = arrived, filled
         self._header = memoryview(bytearray(HEADER_BYTES))
 
-    def read(self, arrived: Callable[[Batch], None], filled: Callable[[Batch, int], None]) -> bool:
-        """Read one frame, or return False at a goodbye. `filled` follows a batch with a gate."""
-        leg, sock = self._leg, self._socket
-        fill(sock, self._header)
+    def read(self) -> bool:
+        """Read one frame, or return False at a goodbye."""
+        leg = self._leg
+        self._wire.fill(self._header, 0, HEADER_BYTES)
         if not self._header[0]:
             return False
         batch = parse(self._header)
         batch.buffer = buffer = leg.take(batch.rows)
-        batch.gate = gate = leg.gates.new() if batch.gate else 0
         batch.link_row_s = leg.link.row_s
         try:
             frame = leg.arena.frame(buffer, batch.rows)
-            # A stage that waited at the gate for a slow link would waste its place.
-            takes_s = max(LEAD_S, batch.rows * leg.link.row_s)
-            split = len(frame) - int(len(frame) * LEAD_S / takes_s) if gate else len(frame)
-            done = HEADER_BYTES
-            if early := split <= done:
-                leg.keep(buffer)
-                arrived(batch)
-            if gate:  # The sender's own wait is no part of the link's cost.
-                done += sock.recv_into(frame[done : done + 1])
-            began = clock.now()
-            if not early:
-                fill(sock, frame[done : (done := max(done, split))], self._flags)
-                leg.keep(buffer)
-                arrived(batch)
-            if gate:
-                fill(sock, frame[done:], self._flags)
-                leg.gates.open(gate)
-                filled(batch, gate)
+            seconds = (self._read_behind_gate if batch.gate else self._read_whole)(batch, frame)
         finally:
             leg.free(buffer)
-        leg.link.observe(batch.rows, len(frame), clock.now() - began)
+        leg.link.observe(batch.rows, len(frame), seconds)
         if self._borrows and len(frame) >= LARGE_BYTES:
-            sock.sendall(b"+")
+            self._wire.send(memoryview(b"+"))
         return True
+
+    def _read_whole(self, batch: Batch, frame: memoryview) -> float:
+        began = clock.now()
+        self._wire.fill(frame, HEADER_BYTES, len(frame))
+        self._announce(batch)
+        return clock.now() - began
+
+    def _read_behind_gate(self, batch: Batch, frame: memoryview) -> float:
+        """Announce it `LEAD_S` before its end. A stage that waited longer would waste its place."""
+        wire, gates = self._wire, self._leg.gates
+        batch.gate = gate = gates.new()
+        takes_s = batch.rows * batch.link_row_s
+        if quick := takes_s <= LEAD_S:
+            self._announce(batch)
+        done = wire.wait(frame, HEADER_BYTES)
+        began = clock.now()  # The sender's own wait is no part of the link's cost.
+        if not quick:
+            done = wire.fill(frame, done, int(len(frame) * (1 - LEAD_S / takes_s)))
+            self._announce(batch)
+        wire.fill(frame, done, len(frame))
+        gates.open(gate)
+        self._filled(batch, gate)
+        return clock.now() - began
+
+    def _announce(self, batch: Batch) -> None:
+        self._leg.keep(batch.buffer)
+        self._arrived(batch)

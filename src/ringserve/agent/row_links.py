@@ -1,9 +1,9 @@
 """The links that carry rows between hosts, each end on a thread of its own.
 
-Threads only copy, which they do without the interpreter lock. They tell the event loop what
-happened, and decide nothing. A link starts as mutual TLS, and drops the encryption only if both
-ends see that it is one connection inside one kernel. Nothing is ever sent twice: when a link
-breaks, the ring's epoch ends.
+Threads only copy and encrypt, which they do without the interpreter lock. They tell the event loop
+what happened, and decide nothing. Every connection starts as mutual TLS, inside which the ends
+agree on a wire (see `wires`). It is plain only if both see that it is one connection inside one
+kernel. Nothing is ever sent twice: when a link breaks, the ring's epoch ends.
 
 A rotation of credentials breaks no link. Between two batches the sender dials again, says goodbye
 on the old connection, and waits for the receiver to close that before it uses the new one.
@@ -11,19 +11,22 @@ on the old connection, and waits for the receiver to close that before it uses t
 
 import logging
 import queue
+import secrets
 import select
 import socket
 import ssl
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
-from typing import Protocol, TypeVar
+from typing import Annotated, Protocol, TypeVar
 
 import msgspec
 
 from ringserve.agent import frames
 from ringserve.agent.leg import Leg
+from ringserve.agent.wires import KEY_BYTES, Sealed, Stream, Wire, fill
 from ringserve.errors import RingserveError
 from ringserve.protocol.fence import Refused
 from ringserve.protocol.handshake import (
@@ -43,6 +46,8 @@ from ringserve.protocol.ring import Batch, Route
 KEEPALIVE_S = 2
 """How soon the kernel asks after an idle link, whose other end may have lost power."""
 TAKE_BACK_S = 0.1
+SOCKETS, MAX_SOCKETS = 4, 16
+"""Of a sealed wire."""
 Address = tuple[str, int]
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -58,16 +63,31 @@ class Offer(msgspec.Struct, frozen=True, tag=True):
     """The route has a connection, which this one is to follow."""
     lends: bool = False
     """It may lend its pages, if the listener answers each large frame (see `frames`)."""
+    seals: bool = False
+    """It can use a sealed wire."""
+    joins: bytes = b""
+    """A ticket, if this connection is to be a further socket of a sealed wire."""
+
+
+class Seal(msgspec.Struct, frozen=True):
+    """The listener makes each one afresh, so nothing that was recorded earlier can pass."""
+
+    key: Annotated[bytes, msgspec.Meta(min_length=KEY_BYTES, max_length=KEY_BYTES)]
+    tickets: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=MAX_SOCKETS - 1)]
+    """One for each further socket that the dialler is to make, in their order."""
 
 
 class Accepted(msgspec.Struct, frozen=True, tag=True):
     same_machine: bool
     borrows: bool = False
     renews: bool = False
+    seal: Seal | None = None
 
 
 _OFFER = msgspec.msgpack.Decoder(Offer)
 _REPLY = msgspec.msgpack.Decoder(Accepted | Refused)
+_joining: dict[bytes, Future[socket.socket]] = {}
+"""By ticket, the sockets that sealed wires still wait for."""
 
 
 class Events(Protocol):
@@ -85,14 +105,14 @@ class _End:
     def __init__(self, identity: Identity, events: Events, run: Callable[[], None]) -> None:
         self._identity = identity
         self._events = events
-        self._socket: socket.socket | None = None
+        self._sockets: list[socket.socket] = []
         self._certificate: object = None
         self._untrusted = 0
         _start(run)
 
     def interrupt(self) -> None:
-        """Break the present connection, from any thread."""
-        _shut(self._socket)
+        """Break the present connections, from any thread."""
+        _shut(self._sockets)
 
     def check(self) -> None:
         """Call every `CHECK_S`. Cuts a link that stays under an authority that no longer counts."""
@@ -104,10 +124,10 @@ class _End:
             self.interrupt()
 
     def _secure(self, sock: socket.socket, *, server: bool) -> ssl.SSLSocket:
-        self._socket = sock
+        """Replace the newest of `_sockets` with its TLS socket."""
         sock.settimeout(HANDSHAKE_S)
         context = self._identity.cluster.tls(self._identity.role, server=server)
-        self._socket = secured = context.wrap_socket(sock, server_side=server)
+        self._sockets[-1] = secured = context.wrap_socket(sock, server_side=server)
         return secured
 
 
@@ -124,8 +144,8 @@ class Sender(_End):
         self._address = ""
         self._lends = self._outdated = False
         self._context: ssl.SSLContext | None = None
-        self._pumped: socket.socket | None = None
-        """During a renewal, `_socket` is already the next one."""
+        self._pumped: list[socket.socket] = []
+        """During a renewal, `_sockets` are already the next ones."""
         self._queue: queue.SimpleQueue[Batch | None] = queue.SimpleQueue()
         """None only wakes the thread."""
         self._closed = threading.Event()
@@ -160,66 +180,76 @@ class Sender(_End):
     def _run(self) -> None:
         while not self._closed.wait(REDIAL_S / 4):
             with suppress(OSError, RingserveError):
-                if sock := self._dial():
+                if wire := self._dial():
                     self._events.route_changed(self._route, True)
                     try:
-                        while sock:
-                            sock = self._pump(sock)
+                        while wire:
+                            wire = self._pump(wire)
                     finally:
                         self._certificate = None
                         self._events.route_changed(self._route, False)
-            if self._socket:
-                self._socket.close()
+            _close(self._sockets)
             self._closed.wait(REDIAL_S)
             while not self._queue.empty():
                 if batch := self._queue.get():
                     self._leg.free(batch.buffer)
 
-    def _dial(self, *, renews: bool = False) -> socket.socket | None:
-        address = self._address
-        self._socket = plain = socket.create_connection(split_address(address), HANDSHAKE_S)
-        tune(plain, KEEPALIVE_S)
-        plain.sendall(ROWS)
-        sock = self._secure(plain, server=False)
-        if address != self._address:  # `interrupt` cannot reach a socket during its handshake.
-            raise LinkError(f"{self.host} has moved from {address}")
-        ends = sock.getsockname()[:2], sock.getpeername()[:2]
-        offer = Offer(self._route, self.origin, ends, renews, lends=True)
-        sock.sendall(frame(self._identity.hello("rows")) + frame(offer))
-        peer = self._identity.check(_read(sock, GREETING), sock.getpeercert(), dialled="rows")
-        if peer.name != self.host:
-            raise LinkError(f"{self._address} is {peer.name}, not {self.host}")
-        reply = _read(sock, _REPLY)
+    def _dial(self, *, renews: bool = False) -> Wire | None:
+        self._sockets, address = [], self._address
+        sock, reply = self._offer(address, renews=renews)
         if isinstance(reply, Refused):
             self._events.refused(reply)
             return None
         if renews and not reply.renews:
             return None
         context, certificate = sock.context, sock.getpeercert()
-        same_machine = reply.same_machine and _is_local(offer.ends)
+        same_machine = reply.same_machine and _is_local(_ends(sock))
+        if seal := reply.seal:
+            sockets = [_leave_tls(sock)]
+            sockets += (_leave_tls(self._offer(address, joins=each)[0]) for each in seal.tickets)
+            wire: Wire = Sealed(sockets, seal.key)
+        else:
+            wire = _stream(sock, same_machine)
         self._lends = same_machine and reply.borrows
-        settled = _settle(sock, same_machine)
         self._context, self._certificate, self._outdated = context, certificate, False
-        return settled
+        return wire
 
-    def _renew(self, old: socket.socket) -> socket.socket | None:
+    def _offer(
+        self, address: str, *, renews: bool = False, joins: bytes = b""
+    ) -> tuple[ssl.SSLSocket, Accepted | Refused]:
+        plain = socket.create_connection(split_address(address), HANDSHAKE_S)
+        self._sockets.append(plain)
+        tune(plain, KEEPALIVE_S)
+        plain.sendall(ROWS)
+        sock = self._secure(plain, server=False)
+        if address != self._address:  # `interrupt` cannot reach a socket during its handshake.
+            raise LinkError(f"{self.host} has moved from {address}")
+        offer = Offer(
+            self._route, self.origin, _ends(sock), renews, lends=True, seals=True, joins=joins
+        )
+        sock.sendall(frame(self._identity.hello("rows")) + frame(offer))
+        peer = self._identity.check(_read(sock, GREETING), sock.getpeercert(), dialled="rows")
+        if peer.name != self.host:
+            raise LinkError(f"{self._address} is {peer.name}, not {self.host}")
+        return sock, _read(sock, _REPLY)
+
+    def _renew(self) -> Wire | None:
         """If the other end is paused or a step behind, the next check tries again."""
         with suppress(OSError, RingserveError):
             if new := self._dial(renews=True):
                 return new
-        failed, self._socket, self._outdated = self._socket, old, False
-        if failed and failed is not old:
-            failed.close()
+        _close(self._sockets)
+        self._sockets, self._outdated = self._pumped, False
         return None
 
-    def _pump(self, sock: socket.socket) -> socket.socket | None:
-        """Send until the connection ends, and return the one that follows it, if any."""
-        self._pumped, ended = sock, threading.Event()
-        watcher = _start(lambda: self._watch(sock, ended))
-        writer = frames.Writer(sock, self._leg, self._lends, self._closed.is_set)
+    def _pump(self, wire: Wire) -> Wire | None:
+        """Send until the wire ends, and return the one that follows it, if any."""
+        self._pumped, ended = list(wire.sockets), threading.Event()
+        watcher = _start(lambda: self._watch(wire, ended))
+        writer = frames.Writer(wire, self._leg, self._lends, self._closed.is_set)
         try:
             while not self._closed.is_set() and not ended.is_set():
-                if self._outdated and (new := self._renew(sock)):
+                if self._outdated and (new := self._renew()):
                     writer.say_goodbye()
                     ended.wait()
                     return new
@@ -236,18 +266,19 @@ class Sender(_End):
                 finally:
                     self._leg.free(batch.buffer)
         finally:
-            _shut(sock)
+            _shut(wire.sockets)
             writer.close()
             watcher.join()
-            sock.close()
+            _close(wire.sockets)
         return None
 
-    def _watch(self, sock: socket.socket, ended: threading.Event) -> None:
+    def _watch(self, wire: Wire, ended: threading.Event) -> None:
         """Wake the sender when the link ends. If idle, it would never see its peer restart."""
         poll = select.poll()
-        poll.register(sock, select.POLLRDHUP)
+        for sock in wire.sockets:
+            poll.register(sock, select.POLLRDHUP)
         poll.poll()
-        _shut(sock)  # A send into a closed window would otherwise wait for TCP to give up.
+        _shut(wire.sockets)  # A send into a closed window would otherwise wait for TCP to give up.
         ended.set()
         self._queue.put(None)
 
@@ -263,24 +294,24 @@ class Receiver(_End):
 
     def _run(self, plain: socket.socket) -> None:
         goodbye = False
+        self._sockets.append(plain)
         try:
             sock = self._secure(plain, server=True)
             self._certificate = sock.getpeercert()
             peer = self._identity.check(_read(sock, GREETING), self._certificate, dialled=None)
             offer = _read(sock, _OFFER)
             sock.sendall(frame(self._identity.hello("rows")))
+            if offer.joins:
+                self._join(sock, offer.joins)
+                return
             leg = self._events.accept(self, peer.name, offer)
             if isinstance(leg, Refused):
                 sock.sendall(frame(leg))
                 return
-            # A proxy or a tunnel would show each end other ports, and may lead anywhere.
-            ends = sock.getpeername()[:2], sock.getsockname()[:2]
-            same_machine = ends == offer.ends and _is_local(ends)
-            borrows = same_machine and offer.lends
-            sock.sendall(frame(Accepted(same_machine, borrows, self.renews)))
-            reader = frames.Reader(_settle(sock, same_machine), leg, same_machine, borrows)
+            wire, borrows = self._agree(sock, offer)
             arrived = partial(self._events.arrived, self, offer.route, leg)
-            while reader.read(arrived, self._events.filled):
+            reader = frames.Reader(wire, leg, borrows, arrived, self._events.filled)
+            while reader.read():
                 pass
             goodbye = True
         except (OSError, BufferError, RingserveError) as error:
@@ -290,15 +321,53 @@ class Receiver(_End):
         finally:
             # First, since the close lets the sender use the next connection.
             self._events.receiver_ended(self, goodbye)
-            if self._socket:
-                self._socket.close()
+            _close(self._sockets)
+
+    def _agree(self, sock: ssl.SSLSocket, offer: Offer) -> tuple[Wire, bool]:
+        """Choose the wire, and whether it borrows the sender's pages."""
+        # A proxy or a tunnel would show each end other ports, and may lead anywhere.
+        ends = _ends(sock)[::-1]
+        same_machine = ends == offer.ends and _is_local(ends)
+        if offer.seals and not same_machine:
+            return self._gather(sock), False
+        borrows = same_machine and offer.lends
+        sock.sendall(frame(Accepted(same_machine, borrows, self.renews)))
+        return _stream(sock, same_machine), borrows
+
+    def _gather(self, first: ssl.SSLSocket) -> Sealed:
+        awaited = {secrets.token_bytes(): Future[socket.socket]() for _ in range(SOCKETS - 1)}
+        seal = Seal(secrets.token_bytes(KEY_BYTES), tuple(awaited))
+        _joining.update(awaited)
+        try:
+            first.sendall(frame(Accepted(same_machine=False, renews=self.renews, seal=seal)))
+            self._sockets = [_leave_tls(first)]
+            for joined in awaited.values():
+                self._sockets.append(joined.result(HANDSHAKE_S))
+        finally:
+            for ticket in awaited:
+                _joining.pop(ticket, None)
+        return Sealed(self._sockets, seal.key)
+
+    def _join(self, sock: ssl.SSLSocket, ticket: bytes) -> None:
+        """Give the socket to the receiver that made the ticket."""
+        if not (joined := _joining.pop(ticket, None)):
+            raise LinkError("there is no such wire to join")
+        sock.sendall(frame(Accepted(same_machine=False)))
+        plain = _leave_tls(sock)
+        self._sockets = []
+        joined.set_result(plain)
 
 
-def _shut(sock: socket.socket | None) -> None:
-    if sock:
+def _shut(sockets: Iterable[socket.socket]) -> None:
+    for sock in sockets:
         with suppress(OSError):
             # Not the TLS socket's own method, after which a racing send would be plain text.
             socket.socket.shutdown(sock, socket.SHUT_RDWR)
+
+
+def _close(sockets: Iterable[socket.socket]) -> None:
+    for sock in sockets:
+        sock.close()
 
 
 def _start(run: Callable[[], None]) -> threading.Thread:
@@ -310,28 +379,39 @@ def _start(run: Callable[[], None]) -> threading.Thread:
     return thread
 
 
+def _ends(sock: socket.socket) -> tuple[Address, Address]:
+    return sock.getsockname()[:2], sock.getpeername()[:2]
+
+
 def _is_local(ends: tuple[Address, Address]) -> bool:
     return ends[0][0] == ends[1][0]
 
 
-def _settle(sock: ssl.SSLSocket, same_machine: bool) -> socket.socket:
+def _leave_tls(sock: ssl.SSLSocket) -> socket.socket:
     """End the handshake. From here on a silent peer may only be paused, so there is no timeout."""
-    if same_machine:
-        sock.unwrap()
-        # A system default that paces, such as BBR, doubles the cost of a link that has no wire.
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
-    sock.settimeout(None)
-    return sock
+    plain = sock.unwrap()
+    plain.settimeout(None)
+    return plain
+
+
+def _stream(sock: ssl.SSLSocket, same_machine: bool) -> Stream:
+    if not same_machine:
+        sock.settimeout(None)
+        return Stream(sock)
+    plain = _leave_tls(sock)
+    # A system default that paces, such as BBR, doubles the cost of a link that has no wire.
+    plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    return Stream(plain, socket.MSG_WAITALL)
 
 
 def _read(sock: socket.socket, decoder: msgspec.msgpack.Decoder[T]) -> T:
     prefix = memoryview(bytearray(LENGTH.size))
-    frames.fill(sock, prefix)
+    fill(sock, prefix)
     (size,) = LENGTH.unpack(prefix)
     if size > MAX_HELLO_BYTES:
         raise LinkError(f"a greeting of {size} bytes is over the limit of {MAX_HELLO_BYTES}")
     body = memoryview(bytearray(size))
-    frames.fill(sock, body)
+    fill(sock, body)
     try:
         return decoder.decode(body)
     except (ValueError, RecursionError, msgspec.DecodeError) as error:
