@@ -16,7 +16,7 @@ SHELLS = {
     "gateway": "chores key_keeper key_log metrics shell site tenants",
     "head": "",
     "loader": "keys shell store",
-    "protocol": "handshake link",
+    "protocol": "handshake link trust",
     "stage": "arena gates herald linux process spawner",
 }
 """Every other module of these packages is part of a core."""

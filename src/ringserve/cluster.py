@@ -10,6 +10,8 @@ Files are read again when they change, so addresses and credentials rotate with 
 import logging
 import ssl
 from codecs import BOM_UTF8
+from contextlib import suppress
+from dataclasses import dataclass
 from functools import lru_cache
 from pathlib import Path
 from typing import Annotated, Any, Literal
@@ -32,6 +34,19 @@ class Settings(msgspec.Struct, frozen=True):
 
     def write(self, folder: Path) -> None:
         write_durably(folder / SETTINGS_FILE, msgspec.json.format(msgspec.json.encode(self)))
+
+
+@dataclass
+class Standing:
+    """A node's credentials at one moment. None stands for a file that is broken or half copied."""
+
+    dialling: ssl.SSLContext | None = None
+    """The same object until its files change."""
+    authorities: list[object] | None = None
+
+    def trusts(self, certificate: Any) -> bool:
+        """Whether the authority of an open link's peer still counts. A broken file ends no link."""
+        return self.authorities is None or certificate["issuer"] in self.authorities
 
 
 class Cluster:
@@ -68,13 +83,13 @@ class Cluster:
         except OSError as error:
             raise RingserveError(f"cannot use the {role} credential {own}: {error}") from error
 
-    def trusts(self, certificate: Any) -> bool:
-        """Whether the authority of an open link's peer still counts. A broken file ends no link."""
-        trusted = self.folder / "credentials" / "trusted.pem"
-        try:
-            return certificate["issuer"] in _authorities(trusted, stamp(trusted))
-        except OSError:
-            return True
+    def standing(self, role: Role) -> Standing:
+        trusted, standing = self.folder / "credentials" / "trusted.pem", Standing()
+        with suppress(OSError):
+            standing.authorities = _authorities(trusted, stamp(trusted))
+        with suppress(RingserveError):
+            standing.dialling = self.tls(role, server=False)
+        return standing
 
 
 @lru_cache(maxsize=8)

@@ -11,13 +11,15 @@ import numpy as np
 import pytest
 
 from ringserve import credentials
+from ringserve.agent import row_links
 from ringserve.agent.link_cost import FRAMES
-from ringserve.agent.row_links import Receiver, Sender
+from ringserve.agent.row_links import SOCKETS, Offer, Receiver, Sender
 from ringserve.cluster import Cluster, Settings
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.handshake import Identity
-from ringserve.protocol.link import DEAD_PEER_S, UNTRUSTED_CHECKS
+from ringserve.protocol.handshake import Identity, LinkError
+from ringserve.protocol.link import DEAD_PEER_S
 from ringserve.protocol.ring import NEVER, Batch, Lane, Route
+from ringserve.protocol.trust import UNTRUSTED_CHECKS
 from ringserve.stage.arena import BUFFERS
 from tests.agent.legs import new_leg
 
@@ -36,7 +38,7 @@ class Hop:
         self.reading.set()
         self.stuck = threading.Event()
         self.near, self.far = new_leg(16384), new_leg(16384)
-        self.listeners, self.receiver = [], None
+        self.listeners, self.proxied, self.receiver = [], [], None
         address = self.listen(self.receive)
         if relay:
             address = self.listen(lambda sock, to=address: self.proxy(sock, to, relay))
@@ -65,7 +67,9 @@ class Hop:
             with contextlib.suppress(OSError):
                 while data := source.recv(1 << 16):
                     sink.sendall(change(data))
+                sink.shutdown(socket.SHUT_WR)
 
+        self.proxied.append(near)
         far = socket.create_connection(address)
         threading.Thread(target=copy, args=(far, near, bytes), daemon=True).start()
         copy(near, far, relay)
@@ -84,7 +88,7 @@ class Hop:
         self.changes.put(up)
 
     def accept(self, receiver, host, offer):
-        self.receiver = receiver
+        self.receiver, receiver.renews = receiver, offer.renews
         return self.far
 
     def arrived(self, receiver, route, leg, batch):
@@ -196,10 +200,10 @@ def test_a_link_that_stays_under_the_old_authority_is_cut(tmp_path):
         for step in range(3):
             credentials.rotate(hop.cluster)
             for _ in range(UNTRUSTED_CHECKS - (step == 2)):
-                hop.receiver.check()
+                hop.receiver.check(hop.cluster.standing("agent"))
             hop.send(1)
             assert (hop.next() == ord("r")).all()
-        hop.receiver.check()
+        hop.receiver.check(hop.cluster.standing("agent"))
         assert hop.changes.get(timeout=WAIT_S) is False
 
 
@@ -228,8 +232,18 @@ def test_a_sender_that_is_blocked_sees_its_link_end(tmp_path):
             hop.reading.set()
 
 
-def test_rows_stay_encrypted_through_a_proxy_on_the_same_machine(tmp_path):
+def as_release_0_2_0(monkeypatch):
+    """Its dialler never says `seals`, and its listener skips that field."""
+    monkeypatch.setattr(
+        row_links, "Offer", lambda *fields, **more: Offer(*fields, **more | {"seals": False})
+    )
+
+
+@pytest.mark.parametrize("sealed", [True, False])
+def test_rows_stay_encrypted_through_a_proxy_on_the_same_machine(tmp_path, monkeypatch, sealed):
     seen = bytearray()
+    if not sealed:
+        as_release_0_2_0(monkeypatch)
 
     def watch(data):
         seen.extend(data)
@@ -240,12 +254,78 @@ def test_rows_stay_encrypted_through_a_proxy_on_the_same_machine(tmp_path):
         assert (hop.next() == ord("r")).all()
     assert len(seen) > 100 * 16384
     assert b"r" * 16 not in seen
+    assert len(hop.proxied) == (SOCKETS if sealed else 1)
+
+
+def flip(data):
+    return data if len(data) < 10_000 else data[:-50] + bytes([data[-50] ^ 1]) + data[-49:]
 
 
 def test_a_flipped_bit_ends_the_link_and_delivers_nothing(tmp_path):
-    def flip(data):
-        return data if len(data) < 10_000 else data[:-50] + bytes([data[-50] ^ 1]) + data[-49:]
-
     with contextlib.closing(Hop(tmp_path, flip)) as hop:
         hop.send(100)
         assert hop.next() == "ended"
+
+
+def test_a_flipped_bit_leaves_the_gate_of_its_rows_shut(tmp_path):
+    with contextlib.closing(Hop(tmp_path, flip)) as hop:
+        gates, opened = hop.near.gates, []
+        hop.far.gates.open = opened.append
+        gates.open(hop.send(100, gate=gates.new()).gate)
+        hop.next()
+        assert hop.next() == "ended"
+        assert not opened
+
+
+@pytest.mark.parametrize("which", range(SOCKETS))
+def test_the_loss_of_any_one_socket_ends_an_idle_link_at_both_ends(tmp_path, which):
+    with contextlib.closing(Hop(tmp_path, bytes)) as hop:
+        hop.send(1)
+        hop.next()
+        hop.proxied[which].shutdown(socket.SHUT_RDWR)
+        assert hop.changes.get(timeout=WAIT_S) is False
+        assert hop.next() == "ended"
+
+
+def test_a_pause_of_one_socket_outlasts_the_handshakes_timeout(tmp_path, monkeypatch):
+    pauses = []
+
+    def hold(data):
+        with contextlib.suppress(IndexError):
+            time.sleep(pauses.pop())
+        return data
+
+    monkeypatch.setattr(row_links, "HANDSHAKE_S", 2)
+    with contextlib.closing(Hop(tmp_path, hold)) as hop:
+        hop.send(1)
+        hop.next()  # The listener has ended its handshakes too.
+        pauses.append(3)
+        for byte in b"abcdefgh":
+            hop.send(256, bytes([byte]))
+        for byte in b"abcdefgh":
+            assert (hop.next() == byte).all()
+        assert hop.changes.empty()
+
+
+def test_a_sealed_link_loses_no_batch_in_a_rotation(tmp_path):
+    with contextlib.closing(Hop(tmp_path, bytes)) as hop:
+        for step in range(1, 4):
+            credentials.rotate(hop.cluster)
+            hop.sender.check(hop.cluster.standing("agent"))
+            for byte in b"abcd":
+                hop.send(20, bytes([byte]))
+            for byte in b"abcd":
+                assert (hop.next() == byte).all()
+            assert len(hop.proxied) == (1 + step) * SOCKETS
+        assert hop.changes.empty()
+
+
+def test_each_link_has_its_own_key_and_a_ticket_serves_once(tmp_path, monkeypatch):
+    seals, make = [], row_links.Seal
+    monkeypatch.setattr(row_links, "Seal", lambda *each: seals.append(make(*each)) or seals[-1])
+    with contextlib.closing(Hop(tmp_path, bytes)) as hop:
+        hop.sender.interrupt()
+        assert [hop.changes.get(timeout=WAIT_S) for _ in range(2)] == [False, True]
+        assert seals[0].key != seals[-1].key
+        with pytest.raises(LinkError, match="closed"):
+            hop.sender._offer(hop.sender._address, joins=seals[-1].tickets[0])

@@ -13,6 +13,7 @@ from ringserve.cluster import Cluster, Settings
 from ringserve.proof.local import HANG_S
 from ringserve.protocol import link as links
 from ringserve.protocol.handshake import Identity, LinkError
+from ringserve.protocol.trust import UNTRUSTED_CHECKS
 
 NUMBER = msgspec.msgpack.Decoder(tuple[int, bytes])
 
@@ -79,11 +80,11 @@ def test_a_busy_link_loses_no_message_in_two_rotations(machines, order):
                 for name in order:
                     old = ends["dialler"]._writer
                     machines.copy(name)
-                    await asyncio.sleep(links.CHECK_S * links.UNTRUSTED_CHECKS * 2)
+                    await asyncio.sleep(links.CHECK_S * UNTRUSTED_CHECKS * 2)
                     while name == "dialler" and ends[name]._writer is old:
                         await asyncio.sleep(links.CHECK_S)
             for link in ends.values():
-                assert Cluster(machines.folder).trusts(link._certificate)
+                assert Cluster(machines.folder).standing("agent").trusts(link._trust.certificate)
             target = max(heard.values()) + 100
             while min(heard.values()) < target:
                 await asyncio.sleep(0.01)

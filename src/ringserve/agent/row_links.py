@@ -27,6 +27,7 @@ import msgspec
 from ringserve.agent import frames
 from ringserve.agent.leg import Leg
 from ringserve.agent.wires import KEY_BYTES, Sealed, Stream, Wire, fill
+from ringserve.cluster import Standing
 from ringserve.errors import RingserveError
 from ringserve.protocol.fence import Refused
 from ringserve.protocol.handshake import (
@@ -40,8 +41,9 @@ from ringserve.protocol.handshake import (
     frame,
     split_address,
 )
-from ringserve.protocol.link import REDIAL_S, UNTRUSTED_CHECKS, tune
+from ringserve.protocol.link import REDIAL_S, tune
 from ringserve.protocol.ring import Batch, Route
+from ringserve.protocol.trust import Trust
 
 KEEPALIVE_S = 2
 """How soon the kernel asks after an idle link, whose other end may have lost power."""
@@ -106,20 +108,17 @@ class _End:
         self._identity = identity
         self._events = events
         self._sockets: list[socket.socket] = []
-        self._certificate: object = None
-        self._untrusted = 0
+        self._trust: Trust | None = None
         _start(run)
 
     def interrupt(self) -> None:
         """Break the present connections, from any thread."""
         _shut(self._sockets)
 
-    def check(self) -> None:
+    def check(self, standing: Standing | None = None) -> None:
         """Call every `CHECK_S`. Cuts a link that stays under an authority that no longer counts."""
-        certificate = self._certificate
-        trusted = not certificate or self._identity.cluster.trusts(certificate)
-        self._untrusted = 0 if trusted else self._untrusted + 1
-        if self._untrusted >= UNTRUSTED_CHECKS:
+        standing = standing or self._identity.cluster.standing(self._identity.role)
+        if (trust := self._trust) and trust.is_lost(standing):
             log.warning("cutting a link for rows, whose credential is no longer trusted")
             self.interrupt()
 
@@ -143,7 +142,6 @@ class Sender(_End):
         self._leg = leg
         self._address = ""
         self._lends = self._outdated = False
-        self._context: ssl.SSLContext | None = None
         self._pumped: list[socket.socket] = []
         """During a renewal, `_sockets` are already the next ones."""
         self._queue: queue.SimpleQueue[Batch | None] = queue.SimpleQueue()
@@ -168,14 +166,12 @@ class Sender(_End):
         _shut(self._pumped)
         super().interrupt()
 
-    def check(self) -> None:
-        super().check()
-        with suppress(RingserveError):  # The files may be half copied.
-            current = self._identity.cluster.tls(self._identity.role, server=False)
-            due = self._untrusted or current is not self._context
-            if due and self._certificate and not self._outdated:
-                self._outdated = True
-                self._queue.put(None)
+    def check(self, standing: Standing | None = None) -> None:
+        standing = standing or self._identity.cluster.standing(self._identity.role)
+        super().check(standing)
+        if (trust := self._trust) and trust.is_outdated(standing) and not self._outdated:
+            self._outdated = True
+            self._queue.put(None)
 
     def _run(self) -> None:
         while not self._closed.wait(REDIAL_S / 4):
@@ -186,7 +182,7 @@ class Sender(_End):
                         while wire:
                             wire = self._pump(wire)
                     finally:
-                        self._certificate = None
+                        self._trust = None
                         self._events.route_changed(self._route, False)
             _close(self._sockets)
             self._closed.wait(REDIAL_S)
@@ -202,7 +198,7 @@ class Sender(_End):
             return None
         if renews and not reply.renews:
             return None
-        context, certificate = sock.context, sock.getpeercert()
+        trust = Trust(sock.getpeercert(), sock.context)
         same_machine = reply.same_machine and _is_local(_ends(sock))
         if seal := reply.seal:
             sockets = [_leave_tls(sock)]
@@ -211,7 +207,7 @@ class Sender(_End):
         else:
             wire = _stream(sock, same_machine)
         self._lends = same_machine and reply.borrows
-        self._context, self._certificate, self._outdated = context, certificate, False
+        self._trust, self._outdated = trust, False
         return wire
 
     def _offer(
@@ -297,8 +293,8 @@ class Receiver(_End):
         self._sockets.append(plain)
         try:
             sock = self._secure(plain, server=True)
-            self._certificate = sock.getpeercert()
-            peer = self._identity.check(_read(sock, GREETING), self._certificate, dialled=None)
+            self._trust = trust = Trust(sock.getpeercert())
+            peer = self._identity.check(_read(sock, GREETING), trust.certificate, dialled=None)
             offer = _read(sock, _OFFER)
             sock.sendall(frame(self._identity.hello("rows")))
             if offer.joins:

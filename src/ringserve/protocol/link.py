@@ -9,16 +9,16 @@ import asyncio
 import logging
 import secrets
 import socket
-import ssl
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import NoReturn, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
-from ringserve.cluster import Cluster
+from ringserve.cluster import Standing
 from ringserve.errors import RingserveError
 from ringserve.protocol.handshake import (
     GREETING,
@@ -36,6 +36,7 @@ from ringserve.protocol.handshake import (
     frame,
     split_address,
 )
+from ringserve.protocol.trust import Trust
 
 MAX_MESSAGE_BYTES = 16 << 20
 MAX_UNSENT_BYTES = 64 << 20
@@ -45,9 +46,7 @@ REDIAL_S = 0.2
 DEAD_PEER_S = 60
 """TCP gives up on a machine that acknowledges nothing for this long. A pause can be shorter."""
 CHECK_S = 2.0
-"""How often a link looks whether the credentials have changed."""
-UNTRUSTED_CHECKS = 5
-"""A link is cut when it fails this many checks in a row. Its dialler has had time to renew it."""
+"""How often a node looks whether its credentials have changed."""
 MAX_CONNECTIONS = 8
 """Of one link: the newest, and those that are not yet read to their end."""
 MOVED = LENGTH.pack(0)
@@ -58,12 +57,13 @@ log = logging.getLogger(__name__)
 
 class Link:
     peer: Hello
+    _trust: Trust
 
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._writer = writer
         self._unread = deque([(reader, writer)])
-        self._certificate: object = None
-        self._watcher: asyncio.Task[None] | None = None
+        self._redial: Callable[[], Awaitable[Link]] | None = None
+        self._renewal: asyncio.Task[None] | None = None
         self._renewing = asyncio.Lock()
 
     def send(self, message: object) -> None:
@@ -101,19 +101,20 @@ class Link:
         """Close once the queued messages are sent."""
         for _, writer in self._unread:
             writer.close()
-        if self._watcher:
-            self._watcher.cancel()
+        if self._renewal:
+            self._renewal.cancel()
 
     def abort(self) -> None:
         for _, writer in self._unread:
             writer.transport.abort()
-        if self._watcher:
-            self._watcher.cancel()
+        if self._renewal:
+            self._renewal.cancel()
 
     async def _greet(self, identity: Identity, dialled: Purpose | None) -> None:
-        self._certificate = self._writer.get_extra_info("peercert")
+        extra = self._writer.get_extra_info
+        self._trust = Trust(extra("peercert"), extra("sslcontext"))
         greeting = await self.receive(GREETING, HANDSHAKE_S, MAX_HELLO_BYTES)
-        self.peer = identity.check(greeting, self._certificate, dialled=dialled)
+        self.peer = identity.check(greeting, self._trust.certificate, dialled=dialled)
 
     def _move(self, new: "Link") -> None:
         """Take over another link's connection."""
@@ -122,7 +123,7 @@ class Link:
             self.abort()
             return
         self._writer.write(MOVED)
-        self._writer, self._certificate = new._writer, new._certificate
+        self._writer, self._trust = new._writer, new._trust
         self._unread += new._unread
 
     async def _read_on(self) -> None:
@@ -131,23 +132,45 @@ class Link:
                 raise LinkError("the link was lost while it moved to new credentials")
             self._unread.popleft()[1].close()
 
-    def _watch(self, cluster: Cluster, renew: Callable[[], Awaitable[None]] | None = None) -> None:
-        async def watch() -> None:
-            failed = 0
-            while failed < UNTRUSTED_CHECKS:
-                await asyncio.sleep(CHECK_S)
-                if self._writer.is_closing():
-                    return
-                if renew:
-                    with suppress(RingserveError):  # The other end may be paused, or a step behind.
-                        async with self._renewing:
-                            await renew()
-                failed = 0 if cluster.trusts(self._certificate) else failed + 1
+    def _check(self, standing: Standing) -> None:
+        if self._renewal and not self._renewal.done():
+            return
+        if self._trust.is_lost(standing):
             who = f"{self.peer.role} {self.peer.name}"
             log.warning("cutting the link to %s, whose credential is no longer trusted", who)
             self.abort()
+        elif self._redial and self._trust.is_outdated(standing):
+            self._renewal = asyncio.create_task(self._renew(self._redial))
 
-        self._watcher = asyncio.create_task(watch())
+    async def _renew(self, redial: Callable[[], Awaitable["Link"]]) -> None:
+        with suppress(RingserveError):  # The other end may be paused, or a step behind.
+            async with self._renewing:
+                new = await redial()
+                if new.peer.renews:
+                    self._move(new)
+                else:
+                    self._trust.context = new._trust.context
+                    new.abort()
+
+
+_watched: dict[Identity, tuple[set[Link], asyncio.Task[None]]] = {}
+
+
+def _watch(identity: Identity, link: Link) -> None:
+    """One task looks at a node's credentials for all its links, for as long as it has any."""
+
+    async def check_each() -> None:
+        while links:
+            await asyncio.sleep(CHECK_S)
+            standing = identity.cluster.standing(identity.role)
+            links.difference_update([each for each in links if each._writer.is_closing()])
+            for each in links:
+                each._check(standing)
+
+    if identity not in _watched or _watched[identity][1].done():
+        links: set[Link] = set()
+        _watched[identity] = links, asyncio.create_task(check_each())
+    _watched[identity][0].add(link)
 
 
 def tune(sock: socket.socket, keepalive_s: int = DEAD_PEER_S // 4) -> None:
@@ -161,25 +184,14 @@ def tune(sock: socket.socket, keepalive_s: int = DEAD_PEER_S // 4) -> None:
 async def dial(identity: Identity, address: str, purpose: Purpose) -> Link:
     """Make a link, or raise `LinkError`."""
     hello = replace(identity.hello(purpose), link=1 + secrets.randbits(62))
-    used = identity.cluster.tls(identity.role, server=False)
-    link = await _connect(identity, address, hello, used)
-
-    async def renew() -> None:
-        nonlocal used
-        current = identity.cluster.tls(identity.role, server=False)
-        if current is not used or not identity.cluster.trusts(link._certificate):
-            new = await _connect(identity, address, replace(hello, renews=True), current)
-            if new.peer.renews:
-                link._move(new)
-            else:
-                new.abort()
-            used = current
-
-    link._watch(identity.cluster, renew)
+    link = await _connect(identity, address, hello)
+    link._redial = partial(_connect, identity, address, replace(hello, renews=True))
+    _watch(identity, link)
     return link
 
 
-async def _connect(identity: Identity, address: str, hello: Hello, tls: ssl.SSLContext) -> Link:
+async def _connect(identity: Identity, address: str, hello: Hello) -> Link:
+    tls = identity.cluster.tls(identity.role, server=False)
     host, port = split_address(address)
     try:
         async with asyncio.timeout(HANDSHAKE_S):
@@ -340,7 +352,7 @@ async def serve(
             handshakes.release()
         if link:
             links[link.peer] = link
-            link._watch(identity.cluster)
+            _watch(identity, link)
             try:
                 with suppress(LinkError):
                     await converse(link)
