@@ -1,7 +1,7 @@
 """Run the product's own schedule on the benchmark's traffic, in simulated time.
 
     python schedule_cores.py SEEDS CASE ...
-    python schedule_cores.py 4 rate=4800 rate=4000,reload=90 rate=3500,equal=1 convoy.EASY=1
+    python schedule_cores.py 4 rate=4800 rate=4000,reload=180 rate=3500,equal=1 convoy.EASY=1
 
 A case lists fields of `Case` or of the model's `Shape`, or constants of modules in `head`.
 """
@@ -20,7 +20,9 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[2]))
 from ringserve.bench.traffic import LONG_PROMPT_TOKENS, MEAN_TURNS, MIXES, ChatTraffic
+from ringserve.gateway import routing
 from ringserve.head import schedule
+from ringserve.protocol.ring import Lane
 from tests.schedule.model_ring import ModelRing, Shape
 
 
@@ -29,14 +31,17 @@ class Case:
     rate: float = 4800
     mix: str = "chat"
     equal: float = 0  # never form a convoy
-    reload: float = 0  # seconds for which running conversations stay with the old generation
+    reload: float = 0  # seconds that the old generation may take to drain
+    slack: float = routing.GAP_SLACK
+    stall_ms: float = 0  # the mean stall of some stage, which comes about every two seconds
+    series: float = 0  # print a line for every ten seconds
     sessions: float = 0  # closed loops of 512 and 128 tokens, in place of conversations
     stages: float = 12
     uneven: float = 0
     slow: float = 1
     warm: float = 90
     window: float = 120
-    tail: float = 40
+    tail: float = 15
 
 
 def conversations(ring, case, seed):
@@ -45,10 +50,10 @@ def conversations(ring, case, seed):
     weights, switch_at = [1 / rank for rank in range(1, 201)], began + case.warm + 32
 
     def ask(rng, history, generation):
-        if case.reload and ring.now > switch_at + case.reload:
-            generation = 2
         prompt = history + array("I", rng.randbytes(4 * (mix.user.tokens(rng) + 2)))
         answer = mix.answer.tokens(rng)
+        if case.reload and ring.now + 12 + answer * 0.2 * case.slack > switch_at + case.reload:
+            generation = 2 if ring.now > switch_at else 1
 
         def then(_):
             if rng.random() > 1 / MEAN_TURNS and len(prompt) < 25_000:
@@ -79,12 +84,20 @@ def closed_loops(ring, case):
         ring.after(ring.rng.uniform(0, 20), ask, None)
 
 
+def stall(ring, case):
+    index = ring.rng.randrange(len(ring.slowdown))
+    ring.stalls[index] = ring.rng.expovariate(1000 / case.stall_ms)
+    ring.after(ring.rng.expovariate(0.5), stall, ring, case)
+
+
 def build(words, seed):
-    case, shape = Case(), Shape(check_order=False)
+    case = Case()
+    shape = Shape(hop_ms=0.7, wire_us=5, jitter_ms=0.18, shared_wire=False, check_order=False)
     for name, text in (word.split("=") for word in words.split(",")):
         module, _, name = name.rpartition(".")
         owner = case if hasattr(case, name) else shape
-        owner = importlib.import_module(f"ringserve.head.{module}") if module else owner
+        package = "agent" if module == "place" else "head"
+        owner = importlib.import_module(f"ringserve.{package}.{module}") if module else owner
         setattr(
             owner,
             name,
@@ -99,11 +112,33 @@ def build(words, seed):
     ring = ModelRing(shape, seed)
     ring.slowdown[len(shape.layers) // 2] = case.slow
     closed_loops(ring, case) if case.sessions else conversations(ring, case, seed)
+    if case.stall_ms:
+        stall(ring, case)
     return ring, case
+
+
+def print_series(ring, since, turns, rows):
+    heads = [ring.head(generation) for generation in ring.loads]
+    pace, works = heads[-1].pace or heads[0].pace, [h.epoch.work for h in heads if h.epoch]
+    asked = [r for r in ring.requests.values() if since - 10 <= r.arrived < since]
+    print(
+        f"{ring.now:4.0f} s streams {[work.decoding for work in works]}"
+        f" waiting {[work.waiting.rows for work in works]} car {pace.rows}"
+        f" hops {pace._hops_s * 1000:.1f} slip {pace._slip_s * 1000:.1f}"
+        f" transit {pace.likely_transit_s(Lane.BULK):.2f}"
+        f" turns/s {[(ring.turns[lane] - turns[lane]) / 10 for lane in Lane]}"
+        f" rows/s {(ring.rows_run - rows) / 10:.0f}"
+        f" busy {(ring.rows_run - rows) * 4e-6 + (ring.turns.total() - turns.total()) * 8e-4:.2f}"
+        f" late {sum(r.late for r in asked)} slow {sum(r.gap > 0.2 for r in asked)}"
+        f" of {len(asked)}"
+    )
+    ring.after(10, print_series, ring, ring.now, ring.turns.copy(), ring.rows_run)
 
 
 def run(job):
     ring, case = build(*job)
+    if case.series:
+        ring.after(10, print_series, ring, ring.now, ring.turns.copy(), ring.rows_run)
     ring.run(case.warm)
     began, rows, tokens = ring.now, ring.rows_run, sum(r.count for r in ring.requests.values())
     ring.run(case.window)
@@ -142,6 +177,6 @@ if __name__ == "__main__":
                 " {:4.0f} tokens/s {:5.0f} rows/s".format(
                     words, *map(statistics.mean, zip(*runs, strict=True))
                 ),
-                f"(worst {min(runs)[0]:.1%})",
+                " ".join(f"{each[0]:.1%}" for each in runs),
                 flush=True,
             )

@@ -8,7 +8,7 @@ import itertools
 import math
 import random
 from array import array
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 import msgspec
@@ -75,8 +75,10 @@ class ModelRing:
     def __init__(self, shape, seed=0):
         self.shape, self.now, self.rng = shape, 0.0, random.Random(seed)
         self.slowdown = [1.0] * len(shape.layers)
+        self.stalls = {}
+        """Seconds by which a stage's next turn is held up."""
         self.requests, self.loads, self.rows_run = {}, {}, 0
-        self.turns = defaultdict(int)
+        self.turns = Counter()
         """How many turns each lane has had at the last stage."""
         self._events, self._order, self._tables = [], itertools.count(), {}
         self._link_free, self._position = defaultdict(float), {}
@@ -207,6 +209,7 @@ class ModelRing:
             self.turns[order.batches[0].lane] += 1
         layer_s = shape.batch_ms / 1000 + rows * shape.row_us / 1e6
         seconds = shape.layers[index] * layer_s * self.slowdown[index] + self._jitter_s() / 2
+        seconds += self.stalls.pop(index, 0)
         stage, gate_s = (order.ring, index), min(shape.gate_ms, shape.handover_ms) / 1000
         waits = self._stage_free[stage], *(self._opens[gate] for gate in order.after)
         start = max(self.now + self._wake_s(), max(waits) + gate_s)

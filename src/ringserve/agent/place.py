@@ -129,7 +129,7 @@ class Place:
         if not bulky:
             return None
         expected = [worker for worker in workers if now < worker.expected_until]
-        turns = sum(worker.queues[Lane.BULK][0].hint.bulk_turns for worker in bulky)
+        turns = max(worker.queues[Lane.BULK][0].hint.bulk_turns for worker in bulky)
         for worker in bulky:
             first = worker.queues[Lane.BULK][0]
             rows: float = max(first.rows, first.hint.car_rows)

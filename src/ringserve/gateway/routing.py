@@ -30,9 +30,9 @@ GUESS_S = 20.0
 """For this long into a drain, an unknown later turn most likely began on the draining ring."""
 BUSY_SHARE = 0.7
 """A ring whose gap between tokens is this near its aim has no time to spare for moves."""
-GAP_SLACK = 2.0
-"""Two generations that share their places may double the gap between tokens. A turn stays on a
-draining ring only if it would end in time even then."""
+GAP_SLACK = 1.3
+"""A turn stays on a draining ring only if it would end in time even with gaps this much longer,
+after the longest wait that a prompt can have."""
 
 
 class Pool:
@@ -206,7 +206,7 @@ class Router:
         if not busy and move_s <= WAIT_SHARE * aim_s:
             return None
         gap_s = GAP_SLACK * max(old.report.lap_s, limits.token_gap_ms / 1000)
-        ends_at = now + old.wait_s + aim_s + ask.max_tokens * gap_s
+        ends_at = now + old.generation.limits.queue_s + aim_s + ask.max_tokens * gap_s
         drain_s = min(load.plan.reload.drain_s, new.generation.load.plan.reload.drain_s)
         in_time = ends_at < old.draining_since + drain_s
         return old if in_time and old.wait_s < move_s + busy * aim_s else None

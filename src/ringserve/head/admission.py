@@ -2,8 +2,8 @@
 
 Replays go first, shortest first, because their clients are in the middle of an answer. Then the
 tenant that has had the fewest rows goes next, so that a flood delays only its sender. A tenant's
-own prompts go by deadline. One that can no longer meet its deadline steps back, by a
-bounded time, so that it does not make those behind it late as well.
+own prompts go by the time at which they must start, which favours no length. One that can no longer
+meet its deadline steps back, by a bounded time, so that it does not make the others late as well.
 """
 
 import bisect
@@ -93,9 +93,8 @@ class Waiting:
     def waits_since(self, tenant: str) -> float:
         """When the tenant's next prompt to start was opened, plus any time it stepped back."""
         sessions = self._queues[tenant].sessions[:LOOK_AHEAD] if tenant in self._queues else []
-        return next(
-            (s.opened_at + s.rank - s.token_due for s in sessions if not s.started), math.inf
-        )
+        since = (s.opened_at + max(0, s.rank - s.token_due) for s in sessions if not s.started)
+        return next(since, math.inf)
 
     def rows_ahead(self, tenant: str | None = None) -> int:
         """About how many rows would run before a new prompt of this tenant, or of the busiest."""

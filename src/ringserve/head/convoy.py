@@ -6,7 +6,9 @@ may be kept late, which wastes time, but never early.
 
 While prompts are few, cars are small and quick, and each stream gets ahead of its aim. When prompts
 pile up, cars grow to the limit, and the streams that are furthest ahead give up a trip, if that
-saves a whole car. No stream is left behind unless it stays within its aim.
+saves their ring's last, part-filled car. No stream is left behind unless it stays within its aim.
+
+Generations share the bulk turns, the most urgent first, since each further turn costs every stage.
 """
 
 import math
@@ -32,6 +34,9 @@ PRESSED = 1.0
 PRESSURE_KEPT = 0.8
 """Prompts take several periods to go round, so the room made for them must last as long."""
 FEWEST_BULK_ROWS = 16
+UNUSED_BATCHES = 0.5
+SPARE_PERIODS = 1.0
+"""Prompts beyond those that keep the stages busy wait at the head, where urgent ones can pass."""
 MAX_BULK_BATCHES = MAX_BATCHES_IN_FLIGHT * 3 // 4
 
 
@@ -46,7 +51,9 @@ class Convoy:
         """The waiting prompts, counted in periods."""
         self._order: list[Epoch] = []
         self._to_go: deque[Epoch] = deque()
-        self._cars = self._most_cars = 0
+        self._cars = self._most_cars = self._window_rows = 0
+        self._own_cars = 0
+        """Those of `_cars` that belong to the ring now leaving."""
         self._slowest_free_at = now
 
     @property
@@ -67,14 +74,20 @@ class Convoy:
         room = max(pace.convoy_rows_per_s(sum(streams)) * pace.period_s, pace.rows)
         # Rows that are slower than they should be on their way round are waiting too.
         inside = sum(epoch.bulk_rows for epoch in epochs)
-        backlog += max(0, round(inside - room * pace.transit_s[Lane.BULK] / pace.period_s))
+        periods = pace.transit_s[Lane.BULK] / pace.period_s
+        backlog += max(0, round(inside - room * periods))
+        self._window_rows = int(room * (periods + SPARE_PERIODS))
+        sent = (e.flights[Lane.BULK][0].sent_at for e in epochs if e.flights[Lane.BULK])
+        # The oldest prompts in the ring will be back within this period.
+        pace.observe_transit(now - min(sent, default=now) + pace.period_s / 2)
         self._pressure = max(backlog / room, self._pressure * PRESSURE_KEPT)
         self._pace, self._rows, self._next_rows = pace, self._next_rows, pace.rows
         if self._pressure < PRESSED and streams:
             cars = min(math.ceil(max(streams) / (pace.rows * EASY)), int(pace.cars * EASY_SHARE))
             self._next_rows = min(pace.rows, max(streams) // max(1, cars) + HEADROOM_ROWS)
         self._period_s = pace.period_of(self._rows)
-        self._cars, self._most_cars = 0, sum(count // self._rows + 2 for count in streams)
+        self._cars = self._own_cars = 0
+        self._most_cars = sum(count // self._rows + 2 for count in streams)
         self._began = self._gap_at = now
         self.next_at = self._planned_at = max(self.next_at, now - pace.margin_s) + self._period_s
 
@@ -86,8 +99,12 @@ class Convoy:
                     return None
                 if car := self._car(epoch, now):
                     return car
-            self._to_go.popleft()
+            self._next_ring()
         return None
+
+    def _next_ring(self) -> None:
+        self._to_go.popleft()
+        self._own_cars = 0
 
     def _car(self, epoch: Epoch, now: float) -> Turn | None:
         pace, work = self._pace, epoch.work
@@ -96,19 +113,18 @@ class Convoy:
         spans = work.take_decodes(self._rows)
         if not spans:
             return None
-        # A rider would begin its answer in the last car, which then could not be spared.
-        if self._pressure < PRESSED:
-            spans += work.take_prompts(self._rows - len(spans), Lane.EXPRESS, pace, now, whole=True)
+        spans += work.take_prompts(self._rows - len(spans), Lane.EXPRESS, pace, now, whole=True)
         rows, slot_s = rows_of(spans), self._slot_s
         # A late car could never catch up, so the next convoy waits for it and leaves closed up.
         closed_at = now - self._cars * slot_s + self._period_s - pace.margin_s
         self.next_at = max(self.next_at, closed_at)
         self._cars += 1
+        self._own_cars += 1
         self._occupy(rows, now)
         self._gap_at = self._slowest_free_at
         next_s, next_rows = 0.0, self._rows
         if not self._needs_car(epoch):
-            self._to_go.popleft()
+            self._next_ring()
             next_s, next_rows = self.next_at - now, self._next_rows
         timed = self._cars == 1 and rows >= self._rows - 2 * HEADROOM_ROWS
         return Turn(epoch, Lane.EXPRESS, spans, self._hint(next_rows), next_s, timed)
@@ -121,7 +137,8 @@ class Convoy:
         if self._cars >= self._most_cars:
             return False
         safe_at = self.next_at + self._pace.gap_s + 2 * self._slot_s
-        if self._pressure < PRESSED:
+        # Sparing several cars at once would make room that only the first stages have rows for.
+        if self._pressure < PRESSED or (self._own_cars + 1) * self._rows < epoch.work.decoding:
             safe_at = math.inf
         return any(
             session.token_due < safe_at and not session.closed
@@ -138,10 +155,10 @@ class Convoy:
         # The first stage may be faster than others, where what it sent would only pile up. So
         # would the batch that they have no time for, since they cannot cut one to fit.
         free_at = max(now, self._slowest_free_at - EARLY_S)
-        left_s = self.next_at - free_at - batch_rows * slowest.row_s
-        turns = pace.bulk_turns * len(wanting)
-        longest_s = max((self.next_at - self._gap_at) / turns, self._slot_s)
-        rows = int(bulk_rows(slowest, left_s, longest_s))
+        left_s = self.next_at - free_at - UNUSED_BATCHES * batch_rows * slowest.row_s
+        longest_s = max((self.next_at - self._gap_at) / pace.bulk_turns, self._slot_s)
+        inside = sum(epoch.bulk_rows for epoch in epochs)
+        rows = min(int(bulk_rows(slowest, left_s, longest_s)), self._window_rows - inside)
         batches = min(pace.bulk_window_rows // batch_rows + 1, MAX_BULK_BATCHES)
         for epoch in sorted(wanting, key=lambda epoch: epoch.work.waiting.first_due):
             room = min(rows, (batches - len(epoch.flights[Lane.BULK])) * batch_rows)

@@ -23,6 +23,9 @@ RATE_MEMORY_S, LEAST_ACHIEVED = 2.0, 0.1
 ACCEPTED_QUEUE = 0.8
 """The longest expected wait, as a share of `queue_s`. The rest is for error in the estimate, so
 that few prompts are accepted only to be refused when `queue_s` is up."""
+LATE_QUEUE = 0.75
+"""A prompt that will be late anyway lets others pass until this share of `queue_s` has gone. The
+longer that is, the fewer of them a burst makes late."""
 
 
 class Head:
@@ -146,7 +149,9 @@ class Head:
             return
         session.cached = work.cache.reusable_rows(session)
         extra_s = session.prompt_rows * self.limits.first_token_row_ms / 1000
-        session.rank = session.token_due = now + self.limits.first_token_s + extra_s
+        session.token_due = now + self.limits.first_token_s + extra_s
+        session.rank = session.token_due - session.unsent_prompt_rows / rows_per_s
+        session.late_rank = now + LATE_QUEUE * self.limits.queue_s
         work.sessions[session.id] = session
         work.waiting.add(session)
 

@@ -12,7 +12,8 @@ _HANDOVER_GAIN, _HANDOVER_STEP_S = 0.03, 0.0005
 _OUTLIER = 1.6
 _OUTLIERS_THAT_COUNT = 3
 SLOW_FACTOR = 2.5
-SLOW_EXCESS_S = 0.002
+SLOW_EXCESS_S = 0.008
+"""A busy host can keep any stage waiting for a time slice or two."""
 
 
 class Cost:

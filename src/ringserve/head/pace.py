@@ -31,14 +31,18 @@ FEWEST_USEFUL = 0.1
 MAX_TURN_ROWS = 16 * MAX_BATCH_ROWS
 MOST_LEAD_GAPS = 6
 MOST_STRETCH = 6
+CALM_QUEUE = 0.4
+"""A wait within this share of `queue_s` is no overload, since many prompts can still be on time."""
 STRETCH_S = 10.0
-"""Prompts that wait twice their allowance stretch the gap e-fold in this time."""
+"""Prompts that wait one first token's allowance longer stretch the gap e-fold in this time."""
 PATIENCE = 0.5
 """How much of such stretching is held back, so that a passing burst causes none."""
 CROWDED = 1.1
 """A stretched ring runs at most about 1 / CROWDED of the rows that its slowest stage could."""
 BULK_BATCH_ROWS = 64
 _GAIN = 0.03
+_RISE, _FALL = 0.25, 0.05
+"""The gains of an estimate that had better be too high than too low."""
 _FIRST_HOP_S = 0.0002
 
 
@@ -50,7 +54,9 @@ class Pace:
         """Another generation does, and one of the two may have a time limit to drain in."""
         self._trips = self._surprises = 0
         self._slip_s = 0.0
-        """How far convoys fall behind their timetable."""
+        """What streams lose at the head: how far convoys fall behind, or the wait for a car."""
+        self._bulk_delay_s = 0.0
+        """How much longer than `transit_s` prompts take."""
         self._overload = -PATIENCE
         """The logarithm of the stretch, when it is positive."""
         self.update(limits, costs)
@@ -66,12 +72,12 @@ class Pace:
         self._row_s = max(slowest.row_s, costs.link_row_s)
         """What a row costs the slowest stage or link."""
         even_rows = math.ceil(slowest.fixed_s / self._row_s)
-        rows = self._rows_within(aim_s)
-        in_reach = rows >= FEWEST_USEFUL * even_rows
+        in_reach = self._rows_within(aim_s, 0) >= FEWEST_USEFUL * even_rows
+        rows = max(self._rows_within(aim_s, self._slip_s), math.ceil(FEWEST_USEFUL * even_rows))
         if not in_reach:
             rows = max(even_rows, MAX_BATCH_ROWS)
         efficient = min(max(EFFICIENT * even_rows, MAX_BATCH_ROWS), MAX_TURN_ROWS)
-        self.rows = min(max(rows, self._rows_within(self.gap_s)), efficient)
+        self.rows = min(max(rows, self._rows_within(self.gap_s, self._slip_s)), efficient)
         """The most rows in a car."""
         # Cars cannot overtake bulk on a wire, so a convoy needs links that outrun the stages.
         self.suits_convoy = in_reach and 2 * self.rows < efficient and self._row_s == slowest.row_s
@@ -99,8 +105,8 @@ class Pace:
             self.costs.lap.turn(rows) + rows * self.costs.links_row_s + self._hops_s + self.margin_s
         )
 
-    def _rows_within(self, gap_s: float) -> int:
-        spare_s = gap_s * GAP_SHARE - self._slip_s - self.period_of(0)
+    def _rows_within(self, gap_s: float, slip_s: float) -> int:
+        spare_s = gap_s * GAP_SHARE - slip_s - self.period_of(0)
         return int(spare_s / (self.costs.lap.row_s + self.costs.links_row_s))
 
     def prompt_rows_per_s(self, streams: int) -> float:
@@ -133,15 +139,34 @@ class Pace:
 
     def observe_load(self, wait_s: float, rows_a_trip: float, elapsed_s: float) -> None:
         """`rows_a_trip` is as many as the ring's cache and its limit on sessions allow."""
-        excess = -1 if self.shares_places else wait_s / self.limits.first_token_s - 1
+        first_s = self.limits.first_token_s
+        calm_s = max(first_s, CALM_QUEUE * self.limits.queue_s)
+        excess = -1 if self.shares_places else max((wait_s - calm_s) / first_s, -1)
         change = min(excess if excess > 0 else 3 * excess, 4)
         # Slower streams stay longer, so stretching further would only fill the ring.
         most = CROWDED * rows_a_trip * self._row_s / (self.limits.token_gap_ms / 1000)
         overload = self._overload + change * elapsed_s / STRETCH_S
         self._overload = min(max(overload, -PATIENCE), math.log(min(max(most, 1), MOST_STRETCH)))
 
+    def observe_transit(self, seconds: float) -> None:
+        error_s = seconds - self.transit_s[Lane.BULK] - self._bulk_delay_s
+        self._bulk_delay_s = max(0, self._bulk_delay_s + _step(min(error_s, self.period_s)))
+
+    def likely_transit_s(self, lane: Lane) -> float:
+        return self.transit_s[lane] + (self._bulk_delay_s if lane == Lane.BULK else 0)
+
+    def observe_gap(self, seconds: float, rows: int) -> None:
+        """Take the mean gap that streams really had, while the largest car was of `rows`."""
+        error_s = seconds - self._queue_s - self.period_of(rows) + self.margin_s - self._slip_s
+        slip_s = self._slip_s + _step(min(error_s, self.gap_s / 10))
+        self._slip_s = min(max(0, slip_s), self.gap_s / 5)
+
     def observe_slip(self, seconds: float) -> None:
         self._slip_s += (min(max(0, seconds), self.gap_s / 5) - self._slip_s) * _GAIN
+
+
+def _step(error: float) -> float:
+    return error * (_RISE if error > 0 else _FALL)
 
 
 def bulk_rows(cost: Cost, left_s: float, longest_s: float) -> float:
@@ -149,5 +174,5 @@ def bulk_rows(cost: Cost, left_s: float, longest_s: float) -> float:
 
     A turn that ended short of the convoy would leave a remainder too small to be worth its cost.
     """
-    turns = max(1, math.ceil(left_s / longest_s - 0.25))
+    turns = max(1, math.ceil(left_s / longest_s - 0.5))
     return (left_s / turns - cost.turn(0)) / cost.row_s

@@ -8,6 +8,7 @@ changes to a *convoy* (see `convoy`), which gives them about half as much again.
 
 import math
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 from ringserve.head.convoy import Convoy
 from ringserve.head.epoch import Epoch, Turn
@@ -23,6 +24,17 @@ CONVOY_ABOVE, SPREAD_BELOW = 0.8, 0.55
 CONVOY_GAIN = 1.1
 SMALLEST_SHARE = 4
 """Cars always have room for prompts of this fraction of their full size."""
+TIMED_PERIODS = 3
+
+
+@dataclass(slots=True)
+class _Gaps:
+    """Streams' time divided by their tokens is their mean gap, whatever they have waited for."""
+
+    since: float
+    stream_s: float = 0
+    tokens: int = 0
+    largest_car: int = 0
 
 
 class Schedule:
@@ -30,6 +42,8 @@ class Schedule:
         self.convoy: Convoy | None = None
         self._prompt_rows_per_s = 0.0
         self._counted_at = 0.0
+        self._streams = 0
+        self._gaps = _Gaps(0)
 
     @property
     def wake_at(self) -> float:
@@ -49,10 +63,12 @@ class Schedule:
         pace = max(epochs, key=lambda epoch: epoch.work.decoding).pace
         assert pace
         self._prompt_rows_per_s *= math.exp(min(0, self._counted_at - now) / MEMORY_S)
-        self._counted_at = now
+        self._gaps.stream_s += self._streams * (now - self._counted_at)
+        self._counted_at, self._streams = now, sum(epoch.work.decoding for epoch in epochs)
         if self.convoy is None or self.convoy.is_due(now):
             self._choose(epochs, pace, now)
         if self.convoy:
+            self._gaps = _Gaps(now)
             return self.next_car(epochs, now) or self._count(self.convoy.next_bulk(epochs, now))
         return self._count(self._spread(epochs, pace, now))
 
@@ -66,7 +82,7 @@ class Schedule:
         for epoch in epochs:
             if epoch.pace:
                 epoch.pace.shares_places = len(epochs) > 1
-        streams = sum(epoch.work.decoding for epoch in epochs)
+        streams = self._streams
         backlog = sum(epoch.work.waiting.rows + epoch.bulk_rows for epoch in epochs)
         need = max(self._prompt_rows_per_s, 2 * backlog / pace.limits.first_token_s)
         spread, convoy = pace.spread_rows_per_s(streams), pace.convoy_rows_per_s(streams)
@@ -80,6 +96,15 @@ class Schedule:
         else:
             self.convoy = None
 
+    def _time_gaps(self, tokens: int, rows: int, pace: Pace, now: float) -> None:
+        gaps = self._gaps
+        gaps.tokens += tokens
+        gaps.largest_car = max(gaps.largest_car, rows)
+        if now > gaps.since + TIMED_PERIODS * pace.period_s:
+            if gaps.tokens:
+                pace.observe_gap(gaps.stream_s / gaps.tokens, gaps.largest_car)
+            self._gaps = _Gaps(now)
+
     def _spread(self, epochs: Sequence[Epoch], pace: Pace, now: float) -> Turn | None:
         rows, cars = pace.rows, pace.cars
         most_batches = MAX_BATCHES_IN_FLIGHT - math.ceil(rows / MAX_BATCH_ROWS)
@@ -92,12 +117,13 @@ class Schedule:
                 continue
             # Streams that all became ready at once would otherwise stay in one car for ever.
             spans = work.take_decodes(min(rows, work.decoding // max(1, own - 1) + 1))
+            tokens = len(spans)
             # Every car behind a large one is as slow as it is, so a prompt is spread out too.
             room = min(rows - len(spans), max(rows // SMALLEST_SHARE, work.waiting.rows // own))
             if spans := spans + work.take_prompts(room, Lane.EXPRESS, pace, now):
                 alone = len(epochs) == 1 and not epoch.bulk_rows
                 timed = alone and rows_of(spans) == rows
-                pace.observe_slip(0)
+                self._time_gaps(tokens, rows_of(spans), pace, now)
                 hint = Hint(rows, pace.bulk_turns, pace.period_s)
                 return Turn(epoch, Lane.EXPRESS, spans, hint, timed=timed)
         return None

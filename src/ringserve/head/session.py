@@ -43,7 +43,10 @@ class Session:
         self.token_due = 0.0
         """When the next token must be back, for the answer to meet the plan's aims so far."""
         self.rank = 0.0
-        """Its place among waiting prompts: `token_due`, unless it has stepped back."""
+        """Its place among waiting prompts: `token_due`, less the time that its rows take."""
+        self.late_rank = 0.0
+        """Where it steps back to, once it cannot meet `token_due`."""
+        self.late = False
         self._request = request.request
 
     @property

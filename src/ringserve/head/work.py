@@ -10,10 +10,8 @@ from ringserve.head.session import Session
 from ringserve.head.tables import Span
 from ringserve.protocol.ring import Lane
 
-STEP_BACK = 0.2
-"""A prompt that will be late anyway lets others pass for this many times `queue_s`."""
 LATE_SHARE = 0.5
-"""After that it may take this much of the room for prompts."""
+"""A prompt that has stepped back takes at most this much of the room while others wait."""
 _TOKEN_DUE = attrgetter("token_due")
 
 
@@ -64,16 +62,19 @@ class Work:
 
         while rows and (session := self.waiting.first(suits)):
             row_s = 1 / pace.prompt_rows_per_s(self.decoding)
-            first_token_at = now + session.unsent_prompt_rows * row_s + pace.transit_s[lane]
-            if session.rank == session.token_due < first_token_at:
-                self.waiting.step_back(session, pace.limits.queue_s * STEP_BACK)
+            left_s = session.unsent_prompt_rows * row_s
+            settled = session.late or session.replay or (session.started and left_s < pace.period_s)
+            if not settled and now + left_s + pace.likely_transit_s(lane) > session.token_due:
+                session.late = True
+                self.waiting.step_back(session, max(0, session.late_rank - session.rank))
             elif session.started or self._start(session):
                 start, session.sent = session.sent, min(session.sent + rows, session.prompt_rows)
                 session.lane = lane
                 spans.append((session, start, session.sent))
                 rows -= session.sent - start
-                if session.rank > session.token_due:
-                    self.waiting.step_back(session, (session.sent - start) * row_s / LATE_SHARE)
+                if session.unsent_prompt_rows and not session.replay:
+                    share = LATE_SHARE if session.late else 1
+                    self.waiting.step_back(session, (session.sent - start) * row_s / share)
                 self.waiting.served(session, session.sent - start)
             else:
                 blocked = True  # Later prompts must not take the room that this one waits for.
