@@ -94,9 +94,10 @@ class Routes:
             self._check_each()
 
     def _check_each(self) -> None:
+        standing = self._identity.cluster.standing(self._identity.role)
         for own in self._rings.values():
             for end in (*own.senders.values(), *own.receivers.values()):
-                end.check()
+                end.check(standing)
 
     async def trim(self) -> None:
         """Give back memory after a burst, a buffer at a time so that no batch waits for it."""

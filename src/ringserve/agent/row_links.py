@@ -115,9 +115,8 @@ class _End:
         """Break the present connections, from any thread."""
         _shut(self._sockets)
 
-    def check(self, standing: Standing | None = None) -> None:
+    def check(self, standing: Standing) -> None:
         """Call every `CHECK_S`. Cuts a link that stays under an authority that no longer counts."""
-        standing = standing or self._identity.cluster.standing(self._identity.role)
         if (trust := self._trust) and trust.is_lost(standing):
             log.warning("cutting a link for rows, whose credential is no longer trusted")
             self.interrupt()
@@ -166,8 +165,7 @@ class Sender(_End):
         _shut(self._pumped)
         super().interrupt()
 
-    def check(self, standing: Standing | None = None) -> None:
-        standing = standing or self._identity.cluster.standing(self._identity.role)
+    def check(self, standing: Standing) -> None:
         super().check(standing)
         if (trust := self._trust) and trust.is_outdated(standing) and not self._outdated:
             self._outdated = True
