@@ -35,7 +35,9 @@ class Case:
     slack: float = routing.GAP_SLACK
     stall_ms: float = 0  # the mean stall of some stage, which comes about every two seconds
     series: float = 0  # print a line for every ten seconds
-    sessions: float = 0  # closed loops of 512 and 128 tokens, in place of conversations
+    sessions: float = 0  # closed loops, in place of conversations
+    prompt: float = 512
+    answer: float = 128
     stages: float = 12
     uneven: float = 0
     slow: float = 1
@@ -78,7 +80,8 @@ def conversations(ring, case, seed):
 
 def closed_loops(ring, case):
     def ask(_):
-        ring.ask(ring.rng.randint(256, 768), ring.rng.randint(64, 192), then=ask)
+        lengths = (round(n * ring.rng.uniform(0.5, 1.5)) for n in (case.prompt, case.answer))
+        ring.ask(*lengths, then=ask)
 
     for _ in range(int(case.sessions)):
         ring.after(ring.rng.uniform(0, 20), ask, None)
@@ -123,7 +126,7 @@ def print_series(ring, since, turns, rows):
     asked = [r for r in ring.requests.values() if since - 10 <= r.arrived < since]
     print(
         f"{ring.now:4.0f} s streams {[work.decoding for work in works]}"
-        f" waiting {[work.waiting.rows for work in works]} car {pace.rows}"
+        f" waiting {[work.waiting.rows for work in works]} cars {pace.cars} of {pace.rows}"
         f" hops {pace._hops_s * 1000:.1f} slip {pace._slip_s * 1000:.1f}"
         f" transit {pace.likely_transit_s(Lane.BULK):.2f}"
         f" turns/s {[(ring.turns[lane] - turns[lane]) / 10 for lane in Lane]}"

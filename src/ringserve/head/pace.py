@@ -28,6 +28,8 @@ EFFICIENT = 9
 """A turn whose rows take this many times its fixed cost gains little from growing."""
 FEWEST_USEFUL = 0.1
 """An aim that leaves a car's rows less than this part of its fixed cost is out of reach."""
+QUICK_LINK = 0.75
+"""Of a stage's time for a row. Cars cannot overtake bulk on a wire, so convoys need such links."""
 MAX_TURN_ROWS = 16 * MAX_BATCH_ROWS
 MOST_LEAD_GAPS = 6
 MOST_STRETCH = 6
@@ -50,6 +52,8 @@ class Pace:
     def __init__(self, limits: Limits, costs: RingCosts) -> None:
         self._hops_s = _FIRST_HOP_S * len(costs.stages)
         """What a trip takes beyond its turns and its rows' time on links."""
+        self._clear_hops_s = self._hops_s
+        """The same for a car that meets no queue."""
         self.shares_places = False
         """Another generation does, and one of the two may have a time limit to drain in."""
         self._trips = self._surprises = 0
@@ -72,15 +76,16 @@ class Pace:
         self._row_s = max(slowest.row_s, costs.link_row_s)
         """What a row costs the slowest stage or link."""
         even_rows = math.ceil(slowest.fixed_s / self._row_s)
-        in_reach = self._rows_within(aim_s, 0) >= FEWEST_USEFUL * even_rows
+        queued_s = max(0, self._hops_s - self._clear_hops_s)
+        in_reach = self._rows_within(aim_s, -queued_s) >= FEWEST_USEFUL * even_rows
         rows = max(self._rows_within(aim_s, self._slip_s), math.ceil(FEWEST_USEFUL * even_rows))
         if not in_reach:
             rows = max(even_rows, MAX_BATCH_ROWS)
         efficient = min(max(EFFICIENT * even_rows, MAX_BATCH_ROWS), MAX_TURN_ROWS)
         self.rows = min(max(rows, self._rows_within(self.gap_s, self._slip_s)), efficient)
         """The most rows in a car."""
-        # Cars cannot overtake bulk on a wire, so a convoy needs links that outrun the stages.
-        self.suits_convoy = in_reach and 2 * self.rows < efficient and self._row_s == slowest.row_s
+        quick_links = costs.link_row_s <= QUICK_LINK * slowest.row_s
+        self.suits_convoy = in_reach and 2 * self.rows < efficient and quick_links
         self._slot_s = max(slowest.turn(self.rows), self.rows * costs.link_row_s)
         self.period_s = self.period_of(self.rows)
         transit_s = limits.first_token_s * TRANSIT_SHARE * min(stretch, 2)
@@ -95,7 +100,9 @@ class Pace:
         """Longer trips keep more rows in the ring, which has room for only so many batches."""
         self.bulk_window_rows = int(transit_s / self._row_s)
         trip_s, batches = self.period_s - self.margin_s, math.ceil(self.rows / MAX_BATCH_ROWS)
-        cars = (math.ceil if stretched else math.floor)(trip_s / self._slot_s)
+        # More cars, to fill the time that is lost in queues, would only lengthen those.
+        clear_s = trip_s - queued_s if self.rows < efficient else trip_s
+        cars = (math.ceil if stretched else math.floor)(clear_s / self._slot_s)
         self.cars = max(1, min(cars, 2 * depth, MAX_BATCHES_IN_FLIGHT // batches))
         """How many cars the ring holds before they queue at its slowest stage or link."""
         self._queue_s = max(0, self.cars * self._slot_s - trip_s) if stretched else 0
@@ -135,6 +142,9 @@ class Pace:
         self._surprises = self._surprises + 1 if abs(error_s) > most_s else 0
         if self._surprises > self.cars + 1:  # More cars than one pause could have held up.
             gain, most_s = max(gain, 1 / (self.cars + 1)), self.period_s
+        clear_error_s = min(error_s + self._hops_s - self._clear_hops_s, most_s)
+        clear_gain = _RISE if clear_error_s < 0 else gain / 3
+        self._clear_hops_s = max(0, self._clear_hops_s + clear_error_s * clear_gain)
         self._hops_s = max(0, self._hops_s + min(error_s, most_s) * gain)
 
     def observe_load(self, wait_s: float, rows_a_trip: float, elapsed_s: float) -> None:

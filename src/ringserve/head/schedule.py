@@ -24,7 +24,7 @@ CONVOY_ABOVE, SPREAD_BELOW = 0.8, 0.55
 CONVOY_GAIN = 1.1
 SMALLEST_SHARE = 4
 """Cars always have room for prompts of this fraction of their full size."""
-TIMED_PERIODS = 3
+TIMED_PERIODS = 6
 
 
 @dataclass(slots=True)
@@ -121,8 +121,7 @@ class Schedule:
             # Every car behind a large one is as slow as it is, so a prompt is spread out too.
             room = min(rows - len(spans), max(rows // SMALLEST_SHARE, work.waiting.rows // own))
             if spans := spans + work.take_prompts(room, Lane.EXPRESS, pace, now):
-                alone = len(epochs) == 1 and not epoch.bulk_rows
-                timed = alone and rows_of(spans) == rows
+                timed = rows_of(spans) == rows and not any(each.bulk_rows for each in epochs)
                 self._time_gaps(tokens, rows_of(spans), pace, now)
                 hint = Hint(rows, pace.bulk_turns, pace.period_s)
                 return Turn(epoch, Lane.EXPRESS, spans, hint, timed=timed)
