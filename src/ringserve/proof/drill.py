@@ -122,7 +122,7 @@ class Drill:
                 load = pool.submit(cluster.load, plan, "--force", within_s=self._load_s)
                 while not load.done() or now() < began_at + number * period_s:
                     time.sleep(min(RESOURCES_S, period_s / 2))
-                    samples.append(resources(cluster))
+                    samples.append(self._sample())
                 tell(load.result().generation or 0)
                 if not usage(cluster).complete:
                     raise RingserveError("with no fault, usage is incomplete")
@@ -131,6 +131,13 @@ class Drill:
         cluster.history += samples
         self.trial.answers(clients)
         return samples
+
+    def _sample(self) -> Resources:
+        """Less the clients' open connections, whose number would hide a few leaked descriptors."""
+        sample = resources(self.cluster)
+        if "gateway" in sample.descriptors:
+            sample.descriptors["gateway"] -= len(self.trial.traffic.calls)
+        return sample
 
     def _limit_ledger(self) -> None:
         """To what it has. Under a lower limit it would hold its last ten minutes, however busy."""
