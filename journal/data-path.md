@@ -54,7 +54,7 @@ One loopback link, batches of 64 rows, wall time a row, on a machine that was bu
 | Reno | 4.0 | On one machine |
 | Reno and 4 MiB buffers | 3.2 | No: on a stock kernel, asking for them shrinks the buffers |
 | `sendfile` from the shared memory, to save a copy | 6.6 | Only with [huge pages](running-ahead.md) |
-| TLS | 22 to 26 | Between machines |
+| TLS | 22 to 26 | Between machines, until [sealed rows](sealed-rows.md) |
 | TLS through memory buffers of 112 KiB | 19 | No: too little for a second implementation |
 
 TLS is slow because Python's `ssl` takes one 16 KiB record a call, and this OpenSSL encrypts at
