@@ -128,6 +128,7 @@ def print_series(ring, since, turns, rows):
         f"{ring.now:4.0f} s streams {[work.decoding for work in works]}"
         f" waiting {[work.waiting.rows for work in works]} cars {pace.cars} of {pace.rows}"
         f" hops {pace._hops_s * 1000:.1f} slip {pace._slip_s * 1000:.1f}"
+        f" cache {heads[0].epoch.work.cache.used:.2f} gap {pace.gap_s * 1000:.0f}"
         f" transit {pace.likely_transit_s(Lane.BULK):.2f}"
         f" turns/s {[(ring.turns[lane] - turns[lane]) / 10 for lane in Lane]}"
         f" rows/s {(ring.rows_run - rows) / 10:.0f}"

@@ -159,6 +159,13 @@ def test_a_conversation_leaves_a_draining_ring_in_time_to_finish():
     assert route(rig, "y" + LONG, "answer", "more").generation == 2
 
 
+def test_a_long_answer_stays_on_a_draining_ring_if_it_could_also_wait_out_the_queue():
+    rig = reloading()
+    rig.report(2, "a", wait_s=1.5)
+    assert route(rig, "w" + LONG, "answer", "more", max_tokens=600).generation == 1
+    assert route(rig, "x" + LONG, "answer", "more", max_tokens=660).generation == 2
+
+
 def test_a_drained_ring_is_never_used_again():
     rig = reloading()
     rig.report(2, "a", wait_s=1.5)

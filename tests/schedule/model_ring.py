@@ -37,7 +37,9 @@ class Shape:
     hop_ms: float = 0.2
     wire_us: float = 4
     wire_spread: float = 0
-    """The sigma of a frame's log-normal time. One frame in a hundred then also stalls."""
+    """The sigma of a frame's log-normal time."""
+    wire_stall_ms: float = 0
+    """One frame in a hundred stalls for up to this long."""
     handover_ms: float = 0.25
     gate_ms: float = 0.15
     shared_wire: bool = True
@@ -156,9 +158,10 @@ class ModelRing:
     def _forward(self, batch):
         route, host = Route(batch.ring, batch.stage, batch.lane), self.ring.stages[batch.stage].host
         wire_s = batch.rows * self.shape.wire_us / 1e6
-        if spread := self.shape.wire_spread:
-            wire_s *= self.rng.lognormvariate(0, spread)
-            wire_s += self.rng.uniform(0, spread / 5) * (self.rng.random() < 0.01)
+        if self.shape.wire_spread:
+            wire_s *= self.rng.lognormvariate(0, self.shape.wire_spread)
+        if self.shape.wire_stall_ms and self.rng.random() < 0.01:
+            wire_s += self.rng.uniform(0, self.shape.wire_stall_ms / 1000)
         cost = self._links[batch.ring, batch.stage]
         batch.link_row_s = cost.row_s
         cost.observe(batch.rows, batch.rows * 16384, wire_s + self._wake_s())

@@ -198,3 +198,78 @@ def test_a_ring_recovers_from_a_slow_spell_on_its_links(wire_us):
     later = offer(ring, 0.2, 60, 400, 20)
     ring.run(70)
     assert later[-1].first - later[-1].arrived < 0.3
+
+
+def test_two_busy_generations_share_their_bulk_turns():
+    """With two turns a period for each, a tenth of these requests would be late."""
+    ring = ModelRing(Shape(check_order=False))
+    ring.load(2)
+    ring.run(2)
+    for generation in (1, 2):
+        offer(ring, 20, 16, 400, 60, generation=generation)
+    ring.run(8)
+    turns = ring.turns[Lane.BULK]
+    ring.run(8)
+    assert 2 < (ring.turns[Lane.BULK] - turns) / (8 / 0.2) < 3.6
+    ring.run(20)
+    assert sum(request.good for request in ring.requests.values()) > 0.98 * 640
+
+
+def test_a_passing_overload_makes_few_prompts_late_and_starves_none():
+    """Taken in their order, over half of them would be late."""
+    ring = ModelRing(Shape(check_order=False))
+    short, long = offer(ring, 42, 20, 300, 40), offer(ring, 5, 20, 1500, 40)
+    ring.run(38)
+    assert all(r.count == 40 and r.first - r.arrived < 8 for r in short + long)
+    assert 0 < sum(request.late for request in short) < 0.2 * len(short)
+    assert sum(request.late for request in long) < 0.2 * len(long)
+
+
+SLOW_LINKS = {"wire_us": 60, "hop_ms": 1.4, "jitter_ms": 0.4, "check_order": False}
+
+
+def test_links_of_uneven_speed_do_not_fill_the_ring_with_tiny_cars():
+    uneven = {"wire_spread": 0.25, "wire_stall_ms": 50, "limits": Limits(queue_s=1)}
+    ring = ModelRing(Shape(**SLOW_LINKS, **uneven))
+    offer(ring, 40, 40, 128, 64)
+    ring.run(20)
+    rows, cars = ring.rows_run, ring.turns[Lane.EXPRESS]
+    ring.run(20)
+    assert (ring.rows_run - rows) / (ring.turns[Lane.EXPRESS] - cars) > 60
+    assert (ring.rows_run - rows) / 20 > 4700
+
+
+@pytest.mark.parametrize("wire_us", [35, 60, 100])
+def test_a_full_spread_ring_keeps_its_streams_within_the_aim(wire_us):
+    """Streams also wait at the head, most of all for a car of their own generation. The first
+    seconds go on learning that."""
+    ring = ModelRing(Shape(**SLOW_LINKS | {"wire_us": wire_us}))
+    ring.load(2)
+    ring.run(2)
+    per_s = 1200 / (wire_us + 100)
+    old, new = (offer(ring, per_s, 30, 400, 60, generation=number) for number in (1, 2))
+    ring.run(50)
+    gaps = [request.gap for request in old + new if request.arrived > 15]
+    assert max(gaps) > 0.185
+    assert sum(gap > 0.2 for gap in gaps) < 0.01 * len(gaps)
+
+
+@pytest.mark.parametrize(("seconds", "slow"), [(0.005, ()), (0.02, (2,))])
+def test_a_quick_stage_is_not_called_slow_for_the_loss_of_a_time_slice(seconds, slow):
+    times = enumerate([0.001, 0.001, seconds, 0.001])
+    packed = b"".join(Cost(fixed_s, 1e-7).pack(stage) for stage, fixed_s in times)
+    assert RingCosts(packed, [1] * 4).slow_stages == slow
+
+
+def test_a_ring_takes_up_its_aim_again_after_a_spell_of_stalls():
+    ring = ModelRing(Shape(**SLOW_LINKS, wire_stall_ms=400))
+    offer(ring, 30, 10, 128, 30)
+    ring.run(10)
+    assert ring.head(1).pace.held_up
+    ring.shape.wire_stall_ms = 0
+    offer(ring, 10, 20, 20, 60)
+    ring.run(20)
+    later = offer(ring, 12, 10, 400, 60)
+    assert ring.head(1).pace.rows < 128
+    ring.run(25)
+    assert all(request.good for request in later)

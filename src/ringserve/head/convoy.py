@@ -64,7 +64,7 @@ class Convoy:
         return not self._to_go and now >= self.next_at - EARLY_S
 
     def begin(self, epochs: Sequence[Epoch], pace: Pace, now: float) -> None:
-        pace.observe_slip(now - self._planned_at)
+        self._observe(epochs, pace, now)
         # A ring that places do not yet expect goes where they expect some car: at the front.
         order = [epoch for epoch in epochs if epoch not in self._order] + self._order
         self._order = [epoch for epoch in order if epoch in epochs and epoch.work.decoding]
@@ -77,9 +77,6 @@ class Convoy:
         periods = pace.transit_s[Lane.BULK] / pace.period_s
         backlog += max(0, round(inside - room * periods))
         self._window_rows = int(room * (periods + SPARE_PERIODS))
-        sent = (e.flights[Lane.BULK][0].sent_at for e in epochs if e.flights[Lane.BULK])
-        # The oldest prompts in the ring will be back within this period.
-        pace.observe_transit(now - min(sent, default=now) + pace.period_s / 2)
         self._pressure = max(backlog / room, self._pressure * PRESSURE_KEPT)
         self._pace, self._rows, self._next_rows = pace, self._next_rows, pace.rows
         if self._pressure < PRESSED and streams:
@@ -90,6 +87,16 @@ class Convoy:
         self._most_cars = sum(count // self._rows + 2 for count in streams)
         self._began = self._gap_at = now
         self.next_at = self._planned_at = max(self.next_at, now - pace.margin_s) + self._period_s
+
+    def _observe(self, epochs: Sequence[Epoch], pace: Pace, now: float) -> None:
+        """Every generation learns, since any may come to set the pace."""
+        sent = (e.flights[Lane.BULK][0].sent_at for e in epochs if e.flights[Lane.BULK])
+        # The oldest prompts in the ring will be back within this period.
+        transit_s = now - min(sent, default=now) + pace.period_s / 2
+        for epoch in epochs:
+            if epoch.pace:
+                epoch.pace.observe_slip(now - self._planned_at)
+                epoch.pace.observe_transit(transit_s)
 
     def next_car(self, epochs: Sequence[Epoch], now: float) -> Turn | None:
         while self._to_go:

@@ -28,13 +28,15 @@ EFFICIENT = 9
 """A turn whose rows take this many times its fixed cost gains little from growing."""
 FEWEST_USEFUL = 0.1
 """An aim that leaves a car's rows less than this part of its fixed cost is out of reach."""
+KEPT_ROWS = 0.3
+"""Queues and stalls shrink cars only this far. Smaller ones would fail the prompts as well."""
 QUICK_LINK = 0.75
 """Of a stage's time for a row. Cars cannot overtake bulk on a wire, so convoys need such links."""
 MAX_TURN_ROWS = 16 * MAX_BATCH_ROWS
 MOST_LEAD_GAPS = 6
 MOST_STRETCH = 6
-CALM_QUEUE = 0.4
-"""A wait within this share of `queue_s` is no overload, since many prompts can still be on time."""
+CALM_QUEUE = 0.3
+"""A wait within this share of `queue_s` starts no stretch: many prompts can still be on time."""
 STRETCH_S = 10.0
 """Prompts that wait one first token's allowance longer stretch the gap e-fold in this time."""
 PATIENCE = 0.5
@@ -43,6 +45,7 @@ CROWDED = 1.1
 """A stretched ring runs at most about 1 / CROWDED of the rows that its slowest stage could."""
 BULK_BATCH_ROWS = 64
 _GAIN = 0.03
+_NEARLY_FULL = 0.75
 _RISE, _FALL = 0.25, 0.05
 """The gains of an estimate that had better be too high than too low."""
 _FIRST_HOP_S = 0.0002
@@ -77,8 +80,12 @@ class Pace:
         """What a row costs the slowest stage or link."""
         even_rows = math.ceil(slowest.fixed_s / self._row_s)
         queued_s = max(0, self._hops_s - self._clear_hops_s)
-        in_reach = self._rows_within(aim_s, -queued_s) >= FEWEST_USEFUL * even_rows
-        rows = max(self._rows_within(aim_s, self._slip_s), math.ceil(FEWEST_USEFUL * even_rows))
+        clear_rows = self._rows_within(aim_s, -queued_s)
+        fewest = FEWEST_USEFUL * even_rows
+        in_reach = self._rows_within(aim_s, 0) >= fewest
+        self.held_up = not in_reach and self._rows_within(aim_s, -self._hops_s) >= fewest
+        """Only the hops put the aim out of reach, and they may mend while no car is ever full."""
+        rows = max(self._rows_within(aim_s, self._slip_s), math.ceil(KEPT_ROWS * clear_rows))
         if not in_reach:
             rows = max(even_rows, MAX_BATCH_ROWS)
         efficient = min(max(EFFICIENT * even_rows, MAX_BATCH_ROWS), MAX_TURN_ROWS)
@@ -118,8 +125,8 @@ class Pace:
 
     def prompt_rows_per_s(self, streams: int) -> float:
         """How fast waiting prompts could start. Streams end, so some room always comes."""
-        rates = self.spread_rows_per_s(streams), self.convoy_rows_per_s(streams)
-        return max(*rates, self.spread_rows_per_s(0) / 4)
+        convoy = self.convoy_rows_per_s(streams) if self.suits_convoy else 0
+        return max(self.spread_rows_per_s(streams), convoy, self.spread_rows_per_s(0) / 4)
 
     def spread_rows_per_s(self, streams: int) -> float:
         """The prompt rows that can ride beside the streams in a ring full of cars."""
@@ -150,7 +157,7 @@ class Pace:
     def observe_load(self, wait_s: float, rows_a_trip: float, elapsed_s: float) -> None:
         """`rows_a_trip` is as many as the ring's cache and its limit on sessions allow."""
         first_s = self.limits.first_token_s
-        calm_s = max(first_s, CALM_QUEUE * self.limits.queue_s)
+        calm_s = first_s if self._overload > 0 else max(first_s, CALM_QUEUE * self.limits.queue_s)
         excess = -1 if self.shares_places else max((wait_s - calm_s) / first_s, -1)
         change = min(excess if excess > 0 else 3 * excess, 4)
         # Slower streams stay longer, so stretching further would only fill the ring.
@@ -167,6 +174,8 @@ class Pace:
 
     def observe_gap(self, seconds: float, rows: int) -> None:
         """Take the mean gap that streams really had, while the largest car was of `rows`."""
+        if rows < self.rows * _NEARLY_FULL:
+            return  # Small cars queue in their own way, and their streams are in no danger.
         error_s = seconds - self._queue_s - self.period_of(rows) + self.margin_s - self._slip_s
         slip_s = self._slip_s + _step(min(error_s, self.gap_s / 10))
         self._slip_s = min(max(0, slip_s), self.gap_s / 5)

@@ -96,13 +96,16 @@ class Schedule:
         else:
             self.convoy = None
 
-    def _time_gaps(self, tokens: int, rows: int, pace: Pace, now: float) -> None:
+    def _time_gaps(
+        self, epochs: Sequence[Epoch], tokens: int, rows: int, period_s: float, now: float
+    ) -> None:
         gaps = self._gaps
         gaps.tokens += tokens
         gaps.largest_car = max(gaps.largest_car, rows)
-        if now > gaps.since + TIMED_PERIODS * pace.period_s:
-            if gaps.tokens:
-                pace.observe_gap(gaps.stream_s / gaps.tokens, gaps.largest_car)
+        if now > gaps.since + TIMED_PERIODS * period_s:
+            for epoch in epochs:
+                if epoch.pace and gaps.tokens:
+                    epoch.pace.observe_gap(gaps.stream_s / gaps.tokens, gaps.largest_car)
             self._gaps = _Gaps(now)
 
     def _spread(self, epochs: Sequence[Epoch], pace: Pace, now: float) -> Turn | None:
@@ -121,8 +124,9 @@ class Schedule:
             # Every car behind a large one is as slow as it is, so a prompt is spread out too.
             room = min(rows - len(spans), max(rows // SMALLEST_SHARE, work.waiting.rows // own))
             if spans := spans + work.take_prompts(room, Lane.EXPRESS, pace, now):
-                timed = rows_of(spans) == rows and not any(each.bulk_rows for each in epochs)
-                self._time_gaps(tokens, rows_of(spans), pace, now)
+                telling = rows_of(spans) == rows or pace.held_up
+                timed = telling and not any(each.bulk_rows for each in epochs)
+                self._time_gaps(epochs, tokens, rows_of(spans), pace.period_s, now)
                 hint = Hint(rows, pace.bulk_turns, pace.period_s)
                 return Turn(epoch, Lane.EXPRESS, spans, hint, timed=timed)
         return None
