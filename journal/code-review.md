@@ -106,3 +106,63 @@ comparison is still only in `admits`, while `protocol/signing.py` now decides wh
 - `protocol/link.py` holds the link, its dialling and its listening, in 360 lines.
 - `Traffic.start_arrivals` in `proof` has only a test as its caller.
 - A gateway appends to its log of keys on its event loop, so a stalled disk would hold up its streams.
+
+# A third review, after release 0.2.0
+
+This one began with the release's known gaps, and then read what the last had not: `loader`, `usage`,
+`api`, `cli`, the history checker, and the gateway's shell. Each fault below has a test that failed
+before its fix.
+
+## Wrong counts and lost data
+
+| Fault | How it was found | Fix |
+|---|---|---|
+| A key was forgotten if the store lost it while its gateway was away. The key log was written on the event loop. | Known | Two more gateways get a copy, and the log has a thread: see [lost keys](lost-keys.md) |
+| On a PostgreSQL server with `extra_float_digits = 0`, the default before version 12, times came back rounded. A search compares a row's time with the one in its details, so a report by request or by time dropped requests, and called itself complete: 0 rows of 5. | Asking which server settings change what is read back | Each connection sets it |
+| When a commit's wait for the replica was cancelled, the loader rightly tried again. But that try found the key and wrote nothing, and PostgreSQL waits only for a transaction that has written. So a key was confirmed that no replica had. | Reading PostgreSQL's rules for synchronous commit | The key's row is locked, which is a write |
+| Rows could be booked to the wrong generation, in a complete report: 10,005 for 10,000. While a backlog was reported on a full disk, an unused record was closed, became a spare and was given to a new stage, and the round went on to read it under its old label. | Asking who still held a closed record | A round skips what was closed meanwhile |
+| An idle agent kept descriptors of deleted records. A link that broke in mid-report left a traceback in a cycle, and an idle agent never collects. | Known. Six quiet reloads did not show it; a broken link with the collector off did | Closing a record also unmaps it |
+| A lost ledger went unnoticed if its hosts and gateways forgot too, although the journal or `recover` showed that there had been a past. | One of the three known double losses | A missing ledger beside such a journal is a gap |
+
+The rest of the double losses stay, and `docs/guarantees.md` now lists them. Noticing dropped writes would
+take a sync for each batch. An old ledger with no witness looks exactly like a quiet cluster. A gap for
+each agent that a neighbour has seen, but the ledger has not, would follow most restarts.
+
+## What was checked and stands
+
+- **`max_tokens: 0` is still refused.** OpenAI's schema allows it for a plain completion, where its use
+  is to score a prompt with `echo` and `logprobs`, which we refuse too. Users report that OpenAI refuses
+  it for some models, and vLLM refuses it as well. An empty answer would also need an exception to the
+  count of rows in promise 5.
+- Every request field of the `openai` client 3.77 is honoured, refused by name, or changes no text. Its
+  retries repeat only requests that got no answer.
+- safetensors 0.8 maps the file, but hands out copies, so a digest pins what is used. A test now says so.
+- The calls behind leases, shared memory and process death were read again, with nothing found.
+
+## The soak's disk and memory
+
+The judge had been loosened for a disk that went 31.7, 33.4, 34.5 MiB. A soak of the same size, with every
+file measured, gave 31.9, 32.2, 32.2: the ledger stood at 19.31 MiB from the eleventh minute on.
+Keys, logs and the journal added 0.2 MiB in 20 minutes. Fed 120 requests a second for 90 simulated minutes,
+the real ledger went from 20.02 to 20.16 MiB. So nothing on the disk is unbounded. But the soak's limit of
+5,000 requests never applied, because the ledger always keeps 10 minutes. Its size was the busiest 10 minutes
+so far, which is the likely cause of the earlier rise. That run's rate was not kept.
+
+The soak now sets the limit half way, to what the ledger has by then. The allowance for a level's own
+spread is gone, except for shared memory. Descriptors had needed it too, since they included the
+clients' connections: 490.5, 492, 495.5 and 496, or without those 351 in every quarter.
+
+The first soak under the strict judge failed, on the gateway: 18.2, 20.4, 23.3, 24.7 MiB. It remembers the
+ring of 32,768 conversations, and most were on rings that had been retired. It now forgets those.
+
+The agents' live blocks rose by 25 to 50 a reload over 90 reloads. With `tracemalloc` over 60 reloads,
+all that grew was 20 KB of objects of about 60 bytes, on lines that look attributes up. That fits the
+interpreter's cache of names, which has a fixed size, but was not proven.
+
+## As a newcomer
+
+The loader's page imported its HTTP server from `gateway`, so that server is now the package `web`.
+`usage/ledger.py` had two jobs, and booking is now `usage/booking.py`. All of the ledger's tables are
+in `usage/tables.py`. Three defaults and one method that only tests used are gone, and `cli/usage.py`
+no longer repeats the names of the counts. `duplicates` lists only fields and signatures. `admits` is still
+the one comparison. The manual wrongly said that an amendment can change `context_tokens`.
