@@ -119,8 +119,9 @@ before its fix.
 |---|---|---|
 | A key was forgotten if the store lost it while its gateway was away. The key log was written on the event loop. | Known | Two more gateways get a copy, and the log has a thread: see [lost keys](lost-keys.md) |
 | On a PostgreSQL server with `extra_float_digits = 0`, the default before version 12, times came back rounded. A search compares a row's time with the one in its details, so a report by request or by time dropped requests, and called itself complete: 0 rows of 5. | Asking which server settings change what is read back | Each connection sets it |
-| When a commit's wait for the replica was cancelled, the loader rightly tried again. But that try found the key and wrote nothing, and PostgreSQL waits only for a transaction that has written. So a key was confirmed that no replica had. | Reading PostgreSQL's rules for synchronous commit | The key's row is locked, which is a write |
+| When a commit's wait for the replica was cancelled, the loader rightly tried again. But that try found the key and wrote nothing, and PostgreSQL waits only for a transaction that has written. So a key was confirmed that no replica had. | Reading PostgreSQL's rules for synchronous commit | Every such transaction writes |
 | Rows could be booked to the wrong generation, in a complete report: 10,005 for 10,000. While a backlog was reported on a full disk, an unused record was closed, became a spare and was given to a new stage, and the round went on to read it under its old label. | Asking who still held a closed record | A round skips what was closed meanwhile |
+| Setting the loader's clock forward by a day deleted every key. | An independent check, on separate machines | Keys expire by a stored time that runs no faster than the boot clock, and believes a step only after a day |
 | An idle agent kept descriptors of deleted records. A link that broke in mid-report left a traceback in a cycle, and an idle agent never collects. | Known. Six quiet reloads did not show it; a broken link with the collector off did | Closing a record also unmaps it |
 | A lost ledger went unnoticed if its hosts and gateways forgot too, although the journal or `recover` showed that there had been a past. | One of the three known double losses | A missing ledger beside such a journal is a gap |
 

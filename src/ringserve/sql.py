@@ -35,8 +35,6 @@ class Database:
         """`location` is a PostgreSQL URL, or the folder for the SQLite file `name`.sqlite."""
         self._url = location if isinstance(location, str) else None
         self.path = location / f"{name}.sqlite" if isinstance(location, Path) else None
-        self.for_update = "" if self.path else " FOR UPDATE"
-        """Ends a SELECT that must lock its rows. A file has only one connection."""
         self._connection: Any = None
         self._lock: int | None = None
         self._warnings: list[str] = []

@@ -6,6 +6,7 @@ import time
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
 from ringserve.gateway import key_log
 from ringserve.gateway.key_keeper import KeyKeeper
@@ -94,7 +95,7 @@ def test_a_torn_or_zeroed_log_loses_only_its_end_and_old_hours_go(
     assert next(log.newest_first()) == key
     give_back(Offer(log.newest_first), store)
     assert generations(store) == {1}
-    assert store.restore([key], key.at + RETENTION_S + 1) == 0
+    assert store.restore([replace(key, at=AT - RETENTION_S - 1)], AT) == 0
     monkeypatch.setattr(key_log.time, "time", lambda: key.at + RETENTION_S + 7200)
     log.add(key)
     assert list(log.newest_first()) == [key]

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from ringserve import clock
 from ringserve.protocol.control import Bind, Bound, Restore, Restored
 from ringserve.protocol.handshake import LinkError
-from ringserve.protocol.keys import PAGE, RETENTION_S, Hold, copy_to
+from ringserve.protocol.keys import PAGE, RETENTION_S, Hold, SureClock, copy_to
 from ringserve.protocol.link import Link
 from ringserve.sql import Database, StoreError
 from ringserve.sql_worker import Worker
@@ -34,9 +34,11 @@ log = logging.getLogger(__name__)
 
 
 class Keys:
+    """After a `StoreError`, use a new one."""
+
     def __init__(self, location: str | Path) -> None:
         self._database = Database(location, "keys")
-        self._created = False
+        self._clock: SureClock | None = None
 
     def bind(self, binds: Sequence[Bind], unix_time: float) -> list[Bound]:
         """Bind each key that is free, in one commit, and return what every key is bound to."""
@@ -49,7 +51,9 @@ class Keys:
         They get a slightly later time, or another gateway's offer would take them for the store's
         own, and stop short.
         """
-        live = [key for key in keys if _storable(key) and unix_time - key.at <= RETENTION_S]
+        with self._database.transaction():
+            oldest = self._oldest_kept(unix_time)
+        live = [key for key in keys if _storable(key) and key.at >= oldest]
         marked = [replace(key, at=key.at + RESTORED_LATER_S) for key in live]
         held = self._insert(marked, unix_time) if live else []
         return sum(key.at != logged.at for key, logged in zip(held, live, strict=True))
@@ -59,17 +63,11 @@ class Keys:
         requests = list(dict.fromkeys(key.request for key in keys))
         find = f"SELECT * FROM keys WHERE request IN ({', '.join('?' * len(requests))})"
         with database.transaction():
-            # Even with IF NOT EXISTS, making an index locks the table against another loader.
-            if not self._created and not database.has_table("keys"):
-                database.execute(
-                    "CREATE TABLE IF NOT EXISTS keys (request BYTEA PRIMARY KEY, input_hash BYTEA"
-                    " NOT NULL, generation BIGINT NOT NULL, bound_at DOUBLE PRECISION NOT NULL)"
-                )
-                database.execute("CREATE INDEX IF NOT EXISTS keys_by_age ON keys (bound_at)")
+            oldest = self._oldest_kept(unix_time)
             database.execute(
                 "DELETE FROM keys WHERE request IN"
                 " (SELECT request FROM keys WHERE bound_at < ? ORDER BY bound_at LIMIT ?)",
-                (unix_time - RETENTION_S, 2 * BATCH),
+                (oldest, 2 * BATCH),
             )
             known = {request for request, *_ in database.execute(find, requests)}
             database.execute(
@@ -77,14 +75,37 @@ class Keys:
                 " ON CONFLICT DO NOTHING",
                 [v for key in keys for v in (key.request, key.input_hash, key.generation, key.at)],
             )
-            # A key may be there and yet on no replica. Locking it makes this commit wait for one.
-            held = {row[0]: row for row in database.execute(find + database.for_update, requests)}
-        self._created = True
+            held = {row[0]: row for row in database.execute(find, requests)}
         return [
             Bound(key.question, input_hash, generation, request, at, request not in known)
             for key in keys
             for request, input_hash, generation, at in [held[key.request]]
         ]
+
+    def _oldest_kept(self, unix_time: float) -> float:
+        database, now = self._database, clock.now()
+        if self._clock is None:
+            self._clock = SureClock(now, self._open(unix_time))
+        sure = self._clock.read(now, unix_time)
+        # This write also makes the commit wait for a replica, which may lack a key that is found.
+        database.execute("UPDATE keys_clock SET sure = ?", (sure,))
+        return sure - RETENTION_S
+
+    def _open(self, unix_time: float) -> float:
+        """Make the tables that are missing, and return the last sure time."""
+        database = self._database
+        # Even with IF NOT EXISTS, making an index locks the table against another loader.
+        if not database.has_table("keys"):
+            database.execute(
+                "CREATE TABLE keys (request BYTEA PRIMARY KEY, input_hash BYTEA NOT NULL,"
+                " generation BIGINT NOT NULL, bound_at DOUBLE PRECISION NOT NULL)"
+            )
+            database.execute("CREATE INDEX keys_by_age ON keys (bound_at)")
+        if not database.has_table("keys_clock"):
+            database.execute("CREATE TABLE keys_clock (sure DOUBLE PRECISION NOT NULL)")
+            newest = "SELECT COALESCE(MAX(bound_at), ?) FROM keys"
+            database.execute(f"INSERT INTO keys_clock {newest}", (unix_time,))
+        return float(database.execute("SELECT sure FROM keys_clock")[0][0])
 
     def close(self) -> None:
         self._database.close()

@@ -94,3 +94,23 @@ class Hold:
         hold_s = self._least_s if self._done.issuperset(self._gateways()) else MAX_HOLD_S
         offering = any(now - at < SILENT_S for at in self._offering.values())
         return now < self._began_at + hold_s or offering
+
+
+class SureClock:
+    """Says which keys have had their day, although the wall clock may be wrong or be set.
+
+    It follows that clock back at once, but forward only once the step has lasted a whole day.
+    """
+
+    def __init__(self, now: float, last_sure: float) -> None:
+        """`last_sure` is an earlier `read`. The time since then is taken to be none."""
+        self._offset = last_sure - now
+        self._day_began_at, self._lowest = now, math.inf
+
+    def read(self, now: float, unix_time: float) -> float:
+        """A Unix time that lets no key seem older than it is."""
+        offset = unix_time - now
+        self._offset, self._lowest = min(self._offset, offset), min(self._lowest, offset)
+        if now - self._day_began_at > RETENTION_S:
+            self._offset, self._day_began_at, self._lowest = self._lowest, now, offset
+        return now + self._offset

@@ -69,8 +69,8 @@ def turn(db: Database) -> Iterator[float]:
     with db.transaction():
         if not (db.has_table("usage_gateways") and db.has_table("usage_limits")):
             create(db)
-        find = "SELECT version, horizon FROM usage_ledger"
-        ((version, horizon),) = db.execute(find + db.for_update)
+        lock = "" if db.path else " FOR UPDATE"
+        ((version, horizon),) = db.execute("SELECT version, horizon FROM usage_ledger" + lock)
         if version > VERSION:
             raise StoreError(f"the ledger has format {version}, which needs a newer ringserve")
         yield horizon
