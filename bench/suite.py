@@ -12,41 +12,37 @@ import compare
 
 BASELINE = "baseline"
 
-# A run is "CONTENDER WORKLOAD OPTIONS", after "@CORES" if it is pinned. Runs joined by ";" follow
-# each other, with the dearest check of answers last. Ray spins, so it is apart.
+# A run is "CONTENDER WORKLOAD OPTIONS", after "@CORES" if it is pinned. Ray spins, so it is apart.
 CHAT = "chat --tail 160 --check-idly"
 PARTS = {
-    "headlines": [
-        ["ringserve saturate"],
+    "chat": [[f"ringserve {CHAT} --rate 4950", f"ringserve {CHAT} --reload --rate 4450"]],
+    "baseline-chat": [
         [
-            f"ringserve {CHAT} --rate 4850",
-            f"ringserve {CHAT} --rate 5050",
-            f"ringserve {CHAT} --reload --rate 4350",
-            f"ringserve {CHAT} --reload --rate 4600",
-            "ringserve overload --tail 5 --slow 5 --check-idly;"
-            " ringserve streams --tail 3 --check-idly; ringserve overload --tail 12 --check-idly",
-        ],
-        ["ringserve single --load-s 0", "baseline single --load-s 0"],
+            f"baseline {CHAT} --rate 1850",
+            f"baseline {CHAT} --reload --rate 500",
+            f"ringserve {CHAT} --encrypt-rows --rate 4600",
+        ]
     ],
-    "others": [
-        [
-            f"baseline {CHAT} --rate 1900",
-            f"baseline {CHAT} --reload --rate 1400",
-            f"baseline {CHAT} --reload --rate 800",
-            f"ringserve {CHAT} --encrypt-rows --rate 4050",
-            "baseline streams --tail 3 --check-idly;"
-            " ringserve failover --rate 11000 --warm 70 --window 40 --tail 140 --check-idly",
-        ],
+    "loops": [
+        ["ringserve saturate"],
+        ["ringserve saturate --encrypt-rows"],
+        ["ringserve streams --tail 3 --check-idly", "ringserve single --load-s 0"],
+    ],
+    "peers": [
         ["baseline saturate"],
         ["gloo:32:24 saturate"],
         ["ray-graph:384:12 saturate"],
-    ],
-    "peers": [
         ["@0-15 ray-graph:320:12 streams", "@16-31 gloo:288:14 streams"],
-        ["ray-graph:32:12 single"],
-        ["gloo:32:12 single"],
+        ["baseline streams --tail 3 --check-idly", "baseline single --load-s 0"],
+        ["@0-15 ray-graph:32:12 single", "@16-31 gloo:32:12 single"],
     ],
-    "tls": [["ringserve saturate --encrypt-rows"]],
+    "failover": [["ringserve failover --rate 11000 --warm 70 --window 40 --tail 140"]],
+    "overload": [
+        [
+            "ringserve overload --tail 12 --check-idly",
+            "ringserve overload --tail 5 --slow 5 --check-idly",
+        ]
+    ],
     "fleet": [["ringserve fleet"]],
     "fleet-shapes": [
         ["ringserve fleet --total-stages 12", "ringserve fleet --total-stages 120"],
@@ -95,8 +91,7 @@ def take(run: str, baseline: str) -> compare.Figures | None:
 
 def take_step(step: list[str], baseline: str) -> list[compare.Figures | None]:
     with ThreadPoolExecutor(len(step)) as threads:
-        lanes = threads.map(lambda lane: [take(run, baseline) for run in lane.split(";")], step)
-        return [figures for lane in lanes for figures in lane]
+        return list(threads.map(lambda run: take(run, baseline), step))
 
 
 def main() -> None:

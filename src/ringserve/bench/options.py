@@ -92,7 +92,7 @@ def add_own_cluster(parser: argparse.ArgumentParser) -> None:
     add("--load-s", type=_amount)
     add("--slow", type=_at_least(1, float), default=1, help="slow one stage down by this factor")
     add("--gateways", type=_count)
-    add("--encrypt-rows", action="store_true", help="use TLS for rows, as between machines")
+    add("--encrypt-rows", action="store_true", help="encrypt rows, as between machines")
     add("--tenants", type=_count, default=1, help="API keys, with uneven shares of the traffic")
     add("--set", action="append", default=[], metavar="LINE", help="such as limits.queue_s=5")
     add("--keep", type=Path, metavar="DIR", help="a new folder to keep plans, logs and answers in")

@@ -110,7 +110,9 @@ class Pace:
         # More cars, to fill the time that is lost in queues, would only lengthen those.
         clear_s = trip_s - queued_s if self.rows < efficient else trip_s
         cars = (math.ceil if stretched else math.floor)(clear_s / self._slot_s)
-        self.cars = max(1, min(cars, 2 * depth, MAX_BATCHES_IN_FLIGHT // batches))
+        # Cars that the aim does not limit grow instead, and fewer turns cost less.
+        most_cars = 2 * depth if self.rows < efficient else depth + 2
+        self.cars = max(1, min(cars, most_cars, MAX_BATCHES_IN_FLIGHT // batches))
         """How many cars the ring holds before they queue at its slowest stage or link."""
         self._queue_s = max(0, self.cars * self._slot_s - trip_s) if stretched else 0
 
