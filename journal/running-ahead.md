@@ -84,31 +84,13 @@ that it still thinks open. That gain exists only between agents on one machine.
 
 TLS, in Python, 144 rows: 3.7 ms on one socket, 3.8 with `TCP_CORK`, 2.4 to 2.9 on two sockets and 3.3
 to 3.9 on four, where the threads fight for the interpreter at every record. None was worth its code.
-A native loop over several sockets is the next thing to try for separate machines.
+[Sealed rows](sealed-rows.md) replaced it.
 
-## What did not help `saturate`
-
-Lent pages took it from about 17,000 to 20,000 tokens/s. A lap is then about 8 ms of arithmetic,
-23 ms between stages and 5 ms at the head, and no thread but the head's loop (79%) is half busy.
-Python that takes 90 µs a turn when warm takes several times that after each sleep. The profile is flat.
-
-| Attempt | Tokens/s, three runs on a benchmark machine with noisy neighbours |
-|---|---|
-| As shipped | 16,200, 19,700, 21,000 |
-| Notices for short turns too | 16,700, 18,800, 23,200, on 8% more CPU a row |
-| Prompts in the bulk lane, with 4, 6 or 8 cars | 16,000 to 19,400 |
-| Both | 13,000 to 21,500 |
-
-`experiments/lanes_apart.patch` has these. Pinning the agents' loops gained nothing. Transforming rows
-in place with a spread prefetch (`experiments/kernel_in_place.patch`) was a third faster for one layer
-in isolation, 40% slower for 96, and would speed the peers up as well. Twice Ray needs each hop's
-fixed cost cut about threefold, which I think means a native relay that carries out orders given ahead.
+None of this brought [`saturate`](saturate.md) near its target.
 
 ## Wrong guesses
 
 - That striping would be needed for the target. Most of a hop was waiting, not copying.
-- That a decode car would be quick once prompts had their own lane. It waits behind bulk at every
-  stage, and the head's work grows with the number of turns.
 - That refusals below the knee were a fault in admission. The same seed refused nothing with the
   machine to itself. The load keeps rising after the scored window, as later turns build up, and on a
   shared machine that probably passed the knee.
