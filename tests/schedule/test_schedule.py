@@ -273,3 +273,11 @@ def test_a_ring_takes_up_its_aim_again_after_a_spell_of_stalls():
     assert ring.head(1).pace.rows < 128
     ring.run(25)
     assert all(request.good for request in later)
+
+
+def test_a_deep_ring_leaves_its_brief_turns_room_to_vary():
+    ring = ModelRing(Shape(layers=(2,) * 48, hop_ms=0.7, jitter_ms=0.22, check_order=False))
+    requests = offer(ring, 20, 18, 400, 40)
+    ring.run(27)
+    assert ring.head(1).pace.cars < 48
+    assert sum(request.good for request in requests) > 0.95 * len(requests)

@@ -30,6 +30,9 @@ FEWEST_USEFUL = 0.1
 """An aim that leaves a car's rows less than this part of its fixed cost is out of reach."""
 KEPT_ROWS = 0.3
 """Queues and stalls shrink cars only this far. Smaller ones would fail the prompts as well."""
+BRIEF_TURN_S, BRIEF_CARS = 0.005, 0.85
+"""Turns this brief vary by a good part of their length, so that in a full ring every car would
+queue. Such a ring gets only so many cars a stage."""
 QUICK_LINK = 0.75
 """Of a stage's time for a row. Cars cannot overtake bulk on a wire, so convoys need such links."""
 MAX_TURN_ROWS = 16 * MAX_BATCH_ROWS
@@ -110,8 +113,11 @@ class Pace:
         # More cars, to fill the time that is lost in queues, would only lengthen those.
         clear_s = trip_s - queued_s if self.rows < efficient else trip_s
         cars = (math.ceil if stretched else math.floor)(clear_s / self._slot_s)
-        # Cars that the aim does not limit grow instead, and fewer turns cost less.
-        most_cars = 2 * depth if self.rows < efficient else depth + 2
+        most_cars = 2 * depth
+        if self.rows == efficient:
+            most_cars = depth + 2  # Cars that the aim does not limit grow instead, and cost less.
+        elif aim_s / depth < BRIEF_TURN_S and (in_reach or self.held_up) and not stretched:
+            most_cars = int(depth * BRIEF_CARS)
         self.cars = max(1, min(cars, most_cars, MAX_BATCHES_IN_FLIGHT // batches))
         """How many cars the ring holds before they queue at its slowest stage or link."""
         self._queue_s = max(0, self.cars * self._slot_s - trip_s) if stretched else 0
@@ -179,7 +185,9 @@ class Pace:
         if rows < self.rows * _NEARLY_FULL:
             return  # Small cars queue in their own way, and their streams are in no danger.
         error_s = seconds - self._queue_s - self.period_of(rows) + self.margin_s - self._slip_s
-        slip_s = self._slip_s + _step(min(error_s, self.gap_s / 10))
+        slip_s = self._slip_s + _RISE * min(
+            error_s if error_s > 0 else error_s / 2, self.gap_s / 10
+        )
         self._slip_s = min(max(0, slip_s), self.gap_s / 5)
 
     def observe_slip(self, seconds: float) -> None:
