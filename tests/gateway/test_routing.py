@@ -222,3 +222,13 @@ def test_a_generation_that_is_gone_frees_its_tokenizer_with_no_collection():
         assert left() is None
     finally:
         gc.enable()
+
+
+def test_the_conversations_of_a_retired_ring_are_forgotten():
+    rig = Rig(load(1, a=SERVING))
+    spread(rig, 20)
+    rig.assign(load(1, a=DRAINING), load(2, a=SERVING))
+    spread(rig, 5)
+    assert len(rig.core._router._memory) == 25
+    rig.assign(load(2, a=SERVING), retired=[1])
+    assert len(rig.core._router._memory) == 5

@@ -68,11 +68,16 @@ class Router:
         self._pools: dict[tuple[int | None, str | None], Pool] = {}
         self._names: list[str] | None = None
         self._memory: OrderedDict[int, tuple[RingId, int]] = OrderedDict()
+        self._known: set[RingId] = set()
 
     def reset(self) -> None:
         """Call whenever a ring's state or health has changed."""
         self._pools.clear()
         self._names = None
+        views = self._rings.views
+        if not self._known.issubset(views):  # A ring that is gone has taken its cache with it.
+            self._memory = OrderedDict(each for each in self._memory.items() if each[1][0] in views)
+        self._known = set(views)
 
     @property
     def can_answer(self) -> bool:
