@@ -82,6 +82,6 @@ or 0.30, so those checks were only a part of their idle cost.
 ## Wrong guesses
 
 - That TLS was what held the rented machines back. A plain socket was just as slow.
-- That encrypting while the last chunk is sent would pay. Encryption is a fifth of a chunk's time.
+- That encrypting while the last chunk is sent would pay. Encryption is a small part of a chunk's time.
 - That a further socket could simply join in the order of its dialling. Each handshake ends on a thread of
   its own, so a later one can overtake. Each place has its own ticket.
