@@ -40,9 +40,9 @@ makes 1.7 million passes.
 | Links | Lent huge pages ([running ahead](running-ahead.md)) | From 17,000 to 20,000 | Yes |
 | | Unix sockets, one link alone | 2.4 µs a row with a 4 MiB buffer, but 6.9 with the default one; TCP takes 3.0 | No |
 | Turns | At most 14 cars in place of 24, so that they are larger | Better in 7 of 8 pairs, by 6% on average, on 7% less CPU a row | Yes |
-| | Cars of up to four times the size | 17,500 in ten runs, against 23,000 just before: small cars queue behind large ones | No |
+| | Cars of up to four times the size | 17,500 in ten runs, against 23,000 just before. Small cars probably queue behind large ones | No |
 | The head's Python | The head's and agent's cores compiled by mypyc | 20,500 against 20,000; with lanes apart, 19,100 to 22,300 against 18,400 to 23,600 | No |
-| Rows' memory | Four other patterns of prefetching, and none | 16,400 to 18,100 against 17,600 and 18,500 | No |
+| Rows' memory | Three other patterns of prefetching, and none | 16,400 to 18,100 against 17,600 and 18,500 | No |
 | | Both stages of a host on one core, also with its receiver | 16,000 to 16,400 against 18,700. Stages ran faster, and waited longer | No |
 | | Transforming rows in place | A third faster for one layer alone, and 40% slower for 96 | No |
 
