@@ -15,12 +15,12 @@ BASELINE = "baseline"
 # A run is "CONTENDER WORKLOAD OPTIONS", after "@CORES" if it is pinned. Ray spins, so it is apart.
 CHAT = "chat --tail 160 --check-idly"
 PARTS = {
-    "chat": [[f"ringserve {CHAT} --rate 4950", f"ringserve {CHAT} --reload --rate 4450"]],
+    "chat": [[f"ringserve {CHAT} --rate 4850", f"ringserve {CHAT} --reload --rate 4500"]],
     "baseline-chat": [
         [
             f"baseline {CHAT} --rate 1850",
             f"baseline {CHAT} --reload --rate 500",
-            f"ringserve {CHAT} --encrypt-rows --rate 4600",
+            f"ringserve {CHAT} --encrypt-rows --rate 4100",
         ]
     ],
     "loops": [
