@@ -4,6 +4,9 @@ The problem: carry as much chat as possible on one Tessaly ring (12 stages, each
 40 µs a row) with a mean gap of 200 ms and a first token within 2 s. Equal batches pay the fixed cost
 twelve times a trip, which is half of every stage's time.
 
+[A later page](schedule-reloads.md) has reloads, bursts and slow links, and revises the rules on riders,
+spared cars and late prompts.
+
 Three tools, all in `experiments/`:
 
 | Tool | What it is |
