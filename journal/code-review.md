@@ -156,9 +156,24 @@ clients' connections: 490.5, 492, 495.5 and 496, or without those 351 in every q
 The first soak under the strict judge failed, on the gateway: 18.2, 20.4, 23.3, 24.7 MiB. It remembers the
 ring of 32,768 conversations, and most were on rings that had been retired. It now forgets those.
 
-The agents' live blocks rose by 25 to 50 a reload over 90 reloads. With `tracemalloc` over 60 reloads,
-all that grew was 20 KB of objects of about 60 bytes, on lines that look attributes up. That fits the
-interpreter's cache of names, which has a fixed size, but was not proven.
+| MiB by quarter, the default soak on `8d63d35`, on four shared cores | |
+|---|---|
+| Six agents | 74.6, 77.0, 78.0, 78.4 |
+| Gateway | 18.5, 18.8, 19.1, 19.3 |
+| Loader | 25.5, 26.2, 27.6, 27.6 |
+| Stages | 73.0, 72.9, 72.9, 73.0 |
+| Shared memory | 47.5, 49.1, 49.7, 46.3 |
+| Disk | 13.2, 17.4, 20.2, 20.3 |
+
+That soak passed, with 16 reloads, 53,808 answers and 351 descriptors throughout. So did one shortly
+before it. The agents still rise by 0.4 MiB in the last quarter, and where that was measured it was in the
+two heads. The heavy soak was not repeated under the strict judge.
+
+An experiment with 90 reloads in 15 minutes was too short for the disk, and also convicted the loader (26.7,
+27.4, 28.5), which keeps its last 50 plans, and a row for every load for ever. The agents' live blocks
+rose by 25 to 50 a reload. With `tracemalloc` over 60 reloads, all that grew was 20 KB of objects of about
+60 bytes, on lines that look attributes up. That fits the interpreter's cache of names, which has a fixed
+size, but was not proven.
 
 ## As a newcomer
 
@@ -167,3 +182,15 @@ The loader's page imported its HTTP server from `gateway`, so that server is now
 in `usage/tables.py`. Three defaults and one method that only tests used are gone, and `cli/usage.py`
 no longer repeats the names of the counts. `duplicates` lists only fields and signatures. `admits` is still
 the one comparison. The manual wrongly said that an amendment can change `context_tokens`.
+
+## The manual, as written
+
+In fresh clones of `8d63d35`, `scripts/start`, `scripts/chat` and `scripts/test` worked: 1,353 tests
+passed, and 19 were skipped. So did the manual's commands, with `gw1`, `db2` and the like as names
+for loopback addresses in one network namespace. The simulator passed 5,000 fresh seeds. Left out:
+
+- The deployment guide, and the runbook's steps with `systemctl` and `share-credentials`, which need
+  machines of their own. The second loader of `store.md` was not started.
+- The benchmarks, but for `saturate` and the quick look at chat.
+- The history of `drill --watch` was not judged, since it also listed other clusters' stages. The manual
+  now says that it takes every stage on its machine.

@@ -52,8 +52,9 @@ with equal batches. Repeat this once a reload at that load is no longer limited 
 
 With equal batches the gap reached 320 ms, and answers on the old generation were cut at the end of
 `drain_s`: 18 when every conversation moved, and 23 with the chosen rule. That rule had assumed
-the current gap and kept a fifth of the drain spare. It now assumes that the gap doubles. No answer
-was cut in the later runs, but their gaps were also shorter.
+the current gap and kept a fifth of the drain spare. It then assumed that the gap doubles. No answer
+was cut in the later runs, but their gaps were also shorter. It now allows 1.3 times the gap, plus
+`queue_s`: see [the schedule in a reload](schedule-reloads.md).
 
 ## Outside clients
 
