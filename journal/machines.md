@@ -269,3 +269,54 @@ a weakness of that pattern. Its cars are sized so that a trip just meets the aim
 it never looks at how its streams really fare. In the two bad runs the median stream's mean gap was
 200.2 and 202.6 ms, so half of them missed by a hair. Next: take the streams' waits at the head out
 of the cars' allowance, and stripe each lane over several sockets.
+
+## Chat on six machines, with sealed rows
+
+Three groups of six machines with 8 cores each ran at once, each with one ring. The gateway, loader and
+client shared the first host. Pairs of machines carried either about 200 or about 60 MB/s on one
+socket, and **we chose each group so that all its links were of the fast kind**. With
+[four sockets](sealed-rows.md), a car of 88 rows crossed at 114 to 262 MB/s.
+
+Each line is one full run on a fresh seed, and these are all the full runs that we took. No answer was
+wrong: 51,560 were checked at `8d63d35`. Every failure was an `overloaded` refusal.
+
+| Version | Run | Group | Offered tokens/s | Good | Failed |
+|---|---|---|---|---|---|
+| `8d63d35` | Steady | A | 1,300 | **99.8%** | 0 |
+| | | A | 1,628 | 0.6% | 198 |
+| | | A | 1,701 | 0.2% | 307 |
+| | | B | 1,629 | 98.0% | 10 |
+| | | B | 1,810 | 23.4% | 586 |
+| | | B | 1,904 | 48.4% | 113 |
+| | | C | 1,850 | 93.9% | 61 |
+| | | C | 1,975 | **100%** | 0 |
+| | | C | 2,224 | 47.5% | 26 |
+| | Through a reload | A | 1,165 | 77.0% | 39 |
+| | | A | 1,610 | 36.1% | 270 |
+| | | B | 1,151 | **100%** | 0 |
+| | | B | 1,523 | 70.6% | 597 |
+| | | C | 1,817 | 62.9% | 133 |
+| | | C | 1,833 | **96.7%** | 0 |
+| 0.2.0 | Steady | A, alone and an hour earlier | 1,978 | 96.6% | 5 |
+| | | B | 1,874 | 0% | 7 |
+| | | C | 2,210 | 51.4% | 13 |
+| | Through a reload | A | 1,577 | 0% | 510 |
+
+**There is no knee that three runs confirm, and these runs do not show a gain over 0.2.0.** The best
+were 1,975 steady and 1,833 through a reload, and the same machines missed at lower loads minutes
+later. The machines changed more than the code did. In one window of 120 s, a machine's cores waited
+between 1 and 85 s for their host, and in a traced run one link went from 55 to 780 µs a row for a while.
+The full runs were not traced, so we cannot say how much of each miss is the machines' and how much the
+schedule's. Our own three rings may have disturbed each other too.
+
+Shorter runs with a trace of the head showed more:
+
+- **0.2.0 took its own queues for slow hops.** With the ring full of cars, a late frame held up those behind
+  it. The estimate of the hops swung between 17 and 77 ms, and at times ran away to 360, after which the
+  aim looked out of reach and gaps stayed near 300 ms. After the [schedule's](schedule.md) fix it mostly
+  read 15 to 25 ms. It still reached 160 after stalls or past the knee, but came back.
+- **A quiet ring there holds 14 or 15 cars of 90 to 115 rows**, or about 7,500 rows/s. That is about 2,250
+  tokens/s of chat. Twice that needs about 220 MB/s on every link all the time, which is all they have.
+- **Most misses near the knee were first tokens, while gaps had about 8 ms to spare.** Taking only 0.3 of the
+  streams' slip out of the cars gave 98.9% good and no refusal at 2,258, against 97.2% and 75 refusals on
+  the same seed. That is one pair of short runs, and the links were a tenth quicker in the better one.
