@@ -144,13 +144,44 @@ The model did the same once its frames took a random time and sometimes stalled.
 - **Giving up the aim was sticky.** Only full cars were timed, and cars of 256 rows are seldom full.
   Such a ring now times them all. The price is paid where four frames a second stall for up to 200 ms:
   the model then keeps 4,000 rows/s, where staying with large cars kept 5,100.
-- **A convoy on links of 35 µs a row** was 96% good at 3,400 tokens/s while the links were even, and 0%
-  at 2,540 when they were not, because cars waited behind bulk on each wire. A spread ring was 91% good
-  there. A convoy now needs links under 30 µs, which gives up the first case: 16% at 3,340.
 - Convoys on links of 60 µs were 76% good against 69%, and on 90 µs 2% against 83%. They stay off.
 
 On six real machines, in single shortened runs after the first two of these, 97.2% were good at 2,264
 tokens/s and 97.3% through a reload at 1,821, with 75 and 40 refusals. A noisier six gave 94.5% at 1,986.
+
+## Links about as quick as the stages
+
+A row takes a stage 40 µs. On links of 35 µs, the model was 96% good at 3,400 tokens/s while the links
+were even, and 0% at 2,540 when they were not, where a spread ring was 91% good. **We blamed cars that
+wait behind bulk on each wire, and that was wrong.** Allowing convoys only under 30 µs gave up the first
+case (16% at 3,340), and moved the collapse to links of 27 µs, where nobody looked.
+
+It showed when convoys were allowed on any link: they then beat a spread ring on the same uneven links.
+The collapse followed the limit, wherever that was put. A link's measured cost wanders, so near the limit
+the ring kept changing its pattern, and that is far worse than either pattern.
+
+Good requests in the model, on two seeds, with hops of 1.4 ms. "Uneven" frames have a sigma of 0.25, and
+one in a hundred stalls for up to 50 ms. A heading gives the link's cost, as a share of a stage's, under
+which a convoy forms, and over which it breaks up.
+
+| Link, µs a row | Rate | 0.75, 0.75 | 0.75, 1.5 | 1, 1.5 | **1, 2** | 1.2, 2 |
+|---|---|---|---|---|---|---|
+| 27 | 2,200 | 10.4% | 100% | 100% | 100% | 99.9% |
+| 27, uneven | 2,800 | 0% | 93.1% | 97.6% | 97.6% | 93.2% |
+| 35 | 2,800 | 70.7% | 70.7% | 99.9% | 99.9% | 99.9% |
+| 35, uneven | 2,800 | 3.9% | 3.9% | 65.7% | 65.7% | 60.1% |
+| 42 | 2,800 | 51.8% | 51.8% | 51.8% | 51.8% | 98.6% |
+| 48, sigma 0.6 | 2,200 | 49.2% | 49.2% | 19.7% | 72.8% | 80.7% |
+
+On two other seeds and 36 cases from 38 to 90 µs, the chosen pair was never more than a point behind the
+first. Forming at 1.2 gained in some, but lost 10 points on rough links of 56 µs. 0.2.0 had the single
+limit 1, and the same hole at 36 to 39 µs. The price: where a frame in a hundred stalls for up to 100 ms
+and the sigma is 0.6, a convoy on 35 µs was 35% good at 1,700 against 48%.
+
+Two other ideas kept a single limit, and so kept the hole. One formed a convoy on such links only once a
+spread ring was overfull, and the other only while trips lost under a tenth of the gap to queues
+(`experiments/schedule_last_resort.patch`, which applies to `7f9df0f`). None of this was run on real links
+of that speed.
 
 ## Other weak cases
 

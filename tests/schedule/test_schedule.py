@@ -239,6 +239,16 @@ def test_links_of_uneven_speed_do_not_fill_the_ring_with_tiny_cars():
     assert (ring.rows_run - rows) / 20 > 4700
 
 
+@pytest.mark.parametrize("wire_us", range(24, 44, 3))
+def test_links_about_as_quick_as_the_stages_do_not_make_the_ring_waver(wire_us):
+    """Their measured cost wanders, and is higher for a convoy's smaller frames."""
+    ring = ModelRing(Shape(**SLOW_LINKS | {"wire_us": wire_us, "wire_spread": 0.25}))
+    requests = offer(ring, 20, 45, 300, 80)
+    ring.run(70)
+    judged = [request for request in requests if request.arrived > 15]
+    assert sum(request.good for request in judged) > 0.97 * len(judged)
+
+
 @pytest.mark.parametrize("wire_us", [35, 60, 100])
 def test_a_full_spread_ring_keeps_its_streams_within_the_aim(wire_us):
     """Streams also wait at the head, most of all for a car of their own generation. The first

@@ -33,8 +33,9 @@ KEPT_ROWS = 0.3
 BRIEF_TURN_S, BRIEF_CARS = 0.005, 0.85
 """Turns this brief vary by a good part of their length, so that in a full ring every car would
 queue. Such a ring gets only so many cars a stage."""
-QUICK_LINK = 0.75
-"""Of a stage's time for a row. Cars cannot overtake bulk on a wire, so convoys need such links."""
+QUICK_LINK, SLOW_LINK = 1.0, 2.0
+"""Of a stage's time for a row. Cars cannot overtake bulk on a wire, so a convoy forms only on quick
+links, and breaks up on slow ones. The two are far apart since every change of pattern is costly."""
 MAX_TURN_ROWS = 16 * MAX_BATCH_ROWS
 MOST_LEAD_GAPS = 6
 MOST_STRETCH = 6
@@ -62,6 +63,7 @@ class Pace:
         """The same for a car that meets no queue."""
         self.shares_places = False
         """Another generation does, and one of the two may have a time limit to drain in."""
+        self.in_convoy = False
         self._trips = self._surprises = 0
         self._slip_s = 0.0
         """What streams lose at the head: how far convoys fall behind, or the wait for a car."""
@@ -94,7 +96,8 @@ class Pace:
         efficient = min(max(EFFICIENT * even_rows, MAX_BATCH_ROWS), MAX_TURN_ROWS)
         self.rows = min(max(rows, self._rows_within(self.gap_s, self._slip_s)), efficient)
         """The most rows in a car."""
-        quick_links = costs.link_row_s <= QUICK_LINK * slowest.row_s
+        most_link_s = (SLOW_LINK if self.in_convoy else QUICK_LINK) * slowest.row_s
+        quick_links = costs.link_row_s <= most_link_s
         self.suits_convoy = in_reach and 2 * self.rows < efficient and quick_links
         self._slot_s = max(slowest.turn(self.rows), self.rows * costs.link_row_s)
         self.period_s = self.period_of(self.rows)

@@ -79,9 +79,6 @@ class Schedule:
         return turn
 
     def _choose(self, epochs: Sequence[Epoch], pace: Pace, now: float) -> None:
-        for epoch in epochs:
-            if epoch.pace:
-                epoch.pace.shares_places = len(epochs) > 1
         streams = self._streams
         backlog = sum(epoch.work.waiting.rows + epoch.bulk_rows for epoch in epochs)
         need = max(self._prompt_rows_per_s, 2 * backlog / pace.limits.first_token_s)
@@ -95,6 +92,10 @@ class Schedule:
             self.convoy.begin(epochs, pace, now)
         else:
             self.convoy = None
+        for epoch in epochs:
+            if epoch.pace:
+                epoch.pace.shares_places = len(epochs) > 1
+                epoch.pace.in_convoy = self.convoy is not None
 
     def _time_gaps(
         self, epochs: Sequence[Epoch], tokens: int, rows: int, period_s: float, now: float
