@@ -15,7 +15,7 @@ BASELINE = "baseline"
 # A run is "CONTENDER WORKLOAD OPTIONS", after "@CORES" if it is pinned. Ray spins, so it is apart.
 CHAT = "chat --tail 160 --check-idly"
 PARTS = {
-    "chat": [[f"ringserve {CHAT} --rate 4850", f"ringserve {CHAT} --reload --rate 4500"]],
+    "chat": [[f"ringserve {CHAT} --rate 4850", f"ringserve {CHAT} --reload --rate 4350"]],
     "baseline-chat": [
         [
             f"baseline {CHAT} --rate 1850",
