@@ -3,8 +3,8 @@
 The project's tests and its history checker share their authors' assumptions. So a model that wrote
 none of the system checked it from the documents alone. A second one, which also wrote none of it,
 [checked again](#the-second-check) once the code was finished, and [a third](#the-third-check) after the
-last fixes. [A fourth](#the-fourth-check) checked release 0.2.0. These are model-run checks, not human
-audits.
+last fixes. [A fourth](#the-fourth-check) checked release 0.2.0. [A fifth](#the-fifth-check) and
+[a sixth](#the-sixth-check) also used separate machines. These are model-run checks, not human audits.
 
 ## Method
 
@@ -287,7 +287,31 @@ journal had hidden. That is sound for the seed that needed it, and 832 fresh see
 written there it was **wider than its reason**: it aborted whatever was unsettled, so it could hide a
 canary's ring that was stuck. Since `06cba6b` every other ring must be healthy, and each use is counted.
 
-## Not covered
+## The fifth check
+
+Its recorder and records were not kept, so this is only what it reported. A last pass on separate
+machines has no result, and is not counted.
+
+| Commit | Where | Result |
+|---|---|---|
+| `4c47777` (0.2.0) | | Finding 26 |
+| `5a82388` | 8 virtual machines, 39,000 requests | Finding 27 |
+| `8d63d35` | One machine, 37 runs, 120,000 requests | No violation |
+
+It also read the changes to judges and tests, and found each at least as strict as before.
+
+| | Finding | State at `8d63d35` |
+|---|---|---|
+| 26 | After a reload, a resend by key has rows counted on the newer generation, which no page said. | Documented. |
+| 27 | **Setting the loader's clock forward expired idempotency keys**, so a resend got another answer. | Fixed in `e7508d6`. |
+
+## The sixth check
+
+Another model, which wrote none of the system, is checking the code of `8d63d35` with a new recorder and
+judge, in [`experiments/outside_check`](experiments/outside_check). So far, three runs on 8 virtual
+machines, with 20,113 requests, broke no promise.
+
+## Not covered by the first four
 
 Separate machines, power loss, skewed or frozen clocks, HTTPS, systemd and HAProxy; forged
 messages between nodes; `scripts/test`; speed, large fleets and a long soak. A doubled stage that lived

@@ -1,0 +1,225 @@
+"""Judges a folder of records against the promises. The stand-in is written from its definition.
+
+judge.py FOLDER [--calm]
+With --calm no fault ran, so a request that was sent once must show its exact rows.
+"""
+
+import functools
+import hashlib
+import json
+import multiprocessing
+import re
+import sys
+import zlib
+from collections import Counter, defaultdict
+from pathlib import Path
+
+import numpy as np
+import xxhash
+
+LAYERS = 12
+SYLLABLES = [c + v for c in "bdfghjklmnprstvz" for v in "aeio"]
+VECTORS = Path(__file__).parents[3] / "tests/backends/stand-in-vectors.json"
+REFUSALS = {410, 422, 429, 503}
+
+
+@functools.cache
+def tensor(seed, name):
+    data = hashlib.shake_256(f"stand-in/{seed}/{name}".encode()).digest(16384)
+    return np.frombuffer(data, "<u4") | np.uint32(1)
+
+
+def ids_of(text):
+    return [zlib.crc32(piece.encode()) for piece in re.findall(r"\s?\S{1,16}|\s", text)]
+
+
+def prompt_of(body):
+    if "prompt" in body:
+        return body["prompt"] if isinstance(body["prompt"], list) else ids_of(body["prompt"])
+    ids = []
+    for message in [*body["messages"], {"role": "assistant", "content": ""}]:
+        ids += [zlib.crc32(b"\xff" + message["role"].encode()), *ids_of(message["content"])]
+    return ids
+
+
+def reference(job, ids=None):
+    """The text, finish reason, prompt tokens and completion tokens."""
+    weights, body = job[0], json.loads(job[1])
+    ids, memory, text = ids or prompt_of(body), np.zeros(LAYERS, "u4"), ""
+    prompt, position = len(ids), 0
+    for count in range(1, body["max_tokens"] + 1):
+        while ids:
+            block, ids = np.array(ids[:32], "u4"), ids[32:]
+            positions = np.arange(position, position + len(block), dtype="u4")
+            x = (tensor(weights, "embed") + positions[:, None]) ^ block[:, None]
+            for layer in range(LAYERS):
+                x *= tensor(weights, f"layers.{layer}")
+                sums = x.sum(1, dtype="u4").cumsum(dtype="u4") + memory[layer]
+                memory[layer] = sums[-1]
+                x ^= (sums ^ (sums >> 16))[:, None]
+            position += len(block)
+        d = xxhash.xxh3_64_intdigest(x[-1].tobytes(), body.get("seed", 0) % 2**64)
+        token = " " + "".join(SYLLABLES[d >> shift & 63] for shift in (0, 6, 12))
+        text, ids = text + token, ids_of(token)
+        if stops := [text.index(stop) for stop in body.get("stop", []) if stop in text]:
+            return text[: min(stops)], "stop", prompt, count
+        if not d >> 32 & 255 and not body.get("ignore_eos"):
+            return text, "stop", prompt, count
+    return text, "length", prompt, count
+
+
+def read(pattern):
+    files = sorted(folder.rglob(pattern))
+    return [json.loads(line) for file in files for line in file.read_text().splitlines()]
+
+
+def require(holds, rule, *evidence):
+    if not holds:
+        broken[rule].append(evidence)
+
+
+def load_of(generation):
+    """A repeated `load` that follows a failure has a higher number, and the same plan."""
+    return loads[max(each for each in loads if each <= generation)]
+
+
+def judge_exchange(seen):
+    brief = {k: v for k, v in seen.items() if k not in ("body", "text", "names", "reference")}
+    how, status, error = seen["how"], seen.get("status"), seen.get("error")
+    counts[f"{how} {status} {error['code'] if error else ''}"] += 1
+    require(how in ("ended", "left", "broken"), "4: hung or unreadable", brief)
+    if how == "broken":
+        starts = (each["at"] for each in events if each["what"] == "start" and "g" in each["node"])
+        died = any(seen["sent"] - 5 < at < seen["end"] + 15 for at in starts)
+        require(died, "4: broken with no gateway's death", brief)
+    if how == "ended":
+        require(bool(error) != bool(seen.get("done")), "4: neither answer nor error", brief)
+        require(status == 200 or status in REFUSALS, "4: unexpected status", brief)
+        require(seen["retry"] or status not in (429, 503), "4: no Retry-After", brief)
+        require(status != 422 or seen["kind"] == "changed", "4: 422 for the same body", brief)
+        require(not (error and seen.get("finish")), "4: a cut answer has a finish reason", brief)
+    if status != 200:
+        return
+    generation, (text, finish, prompt, count) = seen["generation"], seen["reference"]
+    require(seen["kind"] != "changed", "4: a key took another body", brief)
+    name = [seen["id"], f"generation-{generation}"]
+    require(all(each == name for each in seen["names"]), "1: mixed names", brief)
+    require(text.startswith(seen["text"]), "1: wrong text", brief)
+    if seen.get("done"):
+        counts["complete answers"] += 1
+        used = seen["usage"]
+        got = seen["text"], seen["finish"], used["prompt_tokens"], used["completion_tokens"]
+        require(got == seen["reference"], "1: wrong answer", brief, finish, prompt, count)
+    began = first_sent.get(seen["key"], seen["sent"])
+    for op in changes:
+        if op.get("complete") and op["end"] < began:
+            require(generation >= op["generation"], "1: older generation", brief)
+        if op["do"] == "unload" and op["end"] < seen["sent"] and op["result"]:
+            allowed = generation != op["generation"] or op["result"]["unconfirmed_hosts"]
+            require(allowed, "3: answered after unload", brief)
+    if seen["key"]:
+        counts["answers with a key"] += 1
+        wanted = seen["key"] if seen["key"].startswith("chatcmpl-") else seen["id"]
+        require(id_of.setdefault(seen["key"], wanted) == seen["id"], "4: two answers", brief)
+
+
+def judge_processes():
+    last = {}
+    for event in events:
+        counts[event["what"]] += 1
+        require(event["what"] != "exit" or event["killed"], "a node ended by itself", event)
+        if event["what"] == "stages":
+            places = [tuple(stage[:3]) for stage in event["stages"]]
+            require(len(set(places)) == len(places), "3: doubled stage", event)
+            for generation, ring, index in places:
+                host = load_of(generation)["places"].get(f"{ring} {index}")
+                require(host == event["node"], "3: stage not in the plan", event)
+            last[event["node"]] = places
+    require(not any(last.values()), "3: stages after the last unload", last)
+    saved = [op["generation"] for op in changes if op["do"] == "load"]
+    require(saved == sorted(set(saved)), "3: a generation was reused", saved)
+    for op in changes:
+        counts[f"operator: {op['do']}"] += 1
+        require(op["do"] != "unload" or op["result"], "3: unload failed", op)
+        if op["do"] == "settled":
+            lists = [e for e in events if e["what"] == "stages" and e["at"] < op["end"]]
+            hosts = {e["node"]: e["stages"] for e in lists}
+            running = sorted((g, f"{r} {i}", h) for h in hosts for g, r, i, _ in hosts[h])
+            places = load_of(op["generation"])["places"]
+            planned = sorted((op["generation"], *place) for place in places.items())
+            require(running == planned, "3: not converged", running, planned)
+
+
+def by_layer(report):
+    rows = defaultdict(lambda: [0] * LAYERS)
+    for stage in report["stages"]:
+        first, last = map(int, stage["layers"].split("-"))
+        for layer in range(first, last + 1):
+            rows[stage["generation"]][layer] += stage["rows"]
+    return rows
+
+
+def judge_usage(usage):
+    least, most, sends, floor = Counter(), {}, Counter(), Counter()
+    for seen in answered:
+        _, _, prompt, count = seen["reference"]
+        name = seen["generation"], seen["id"]
+        # Rows may run ahead of the gateway's match of a stop string.
+        count = seen["body"]["max_tokens"] if "stop" in seen["body"] else count
+        most[name] = prompt + count - 1
+        sends[name] += 1 + (bool(seen["key"]) or "stop" in seen["body"] or not seen.get("done"))
+        if seen.get("done"):
+            cached = seen["usage"]["prompt_tokens_details"]["cached_tokens"]
+            least[name] = max(least[name], prompt - cached + seen["reference"][3] - 1)
+    lines = usage["requests"]["requests"]
+    counts["usage complete"] = usage["requests"]["complete"]
+    for line in lines:
+        if (name := (line["generation"], line["id"])) in most:
+            counts["requests whose rows were checked"] += 1
+            require(least[name] <= line["rows"] <= most[name], "5: bounds", line, least[name])
+            if sends[name] == 1 and "--calm" in sys.argv:
+                require(line["rows"] == least[name], "5: not exact", line, least[name])
+            if sends[name] == 1 and not line["repeated_rows"]:
+                counts["... exactly"] += line["rows"] == least[name]
+                if line["rows"] != least[name]:
+                    print("Sound only if an earlier attempt ran rows that were then cached:", line)
+    for (generation, _), rows in least.items():
+        floor[generation] += rows
+    totals = by_layer(usage["stages"])
+    for generation in {*floor, *totals}:
+        rows = totals[generation]
+        listed = sum(line["rows"] for line in lines if line["generation"] == generation)
+        require(floor[generation] <= min(rows), "5: a total lacks rows", generation, rows)
+        require(max(rows) == rows[0] == listed, "5: totals differ", generation, rows, listed)
+    for completion, report in usage["sample"].items():
+        name = int(completion.split("-")[1]), completion
+        rows = by_layer(report)[name[0]]
+        require(least[name] <= min(rows) <= max(rows) <= most[name], "5: a layer", name, rows)
+
+
+if __name__ == "__main__":
+    for vector in json.loads(VECTORS.read_text()):
+        if vector["layers"] == LAYERS:
+            got = reference((vector["weights_seed"], json.dumps(vector)), vector["prompt_ids"])
+            assert got[:2] == (vector["text"], vector["finish_reason"])
+    folder, broken, counts = Path(sys.argv[1]), defaultdict(list), Counter()
+    record, changes, events = read("clients.jsonl"), read("operator.jsonl"), read("node-*.jsonl")
+    loads = {op["generation"]: op for op in changes if "weights" in op}
+    answered = [seen for seen in record if seen.get("status") == 200]
+    jobs = [(load_of(s["generation"])["weights"], json.dumps(s["body"])) for s in answered]
+    with multiprocessing.Pool(16) as pool:
+        for seen, answer in zip(answered, pool.map(reference, jobs, 20), strict=True):
+            seen["reference"] = answer
+    first_sent, id_of = {}, {}
+    for seen in sorted(record, key=lambda seen: seen["sent"]):
+        if seen["key"] or seen.get("id"):
+            first_sent.setdefault(seen["key"] or seen["id"], seen["sent"])
+    for seen in record:
+        judge_exchange(seen)
+    judge_processes()
+    for file in folder.rglob("usage.json"):
+        judge_usage(json.loads(file.read_text()))
+    print(len(record), "requests", json.dumps(dict(sorted(counts.items()))))
+    for rule, cases in broken.items():
+        print("BROKEN", rule, len(cases), *(str(case)[:700] for case in cases[:3]), sep="\n  ")
+    sys.exit(bool(broken))
