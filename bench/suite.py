@@ -26,14 +26,16 @@ PARTS = {
     "loops": [
         ["ringserve saturate"],
         ["ringserve saturate --encrypt-rows"],
-        ["ringserve streams --tail 3 --check-idly", "ringserve single --load-s 0"],
+        ["ringserve streams --tail 3 --check-idly"],
+        ["ringserve single --load-s 0"],
     ],
     "peers": [
         ["baseline saturate"],
         ["gloo:32:24 saturate"],
         ["ray-graph:384:12 saturate"],
         ["@0-15 ray-graph:320:12 streams", "@16-31 gloo:288:14 streams"],
-        ["baseline streams --tail 3 --check-idly", "baseline single --load-s 0"],
+        ["baseline streams --tail 3 --check-idly"],
+        ["baseline single --load-s 0"],
         ["@0-15 ray-graph:32:12 single", "@16-31 gloo:32:12 single"],
     ],
     "failover": [["ringserve failover --rate 11000 --warm 70 --window 40 --tail 140"]],
