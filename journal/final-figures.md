@@ -3,6 +3,48 @@
 [performance.md](../docs/performance.md) has the results. This is how they were chosen, and what is
 doubtful about them.
 
+## 0.3.0
+
+Chat ran two clusters at a time, and in the baseline's slot three, where 0.2.0 had run five. The figures
+were taken twice, because a [fault in the schedule](schedule-reloads.md#links-about-as-quick-as-the-stages)
+was fixed after the first time. The manual has the second. These are all the runs of the first, on the
+code of `8d63d35`, alternating with `first-working` on the same kind of machine. No answer was wrong.
+
+| Run | `--rate` | Offered | Good | Worst 10 s | Failed | Seed |
+|---|---|---|---|---|---|---|
+| Steady | 4,850 | 4,505 | 99.3% | 94% | 0 | 272378476 |
+| | | 4,536 | 98.7% | 91% | 0 | 54447086 |
+| | | 4,782 | 97.2% | 86% | 0 | 968268043 |
+| Through a reload | 4,500 | 4,216 | 98.5% | 93% | 0 | 429979178 |
+| | | 4,349 | 97.4% | 82% | 0 | 70812505 |
+| | | 4,377 | 92.8% | 72% | 0 | 520254080 |
+| Steady, rows encrypted | 4,100 | 3,738 | 98.7% | 90% | 17 | 836565907 |
+| | | 3,886 | 96.8% | 78% | 9 | 553377354 |
+| | | 3,971 | 82.6% | 22% | 172 | 597092049 |
+| `first-working`, steady | 1,850 | 1,647 | 99.9% | | | 143506755 |
+| | | 1,737 | 99.8% | | | 737339681 |
+| | | 1,813 | 99.7% | | | 91072964 |
+| ... through a reload | 500 | 451 | 59.1% | | | 312027017 |
+| | | 477 | 67.5% | | | 902640214 |
+| | | 497 | 65.0% | | | 681116831 |
+
+| Three rounds, in order | `saturate` | CPU a row, µs | `streams` | `single`, median gap in ms |
+|---|---|---|---|---|
+| ringserve | 20,579, 14,545, 20,484 | 119, 128, 119 | 3,161, 3,251, 3,350 | 100.3, 100.8, 100.3 |
+| ... rows encrypted | 8,846, 7,481, 8,436 | 226, 257, 224 | | |
+| `first-working` | 13,166, 13,027, 10,991 | 176, 176, 206 | 2,024, 2,048, 2,014 | 107.0, 106.5, 107.0 |
+| Ray's graph | 17,231, 17,145, 13,670 | 214, 217, 217 | 2,705, 2,697, 2,738 | 103.0, 103.9, 103.3 |
+| gloo | 8,533, 12,006, 7,678 | 262, 222, 278 | 2,516, 2,478, 2,541 | 102.4, 103.2, 101.8 |
+
+The low `saturate` runs are the slots whose cores waited 48 to 93 s for their host. The others waited
+under 8 s.
+
+Two things changed for the second time, and **both were chosen after seeing the first**:
+
+- The reload's rate went from 4,500 to 4,350, which still offers more than the target.
+- `single` runs alone. It had run beside `streams`, where ringserve's answers had a mean gap of 102.0,
+  101.9 and 100.0 ms, so that two of three missed 101.
+
 ## 0.2.0, at `20e9482`
 
 Only eight chat runs on one machine are later, at `0078de5` and `a1da98e`.
