@@ -307,9 +307,79 @@ It also read the changes to judges and tests, and found each at least as strict 
 
 ## The sixth check
 
-Another model, which wrote none of the system, is checking the code of `8d63d35` with a new recorder and
-judge, in [`experiments/outside_check`](experiments/outside_check). So far, three runs on 8 virtual
-machines, with 20,113 requests, broke no promise.
+Another model, which wrote none of the system, wrote a new recorder and judge:
+[`experiments/outside_check`](experiments/outside_check). They import nothing from ringserve, and cover
+the five promises under random faults, with none of the earlier directed cases. `local.sh` makes a run on
+one machine, and `judge.py` judges it. On separate machines, `node.py` runs each node.
+
+Three tenants sent bursts of chat, with hang-ups, raced keys, and resends by key and by id. An operator
+loaded random plans by overlap and swap, held canaries, rolled back and unloaded. The code was that of
+`8d63d35`, and later of `3abd16c`, which changes only when a ring keeps its convoy. One run on 8
+machines and four on one had only the later code. Nodes that restarted in three more picked it up.
+
+| | 8 virtual machines | One machine | Reloads in overload |
+|---|---|---|---|
+| Runs (with no fault) | 5 (1) | 6 (1) | 8 (8) |
+| Requests | 39,968 | 55,421 | 190,273 |
+| Complete answers checked | 24,439 | 40,458 | 102,801 |
+| Requests whose rows were checked | 21,791 | 34,533 | |
+| Loads, unloads | 65, 12 | 89, 13 | 16, 0 |
+| Nodes killed, nodes paused | 19, 31 | 88, 105 | |
+| Stages killed or paused | 7 | 28 | |
+| Power losses, wiped disks | 23, 2 | | |
+| Network cuts, resets of links | 21, 16 | | |
+| Clocks stepped by 2 to 6 days | 9 | | |
+| Broken promises | 0 | 0 | 0 |
+
+Sealed rows met 1% and 8% loss, duplicates, reordering, caps of 50 Mbit/s, one-way cuts, and resets of
+one or all of a host's outgoing connections. The judge convicts seven kinds of doctored record. With the
+code from before `e7508d6`, a step of the loader's clock gave it 26 resends with another answer. With
+the fix it gave none.
+
+### Reloads in overload
+
+The suspicion was that a conversation kept on a draining ring, with only 1.3 times its gap in hand, would
+be cut at `drain_s`. `drain.sh` overloads a ring with Tessaly's timing for 120 s, and then reloads it
+under the same load. **None of 8,148 kept turns was cut.** While the old ring's gaps were long it kept few
+turns, or none. The cut answers all began before the drain, which is a stated limit.
+
+| Seed, mix, conversations/s | `drain_s` | `cache_rows` | Kept turns | The last ended at | Earlier answers cut |
+|---|---|---|---|---|---|
+| 6101, chat, 45 | 180 | default | 804 | 167 s | 0 |
+| 6102, talk, 25 | 180 | default | 2,110 | 164 s | 0 |
+| 6103, talk, 25 | 60 | default | 196 | 51 s | 486 |
+| 6104, talk, 60 | 180 | default | 2,121 | 165 s | 0 |
+| 6105, chat, 45 | 180 | 6,000,000 | 561 | 167 s | 1 |
+| 6106, brief, 110 | 180 | default | 1,135 | 172 s | 0 |
+| 6107, talk, 60 | 180 | 8,000,000 | 885 | 172 s | 0 |
+| 6108, brief, 110 | 90 | default | 336 | 86 s | 75 |
+
+### What it found
+
+None breaks a promise. All were open at `3abd16c`.
+
+| | Finding |
+|---|---|
+| 28 | **After a long overload, a prompt that has started can wait until `stall_s`, with no fault.** At the start of a drain, first tokens took 39 and 41 s with the default cache (6106, 6108) and 57 s with a larger one (6105). Two requests got `stalled` (6107). When the traffic stopped, some took up to 37 s. By the code, streams then fill every car, and `queue_s` no longer applies to a prompt that has started. |
+| 29 | In 6105 a stream was silent for 13.8 s. The manual allows about seven periods, which is 8.4 s at the longest stretch. |
+| 30 | After cuts of 8 s and 4 s on a lossy link, two rings stayed down for about 12 s and over 18 s more. A `load` gave up on them, although `history` called it complete. TCP's backoff is the likely cause. |
+
+### Its own expectations that failed
+
+- It took a request with no `repeated_rows` for one attempt, and wanted its exact rows. Two requests had
+  more. The ledger showed two attempts each, the second with a cache hit beyond the rows of the first,
+  and both were within the promised bounds. The judge now prints such cases, and requires exact rows
+  only where no fault ran.
+- It wanted every answer's rows after all machines lost power at once, 6 s into a pause of the loader.
+  37 answers of the last 9 s lacked rows, and the reports said that they were incomplete, as the manual
+  states. `--blackout` excuses the last 10 s before that moment, in an incomplete report alone.
+
+### What it left out
+
+PostgreSQL, real models, old or lost journals, replaced machines, rotation, upgrades, amendments, drains
+of hosts, full disks, frozen clocks, altered bytes on a sealed link, a 1,500-byte MTU and the stock
+client. Promise 2 was judged only by answers and the process list. A hang meant 120 s of silence in a
+stream, or 400 s for a whole answer. Nothing confirmed that a ring ran a convoy on separate machines.
 
 ## Not covered by the first four
 

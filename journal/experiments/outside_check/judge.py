@@ -1,7 +1,8 @@
 """Judges a folder of records against the promises. The stand-in is written from its definition.
 
-judge.py FOLDER [--calm]
+judge.py FOLDER [--calm | --blackout UNIX_TIME]
 With --calm no fault ran, so a request that was sent once must show its exact rows.
+At a blackout every host lost power. An incomplete report may then lack the last 10 s of answers.
 """
 
 import functools
@@ -161,6 +162,7 @@ def by_layer(report):
 
 def judge_usage(usage):
     least, most, sends, floor = Counter(), {}, Counter(), Counter()
+    blackout = float(sys.argv[-1]) if "--blackout" in sys.argv else 0
     for seen in answered:
         _, _, prompt, count = seen["reference"]
         name = seen["generation"], seen["id"]
@@ -168,7 +170,9 @@ def judge_usage(usage):
         count = seen["body"]["max_tokens"] if "stop" in seen["body"] else count
         most[name] = prompt + count - 1
         sends[name] += 1 + (bool(seen["key"]) or "stop" in seen["body"] or not seen.get("done"))
-        if seen.get("done"):
+        if blackout - 10 < seen["end"] < blackout and not usage["requests"]["complete"]:
+            sends[name] += 1
+        elif seen.get("done"):
             cached = seen["usage"]["prompt_tokens_details"]["cached_tokens"]
             least[name] = max(least[name], prompt - cached + seen["reference"][3] - 1)
     lines = usage["requests"]["requests"]
