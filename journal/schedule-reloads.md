@@ -123,9 +123,26 @@ A crowded host thus still costs more than all of this gained. Three times the ca
 77% of the possible rows/s, and its slowest refusal took 46 ms.
 
 A shortened reload at 6,660 tokens/s cut no answer at the end of the drain, though over 1% of its
-refusals took the whole `queue_s`. The gateway still judges a gap by the ring's trip. If streams
-outnumber the cars' room, as they may when a reload ends a long stretch, their real gap is longer, and
-the smaller allowance makes a cut answer likelier than before. I did not test that case.
+refusals took the whole `queue_s`.
+
+## A reload that ends a long stretch
+
+The gateway judges a gap by the ring's trip. When a reload ends a stretch, streams outnumber the cars'
+room and their real gap is longer, so we feared that the smaller allowance would cut answers.
+[The sixth check](independent-checks.md#reloads-in-overload) found none cut. It found instead that
+prompts which had started got no rows for up to a minute. The model showed two causes:
+
+- Streams took every row of every car, and `queue_s` protects only a prompt that has not started.
+- The ring took the streams' wait for room as time lost at the head, and shrank its cars to make up for
+  it, which left still less room.
+
+| Model, 2,500 streams at the reload | Rows a car | A replay's first token | Slowest first token | Longest gap |
+|---|---|---|---|---|
+| Before | 107 | None in 55 s | None in 70 s | 5.5 s |
+| An eighth of each car for such prompts, and no shrinking | 180 | 1.1 s | 17.6 s, for 8,000 tokens | 3.9 s |
+
+We hoped that the shrinking also explained the cliff on slow links. It does not: in 15 cases of 64 to
+120 µs a row, the share of good requests did not move.
 
 ## A spread ring on slow links
 

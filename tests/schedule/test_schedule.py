@@ -188,6 +188,26 @@ def test_an_overloaded_ring_stretches_only_as_far_as_its_cache_allows():
     assert all(request.refused == request.arrived for request in refused)
 
 
+def test_a_prompt_that_has_started_goes_on_while_streams_fill_every_car():
+    """A second generation ends a stretch, which leaves more streams than the cars have room for.
+    `queue_s` no longer protects such a prompt, or a replay."""
+    ring = ModelRing(Shape(limits=Limits(cache_rows=8_000_000), check_order=False))
+    requests = offer(ring, 70, 60, 400, 300)
+    long = offer(ring, 0.2, 60, 8000, 10)
+    ring.run(55)
+    ring.load(2)
+    ring.run(5)
+    offer(ring, 5, 30, 400, 100, generation=2)
+    ring.run(15)
+    work, pace = ring.head(1).epoch.work, ring.head(1).pace
+    assert work.decoding > pace.cars * pace.rows
+    assert pace.rows > 160, "smaller cars would only lengthen the streams' wait"
+    replay = ring.ask(1000, 10, generated=5)
+    ring.run(15)
+    assert replay.first - replay.arrived < 5
+    assert all(min(r.first, r.refused) - r.arrived < 20 for r in requests + long)
+
+
 @pytest.mark.parametrize("wire_us", [3000, 8000])
 def test_a_ring_recovers_from_a_slow_spell_on_its_links(wire_us):
     ring = ModelRing(Shape(wire_us=wire_us))

@@ -183,11 +183,13 @@ class Pace:
     def likely_transit_s(self, lane: Lane) -> float:
         return self.transit_s[lane] + (self._bulk_delay_s if lane == Lane.BULK else 0)
 
-    def observe_gap(self, seconds: float, rows: int) -> None:
+    def observe_gap(self, seconds: float, rows: int, streams: int) -> None:
         """Take the mean gap that streams really had, while the largest car was of `rows`."""
         if rows < self.rows * _NEARLY_FULL:
             return  # Small cars queue in their own way, and their streams are in no danger.
         error_s = seconds - self._queue_s - self.period_of(rows) + self.margin_s - self._slip_s
+        if streams > self.cars * self.rows:
+            error_s = -self.gap_s  # They wait for room, which smaller cars would only take away.
         slip_s = self._slip_s + _RISE * min(
             error_s if error_s > 0 else error_s / 2, self.gap_s / 10
         )

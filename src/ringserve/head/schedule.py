@@ -23,7 +23,9 @@ CONVOY_ABOVE, SPREAD_BELOW = 0.8, 0.55
 """The prompts' need, as a share of what a spread ring has room for."""
 CONVOY_GAIN = 1.1
 SMALLEST_SHARE = 4
-"""Cars always have room for prompts of this fraction of their full size."""
+"""Prompts may always take this fraction of a full car, if streams leave it free."""
+OWED_SHARE = 8
+"""Replays, and prompts that have started, get this fraction even if streams could fill the car."""
 TIMED_PERIODS = 6
 
 
@@ -106,7 +108,9 @@ class Schedule:
         if now > gaps.since + TIMED_PERIODS * period_s:
             for epoch in epochs:
                 if epoch.pace and gaps.tokens:
-                    epoch.pace.observe_gap(gaps.stream_s / gaps.tokens, gaps.largest_car)
+                    epoch.pace.observe_gap(
+                        gaps.stream_s / gaps.tokens, gaps.largest_car, self._streams
+                    )
             self._gaps = _Gaps(now)
 
     def _spread(self, epochs: Sequence[Epoch], pace: Pace, now: float) -> Turn | None:
@@ -120,11 +124,15 @@ class Schedule:
             if epoch.cars_in_flight >= own:
                 continue
             # Streams that all became ready at once would otherwise stay in one car for ever.
-            spans = work.take_decodes(min(rows, work.decoding // max(1, own - 1) + 1))
+            seats, owed = min(rows, work.decoding // max(1, own - 1) + 1), []
+            if min(seats, len(work.ready)) == rows:
+                kept = math.ceil(rows / OWED_SHARE)
+                owed = work.take_prompts(kept, Lane.EXPRESS, pace, now, owed=True)
+            spans = work.take_decodes(seats - rows_of(owed))
             tokens = len(spans)
             # Every car behind a large one is as slow as it is, so a prompt is spread out too.
             room = min(rows - len(spans), max(rows // SMALLEST_SHARE, work.waiting.rows // own))
-            if spans := spans + work.take_prompts(room, Lane.EXPRESS, pace, now):
+            if spans := spans + (owed or work.take_prompts(room, Lane.EXPRESS, pace, now)):
                 telling = rows_of(spans) == rows or pace.held_up
                 timed = telling and not any(each.bulk_rows for each in epochs)
                 self._time_gaps(epochs, tokens, rows_of(spans), pace.period_s, now)

@@ -47,9 +47,17 @@ class Work:
         return spans
 
     def take_prompts(
-        self, rows: int, lane: Lane, pace: Pace, now: float, whole: bool = False
+        self,
+        rows: int,
+        lane: Lane,
+        pace: Pace,
+        now: float,
+        *,
+        whole: bool = False,
+        owed: bool = False,
     ) -> list[Span]:
-        """Take up to `rows` rows of waiting prompts. With `whole`, only of those that then end."""
+        """Take up to `rows` rows of waiting prompts. With `whole`, only of those that then end.
+        With `owed`, only of those that can no longer be refused for their wait."""
         spans: list[Span] = []
         blocked = False
 
@@ -57,7 +65,7 @@ class Work:
             return (
                 (session.lane == lane or session.returned == session.sent)
                 and (not whole or session.unsent_prompt_rows <= rows)
-                and (session.started or not blocked)
+                and (session.started or (not blocked and (session.replay or not owed)))
             )
 
         while rows and (session := self.waiting.first(suits)):
