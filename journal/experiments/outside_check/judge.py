@@ -2,6 +2,7 @@
 
 judge.py FOLDER [--calm | --blackout UNIX_TIME]
 With --calm no fault ran, so a request that was sent once must show its exact rows.
+So must one with a single attempt, if FOLDER has the loader's ledger.sqlite.
 At a blackout every host lost power. An incomplete report may then lack the last 10 s of answers.
 """
 
@@ -9,12 +10,15 @@ import functools
 import hashlib
 import json
 import multiprocessing
+import os
 import re
+import sqlite3
 import sys
 import zlib
 from collections import Counter, defaultdict
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import xxhash
 
@@ -160,8 +164,30 @@ def by_layer(report):
     return rows
 
 
+def ledger_attempts():
+    """No command shows how many attempts a request had."""
+    attempts = {}
+    for file in folder.rglob("ledger.sqlite"):
+        for (details,) in sqlite3.connect(file).execute("SELECT details FROM usage_requests"):
+            _, _, _, tries, outcome, *_ = msgspec.msgpack.decode(details)
+            if outcome:
+                attempts[outcome[1], outcome[8]] = len(tries)
+    return attempts
+
+
+def judge_gaps(report):
+    """Only a host that lost power or was replaced starts again with no record of an exit."""
+    seen = Counter((event["node"], event["what"]) for event in events)
+    for gap in report["gaps"]:
+        host = re.match(r"host (\S+) ", gap)
+        lost = host and seen[host[1], "start"] > seen[host[1], "exit"] + 1
+        require(lost, "5: a gap with no loss", gap)
+    require(report["complete"] != bool(report["gaps"]), "5: gaps and complete disagree")
+
+
 def judge_usage(usage):
     least, most, sends, floor = Counter(), {}, Counter(), Counter()
+    owed, stopped, attempts = Counter(), set(), ledger_attempts()
     blackout = float(sys.argv[-1]) if "--blackout" in sys.argv else 0
     for seen in answered:
         _, _, prompt, count = seen["reference"]
@@ -170,12 +196,16 @@ def judge_usage(usage):
         count = seen["body"]["max_tokens"] if "stop" in seen["body"] else count
         most[name] = prompt + count - 1
         sends[name] += 1 + (bool(seen["key"]) or "stop" in seen["body"] or not seen.get("done"))
-        if blackout - 10 < seen["end"] < blackout and not usage["requests"]["complete"]:
-            sends[name] += 1
-        elif seen.get("done"):
+        if "stop" in seen["body"]:
+            stopped.add(name)
+        if seen.get("done"):
             cached = seen["usage"]["prompt_tokens_details"]["cached_tokens"]
-            least[name] = max(least[name], prompt - cached + seen["reference"][3] - 1)
+            rows = prompt - cached + seen["reference"][3] - 1
+            owed[name] = max(owed[name], rows)
+            if not blackout - 10 < seen["end"] < blackout or usage["requests"]["complete"]:
+                least[name] = max(least[name], rows)
     lines = usage["requests"]["requests"]
+    judge_gaps(usage["requests"])
     counts["usage complete"] = usage["requests"]["complete"]
     for line in lines:
         if (name := (line["generation"], line["id"])) in most:
@@ -183,10 +213,13 @@ def judge_usage(usage):
             require(least[name] <= line["rows"] <= most[name], "5: bounds", line, least[name])
             if sends[name] == 1 and "--calm" in sys.argv:
                 require(line["rows"] == least[name], "5: not exact", line, least[name])
-            if sends[name] == 1 and not line["repeated_rows"]:
-                counts["... exactly"] += line["rows"] == least[name]
-                if line["rows"] != least[name]:
-                    print("Sound only if an earlier attempt ran rows that were then cached:", line)
+            counts["requests that a blackout left short"] += line["rows"] < owed[name]
+            if attempts.get(name) == 1 and least[name] and name not in stopped:
+                counts["... exactly"] += 1
+                exact = (line["rows"], line["repeated_rows"]) == (least[name], 0)
+                require(exact, "5: one attempt, not exact", line, least[name])
+            elif sends[name] == 1 and line["rows"] > owed[name] and name not in attempts:
+                print("Sound only if an earlier attempt ran rows that were then cached:", line)
     for (generation, _), rows in least.items():
         floor[generation] += rows
     totals = by_layer(usage["stages"])
@@ -199,6 +232,9 @@ def judge_usage(usage):
         name = int(completion.split("-")[1]), completion
         rows = by_layer(report)[name[0]]
         require(least[name] <= min(rows) <= max(rows) <= most[name], "5: a layer", name, rows)
+        if min(rows) < owed[name]:
+            counts["short reports of one request"] += 1
+            require(not report["complete"], "5: a short report is called complete", name, rows)
 
 
 if __name__ == "__main__":
@@ -211,7 +247,7 @@ if __name__ == "__main__":
     loads = {op["generation"]: op for op in changes if "weights" in op}
     answered = [seen for seen in record if seen.get("status") == 200]
     jobs = [(load_of(s["generation"])["weights"], json.dumps(s["body"])) for s in answered]
-    with multiprocessing.Pool(16) as pool:
+    with multiprocessing.Pool(len(os.sched_getaffinity(0))) as pool:
         for seen, answer in zip(answered, pool.map(reference, jobs, 20), strict=True):
             seen["reference"] = answer
     first_sent, id_of = {}, {}

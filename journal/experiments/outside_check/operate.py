@@ -71,6 +71,10 @@ def change(kind, completed):
         completed.append((done["generation"], known))
 
 
+def rows_of(used):
+    return used["total_tokens"] - used["prompt_tokens_details"]["cached_tokens"] - 1
+
+
 def usage():
     """Call once the faults and the traffic have ended."""
     change("overlap", completed := [])
@@ -78,10 +82,13 @@ def usage():
     note(do="settled", generation=completed[-1][0], status=run("status"))
     lines = run("usage", "--by", "request")
     with open(folder / "clients.jsonl") as file:
-        ids = sorted({each["id"] for each in map(json.loads, file) if each.get("done")})
-    named = {line["id"] for line in lines["requests"]}
+        used = {each["id"]: each["usage"] for each in map(json.loads, file) if each.get("done")}
+    ids, named = sorted(used), {line["id"]: line["rows"] for line in lines["requests"]}
     hashed = [each for each in ids if each not in named]
-    sample = rng.sample(ids, 20) + rng.sample(hashed, min(20, len(hashed)))
+    short = [each for each in ids if each in named and named[each] < rows_of(used[each])]
+    sample = [
+        each for part in (ids, hashed, short) for each in rng.sample(part, min(20, len(part)))
+    ]
     report = {"requests": lines, "stages": run("usage")}
     report["sample"] = {each: run("usage", "--request", each) for each in sample}
     (folder / "usage.json").write_text(json.dumps(report))
