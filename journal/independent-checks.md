@@ -4,7 +4,9 @@ The project's tests and its history checker share their authors' assumptions. So
 none of the system checked it from the documents alone. A second one, which also wrote none of it,
 [checked again](#the-second-check) once the code was finished, and [a third](#the-third-check) after the
 last fixes. [A fourth](#the-fourth-check) checked release 0.2.0. [A fifth](#the-fifth-check) and
-[a sixth](#the-sixth-check) also used separate machines. These are model-run checks, not human audits.
+[a sixth](#the-sixth-check) also used separate machines, and the sixth was
+[repeated](#the-sixth-check-repeated) on the final code of 0.3.0. These are model-run checks, not human
+audits.
 
 ## Method
 
@@ -380,6 +382,20 @@ PostgreSQL, real models, old or lost journals, replaced machines, rotation, upgr
 of hosts, full disks, frozen clocks, altered bytes on a sealed link, a 1,500-byte MTU and the stock
 client. Promise 2 was judged only by answers and the process list. A hang meant 120 s of silence in a
 stream, or 400 s for a whole answer. Nothing confirmed that a ring ran a convoy on separate machines.
+
+## The sixth check, repeated
+
+Yet another model, which wrote neither the system nor the judge, repeated the check on `9739bc2`, the
+fix of finding 28. Its first two runs on 8 machines broke no promise.
+
+### The two loosened rules
+
+- **Exact rows: too loose.** Under faults, a count that was too high by up to the cached tokens could no
+  longer fail. The judge now reads the number of attempts from the ledger, and requires exact rows after
+  one attempt, with a key or without.
+- **The blackout: sound.** Promise 5 allows a report to lack rows if it says so. But the judge asked only
+  the whole report, and never objected to a needless gap. Now a short report of one request must say so
+  too, and every gap must name a host that lost power or was replaced.
 
 ## Not covered by the first four
 

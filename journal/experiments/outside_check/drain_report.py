@@ -1,4 +1,4 @@
-"""Lists the answers that a run of drain.sh cut. Usage: drain_report.py FOLDER"""
+"""The longest waits in a run of drain.sh, and the answers cut. Usage: drain_report.py FOLDER"""
 
 import json
 import sys
@@ -8,6 +8,9 @@ from pathlib import Path
 record = [json.loads(line) for line in (Path(sys.argv[1]) / "clients.jsonl").open()]
 switch = min(seen["sent"] for seen in record if seen.get("generation") == 2)
 print(Counter((seen.get("status"), seen.get("error", {}).get("code")) for seen in record))
+served = [seen for seen in record if seen.get("status") == 200]
+print(f"slowest first token: {max(seen['first'] - seen['sent'] for seen in served):.1f} s")
+print(f"longest silence in a stream: {max(seen['silence'] for seen in served):.1f} s")
 old = [seen for seen in record if seen.get("generation") == 1 and seen["end"] > switch]
 for name, late in (("begun before the drain", False), ("kept on the draining ring", True)):
     part = [seen for seen in old if (seen["sent"] > switch) == late]
