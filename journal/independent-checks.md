@@ -386,7 +386,42 @@ stream, or 400 s for a whole answer. Nothing confirmed that a ring ran a convoy 
 ## The sixth check, repeated
 
 Yet another model, which wrote neither the system nor the judge, repeated the check on `9739bc2`, the
-fix of finding 28. Its first two runs on 8 machines broke no promise.
+fix of finding 28. The seeds were 7101 to 7104 on separate machines, and from 7001 on one. Every machine
+showed the same hash of the source. **One run failed the judge: see finding 31.** No answer was wrong.
+
+| | 8 virtual machines, MTU 1,500 | One machine |
+|---|---|---|
+| Runs | 4 | 1 |
+| Requests | 26,350 | 9,241 |
+| Complete answers checked | 10,227 | 6,683 |
+| Requests whose rows were checked | 8,903 | 5,737 |
+| Of these, exactly | 5,398 | 4,028 |
+| Loads, unloads | 35, 8 | 16, 2 |
+| Nodes killed, nodes paused | 27, 31 | 15, 18 |
+| Stages killed or paused | 8 | 5 |
+| Machines that lost power | 14 | |
+| Machines replaced | 1 | |
+| Network cuts | 11 | |
+
+Twice, all four hosts lost power at once. One run had 0.5% loss, duplicates and reordering. Between a
+sixth and a half of the requests on separate machines were refused as overload.
+
+| Reload in overload | Slowest first token | `stalled` | Longest silence | Kept turns cut |
+|---|---|---|---|---|
+| 6106, before the fix | 39.1 s | 0 | 2.6 s | 0 of 1,135 |
+| 6106, after | 21.9 s | 0 | 1.8 s | 0 of 1,401 |
+| 6107, before | 37.2 s | 2 | 2.9 s | 0 of 885 |
+| 6107, after | 23.4 s | 0 | 2.6 s | 0 of 1,838 |
+
+Each is one run, and the later ones had six cores. The two new tests of the schedule fail on the code
+from before their fixes, and no old test was changed.
+
+| | State |
+|---|---|
+| 28 | Fixed. First tokens still take over 20 s at worst in such a reload. |
+| 29 | Stated in [scheduling](../docs/scheduling.md). Its run, 6105, was not repeated. |
+| 30 | Open, and not tried again. |
+| 31 | Open. **If one host has both the first and the last stage of a ring, and loses power or its disk, the unreported rows of its last stages are lost**, although the ring's other hosts survive. In 7103, nine answers of the last 4 s showed no rows at layers 9 to 11. The report says that it is incomplete, as promise 5 requires. But the manual names only the loss of every host of a ring, and the other host's records prove all but the last of those rows. `lost_ends.sh DIR PORT h1 h2 h1` shows 22, 22 and 0 rows. With `h2 h2 h1` or `h1 h2 h2`, it shows 22 at each stage. |
 
 ### The two loosened rules
 
@@ -396,6 +431,18 @@ fix of finding 28. Its first two runs on 8 machines broke no promise.
 - **The blackout: sound.** Promise 5 allows a report to lack rows if it says so. But the judge asked only
   the whole report, and never objected to a needless gap. Now a short report of one request must say so
   too, and every gap must name a host that lost power or was replaced.
+
+Both new rules failed once, and were corrected. A blackout erased one attempt of 12 requests, so the
+ledger took the other for the only one. Requests that ran in the 10 s before a blackout are now held
+to the bounds alone. And a host that lost power while its agent was dead was not recognised as lost.
+The rule that found 31 is unchanged, so 7103 still fails.
+
+### What it left out
+
+All that the sixth check did, but for the MTU and the replaced machine, and also stepped clocks and
+resets of links. The judge sees promise 2 only in answers and the process list, and tests promise 4's
+stated times only against 120 s or 400 s of silence. It reads the rows of every layer for at most 60
+requests a run, and otherwise only each generation's totals.
 
 ## Not covered by the first four
 

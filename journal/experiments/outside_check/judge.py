@@ -175,19 +175,19 @@ def ledger_attempts():
     return attempts
 
 
-def judge_gaps(report):
+def judge_gaps(report, blackout):
     """Only a host that lost power or was replaced starts again with no record of an exit."""
     seen = Counter((event["node"], event["what"]) for event in events)
     for gap in report["gaps"]:
         host = re.match(r"host (\S+) ", gap)
-        lost = host and seen[host[1], "start"] > seen[host[1], "exit"] + 1
+        lost = host and (blackout or seen[host[1], "start"] > seen[host[1], "exit"] + 1)
         require(lost, "5: a gap with no loss", gap)
     require(report["complete"] != bool(report["gaps"]), "5: gaps and complete disagree")
 
 
 def judge_usage(usage):
     least, most, sends, floor = Counter(), {}, Counter(), Counter()
-    owed, stopped, attempts = Counter(), set(), ledger_attempts()
+    owed, inexact, attempts = Counter(), set(), ledger_attempts()
     blackout = float(sys.argv[-1]) if "--blackout" in sys.argv else 0
     for seen in answered:
         _, _, prompt, count = seen["reference"]
@@ -196,8 +196,9 @@ def judge_usage(usage):
         count = seen["body"]["max_tokens"] if "stop" in seen["body"] else count
         most[name] = prompt + count - 1
         sends[name] += 1 + (bool(seen["key"]) or "stop" in seen["body"] or not seen.get("done"))
-        if "stop" in seen["body"]:
-            stopped.add(name)
+        # A blackout can erase a whole attempt, so that the ledger takes the next for the only one.
+        if "stop" in seen["body"] or seen["sent"] < blackout < seen["end"] + 10:
+            inexact.add(name)
         if seen.get("done"):
             cached = seen["usage"]["prompt_tokens_details"]["cached_tokens"]
             rows = prompt - cached + seen["reference"][3] - 1
@@ -205,7 +206,7 @@ def judge_usage(usage):
             if not blackout - 10 < seen["end"] < blackout or usage["requests"]["complete"]:
                 least[name] = max(least[name], rows)
     lines = usage["requests"]["requests"]
-    judge_gaps(usage["requests"])
+    judge_gaps(usage["requests"], blackout)
     counts["usage complete"] = usage["requests"]["complete"]
     for line in lines:
         if (name := (line["generation"], line["id"])) in most:
@@ -214,7 +215,7 @@ def judge_usage(usage):
             if sends[name] == 1 and "--calm" in sys.argv:
                 require(line["rows"] == least[name], "5: not exact", line, least[name])
             counts["requests that a blackout left short"] += line["rows"] < owed[name]
-            if attempts.get(name) == 1 and least[name] and name not in stopped:
+            if attempts.get(name) == 1 and least[name] and name not in inexact:
                 counts["... exactly"] += 1
                 exact = (line["rows"], line["repeated_rows"]) == (least[name], 0)
                 require(exact, "5: one attempt, not exact", line, least[name])
