@@ -386,19 +386,19 @@ stream, or 400 s for a whole answer. Nothing confirmed that a ring ran a convoy 
 ## The sixth check, repeated
 
 Yet another model, which wrote neither the system nor the judge, repeated the check on `9739bc2`, the
-fix of finding 28. The seeds were 7101 to 7104 on separate machines, and from 7001 on one. Every machine
+fix of finding 28. The seeds were 7101 to 7104 on separate machines, and 7001 and 7002 on one. Every machine
 showed the same hash of the source. **One run failed the judge: see finding 31.** No answer was wrong.
 
 | | 8 virtual machines, MTU 1,500 | One machine |
 |---|---|---|
-| Runs | 4 | 1 |
-| Requests | 26,350 | 9,241 |
-| Complete answers checked | 10,227 | 6,683 |
-| Requests whose rows were checked | 8,903 | 5,737 |
-| Of these, exactly | 5,398 | 4,028 |
-| Loads, unloads | 35, 8 | 16, 2 |
-| Nodes killed, nodes paused | 27, 31 | 15, 18 |
-| Stages killed or paused | 8 | 5 |
+| Runs | 4 | 2 |
+| Requests | 26,350 | 22,684 |
+| Complete answers checked | 10,227 | 16,519 |
+| Requests whose rows were checked | 8,903 | 14,127 |
+| Of these, exactly | 5,398 | 9,568 |
+| Loads, unloads | 35, 8 | 29, 4 |
+| Nodes killed, nodes paused | 27, 31 | 30, 31 |
+| Stages killed or paused | 8 | 13 |
 | Machines that lost power | 14 | |
 | Machines replaced | 1 | |
 | Network cuts | 11 | |
@@ -413,8 +413,9 @@ sixth and a half of the requests on separate machines were refused as overload.
 | 6107, before | 37.2 s | 2 | 2.9 s | 0 of 885 |
 | 6107, after | 23.4 s | 0 | 2.6 s | 0 of 1,838 |
 
-Each is one run, and the later ones had six cores. The two new tests of the schedule fail on the code
-from before their fixes, and no old test was changed.
+Each is one run. The later ones had six cores, and an eighth of their answers were judged: none was wrong.
+The two new tests of the schedule fail on the code from before their fixes, and no old test
+was changed.
 
 | | State |
 |---|---|
