@@ -422,7 +422,7 @@ was changed.
 | 28 | Fixed. First tokens still take over 20 s at worst in such a reload. |
 | 29 | Stated in [scheduling](../docs/scheduling.md). Its run, 6105, was not repeated. |
 | 30 | Open, and not tried again. |
-| 31 | Open. **If one host has both the first and the last stage of a ring, and loses power or its disk, the unreported rows of its last stages are lost**, although the ring's other hosts survive. In 7103, nine answers of the last 4 s showed no rows at layers 9 to 11. The report says that it is incomplete, as promise 5 requires. But the manual names only the loss of every host of a ring, and the other host's records prove all but the last of those rows. `lost_ends.sh DIR PORT h1 h2 h1` shows 22, 22 and 0 rows. With `h2 h2 h1` or `h1 h2 h2`, it shows 22 at each stage. |
+| 31 | Open, and now [stated](../docs/guarantees.md#5-usage-counts-each-row-once). **If one host has both the first and the last stage of a ring, and loses power or its disk, the unreported rows of its last stages are lost**, although the ring's other hosts survive. In 7103, nine answers of the last 4 s showed no rows at layers 9 to 11. The report says that it is incomplete, as promise 5 requires. But the manual names only the loss of every host of a ring, and the other host's records prove all but the last of those rows. `lost_ends.sh DIR PORT h1 h2 h1` shows 22, 22 and 0 rows. With `h2 h2 h1` or `h1 h2 h2`, it shows 22 at each stage. |
 
 ### The two loosened rules
 

@@ -140,7 +140,7 @@ by side and tracing on. One run each, fresh seeds, every answer checked, no chat
 
 On a busy machine, a host killed among 4 rings at 8,400 offered lost no stream, and the p99 longest gap
 of the interrupted ones was 6.4 s. The other mixes were compared on real processes only
-[later](../docs/performance.md#other-mixes).
+[later](#other-mixes-against-equal-batches).
 
 **The targets of 4,500 steady and 4,000 through a reload are missed there.** Of the 100 ms that a trip
 has for rows, the model loses about 10 and the real ring 32:
@@ -207,3 +207,34 @@ By Little's law the cache allows only so many rows a trip, and the recent reques
 
 85% of the ceiling would take about 2,500 streams, which this mix's cache cannot hold. Setting less
 room aside for answers lets more in, but then running answers lose their cache.
+
+## Other mixes, against equal batches
+
+The default schedule against equal batches, which is the same code with the convoy forbidden
+(`experiments/schedule_trace/mixes.py`, commit `c93fab8`). Each is **one shortened run**, with
+50 s of warm-up and a window of 60 s, and both schedules had the same seed. Seven clusters ran at once.
+Those marked * took 28 of the 32 cores together, so they understate both schedules.
+
+| Case | Offered, default / equal | Good | Equal: good | Failed, default / equal |
+|---|---|---|---|---|
+| Chat | 4,023 / 3,880 | 99.8% | 17.5% | 0 / 121 |
+| Chat* | 3,164 / 3,141 | 99.8% | 74.2% | 28 / 30 |
+| Chat* | 2,020 / 2,046 | 100% | 100% | 0 / 0 |
+| Light load* | 410 / 419 | 100% | 100% | 0 / 0 |
+| Short prompts | 7,198 / 7,259 | 98.1% | 99.0% | 96 / 0 |
+| 32,000-token prompts beside chat | 3,224 / 3,246 | 99.4% | 72.6% | 0 / 274 |
+| Bursts | 3,126 / 3,119 | 99.9% | 100% | 0 / 0 |
+| Stages of 4 to 12 layers | 2,872 / 2,755 | 99.7% | 14.1% | 0 / 30 |
+| A stage 5x slow | 396 / 397 | 92.4% | 93.3% | 0 / 0 |
+| 2 stages | 461 / 461 | 98.6% | 99.3% | 0 / 0 |
+| 48 stages* | 3,308 / 3,345 | **0%** | 0% | 0 / 0 |
+| `batch_ms` 1.5, `row_us` 8* | 1,349 / 1,574 | **28.9%** | 0.4% | 69 / 503 |
+| `batch_ms` 0.5, `row_us` 4* | 5,704 / 5,758 | 98.4% | 90.1% | 648 / 1,400 |
+| 1 ms more on each link, from a delay line in the sender* | 3,502 / 3,412 | 95.5% | 16.0% | 22 / 64 |
+
+The default is far better in most cases, and at most a point worse in the others, though with short
+prompts it failed requests outside the window. The median gap at light load was 133 ms against 127.
+With 48 stages it was 281 ms against 258: such a ring takes about 14 cores, and had not been measured
+on a quiet machine.
+
+The manual has [the default schedule on these mixes today](../docs/performance.md#other-mixes).

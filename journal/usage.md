@@ -181,6 +181,20 @@ renamed back once reported. Blanking is synced, or a power loss could show old r
 generation's label. Every record now starts as a 256 KiB spare, since one of 8 KiB held 112 sessions
 and could not grow on a full disk.
 
+## A ring that ends on its head's host
+
+The head keeps a second record of what came back, so that the last stage has a witness. We had not
+considered a plan that puts both on one host. [Finding 31](independent-checks.md#the-sixth-check-repeated)
+showed that host's loss taking its last stages' unreported rows. The report says that it is incomplete, and
+the manual now states the limit. **It is not fixed.** These options were weighed, and none was built:
+
+| Option | Against it |
+|---|---|
+| Infer the rows from the gateway's count of tokens | Outcomes are best effort, and name no attempt, so the credit to a ring would be a guess. |
+| Infer from a stream's next row that its last one went all the way round | A record does not know where the prompt ends, so its format would change. Each answer's last row stays unknown. |
+| Let laps carry the returned ranges to the next host | The last quarter of a second stays unknown. |
+| **Send the results to the head by way of another host, which records them first** | Exact, and the one to build. It adds a hop to such rings, that host must keep the tables, and every agent of the ring must first be known to support it. |
+
 ## Bugs
 
 After an upgrade on separate machines, three hosts were said to have lost power. Nothing in that code
