@@ -169,6 +169,11 @@ That soak passed, with 16 reloads, 53,808 answers and 351 descriptors throughout
 before it. The agents still rise by 0.4 MiB in the last quarter, and where that was measured it was in the
 two heads. The heavy soak was not repeated under the strict judge.
 
+The soak passed again on `9739bc2`, the code of 0.3.0, with 16 reloads and 70,410 answers. In its last two
+quarters the agents took 78.3 and 79.1 MiB, the gateway 18.9 and 19.1, the loader 28.3 and 28.7, and the
+disk 22.4 and 22.5. On that commit `.ci/run` passed 1,380 tests in a fresh clone, and the simulator 5,000
+fresh seeds.
+
 An experiment with 90 reloads in 15 minutes was too short for the disk, and also convicted the loader (26.7,
 27.4, 28.5), which keeps its last 50 plans, and a row for every load for ever. The agents' live blocks
 rose by 25 to 50 a reload. With `tracemalloc` over 60 reloads, all that grew was 20 KB of objects of about

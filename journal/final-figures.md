@@ -45,6 +45,22 @@ Two things changed for the second time, and **both were chosen after seeing the 
 - `single` runs alone. It had run beside `streams`, where ringserve's answers had a mean gap of 102.0,
   101.9 and 100.0 ms, so that two of three missed 101.
 
+The second time was at `ba16b63`. Then the sixth check led to one more fix, `9739bc2`, and there was no
+time to take chat on that machine a third time. So chat on the final code ran on the development machine
+(the manual's A), and the manual shows both. **A is the kinder machine**, for `first-working` too, so the
+difference between A and B says nothing about the two commits. One of A's three reloads offered less than
+4,000, so a fourth round followed, and then one run of each kind at a higher load. Those were not
+alternated with `first-working`. The closed loops and peers were taken again on B. At `ba16b63`, with the
+third round starved by its host (1,222 s of waiting in the peers' slot), they had been:
+
+| | `saturate` | CPU a row, µs | `streams` | `single`, alone |
+|---|---|---|---|---|
+| ringserve | 16,456 / 16,483 / 5,098 | 125 / 108 / 149 | 3,275 / 3,231 / 3,131 | 99.8 / 100.4 / 99.9 |
+| ... rows encrypted | 8,591 / 8,512 / 6,902 | 226 / 218 / 258 | | |
+| `first-working` | 10,343 / 12,561 / 2,880 | 199 / 180 / 234 | 2,043 / 2,018 / 1,882 | 108.5 / 107.0 / 113.0 |
+| Ray's graph | 15,779 / 16,724 / 4,313 | 218 / 218 / 444 | 2,707 / 2,740 / 1,635 | 104.5 / 103.0 / 111.7 |
+| gloo | 10,124 / 11,800 / 1,582 | 250 / 231 / 391 | 2,507 / 2,524 / 1,886 | 104.5 / 102.8 / 109.7 |
+
 ## 0.2.0, at `20e9482`
 
 Only eight chat runs on one machine are later, at `0078de5` and `a1da98e`.
