@@ -41,7 +41,7 @@ under 8 s.
 
 Two things changed for the second time, and **both were chosen after seeing the first**:
 
-- The reload's rate went from 4,500 to 4,350, which still offers more than the target.
+- The reload's rate went from 4,500 to 4,350, which offered 3,926 to 4,294.
 - `single` runs alone. It had run beside `streams`, where ringserve's answers had a mean gap of 102.0,
   101.9 and 100.0 ms, so that two of three missed 101.
 

@@ -175,7 +175,8 @@ case (16% at 3,340), and moved the collapse to links of 27 µs, where nobody loo
 
 It showed when convoys were allowed on any link: they then beat a spread ring on the same uneven links.
 The collapse followed the limit, wherever that was put. A link's measured cost wanders, so near the limit
-the ring kept changing its pattern, and that is far worse than either pattern.
+the ring kept changing its pattern, and that is far worse than either pattern. On links of 27 µs it
+changed 30 times in 45 s with one limit, and once with two.
 
 Good requests in the model, on two seeds, with hops of 1.4 ms. "Uneven" frames have a sigma of 0.25, and
 one in a hundred stalls for up to 50 ms. A heading gives the link's cost, as a share of a stage's, under
@@ -205,7 +206,7 @@ of that speed.
 - **48 stages.** Turns of 3 ms vary by a good part of their length, so every car queued, and even the
   quickest trips hid that. In the model, at 3,900 tokens/s and on one seed, the 60 cars gave 1% good, 48
   gave 79%, 40 gave 99.8%, 33 gave 90% and 26 gave 52%. Such a ring now gets 0.85 cars a stage: 99.2% on
-  three other seeds. This has not been run on real processes.
+  three other seeds. One shortened run on real processes was 100% good at 3,883.
 - **A stage 5x slow** keeps 88% of its possible rows in the model when the load really exceeds that. The
   benchmark's load barely does, since slow answers put off later turns. The ring catches up, stops
   stretching and scores 83%.

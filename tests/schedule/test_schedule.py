@@ -261,7 +261,7 @@ def test_links_of_uneven_speed_do_not_fill_the_ring_with_tiny_cars():
 
 @pytest.mark.parametrize("wire_us", range(24, 44, 3))
 def test_links_about_as_quick_as_the_stages_do_not_make_the_ring_waver(wire_us):
-    """Their measured cost wanders, and is higher for a convoy's smaller frames."""
+    """Their measured cost wanders, so it would keep crossing any single limit."""
     ring = ModelRing(Shape(**SLOW_LINKS | {"wire_us": wire_us, "wire_spread": 0.25}))
     requests = offer(ring, 20, 45, 300, 80)
     ring.run(70)
