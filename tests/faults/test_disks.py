@@ -153,6 +153,20 @@ def test_rows_that_a_lost_disk_had_passed_on_are_still_counted(cluster, start, h
     assert not run.assert_exact_usage().complete, "it cannot know that it has every repeat"
 
 
+@pytest.mark.parametrize("hosts", ["h1 h2 h1", "h1 h2 h3 h1"])
+def test_a_ring_that_ends_on_its_heads_host_loses_no_row_with_that_disk(cluster, start, hosts):
+    run = start(cluster.plan(ring("east", hosts, 12), stand_in=BRISK))
+    cluster.kill("loader")
+    run.load_up(40, COUNTABLE)
+    run.answers(60)
+    cluster.wipe("h1")
+    cluster.restart("loader")
+    cluster.restart("h1")
+    run.answers()
+    run.judge()
+    assert not run.assert_exact_usage().complete
+
+
 def test_usage_outlives_a_loader_outage_and_the_deaths_within_it(cluster, start):
     run = start(cluster.plan(EAST, WEST, stand_in=BRISK))
     run.load_up(40, COUNTABLE)

@@ -61,7 +61,7 @@ class Agent:
         self.say(Ready())
         for route in self.member.routes:
             self.call("route_changed", route, True)
-        self.core.peer_changed("h1", True)
+        self.call("peer_changed", "h1", True)
         self.out.clear()
 
     def call(self, event, *arguments):

@@ -17,7 +17,7 @@ LOSSES = {
     "stage": lambda agent: agent.call("stage_exited", RING, 1),
     "link": lambda agent: agent.call("route_changed", ROUTE, False),
     "replaced-link": lambda agent: agent.call("route_changed", ROUTE, True),
-    "link-to-head": lambda agent: agent.core.peer_changed("h1", False),
+    "link-to-head": lambda agent: agent.call("peer_changed", "h1", False),
     "skipped-batch": lambda agent: agent.arrive(2),
     "repeated-batch": lambda agent: agent.arrive(0),
 }

@@ -100,7 +100,7 @@ class ModelRing:
         for host, core in self.cores.items():
             self._tick(host)
             for peer in self.cores:
-                core.peer_changed(peer, True)
+                core.peer_changed(peer, True, 0)
         self.cores["h0"].gateway_joined(0, self._skew["h0"])
         while not self.head(1).pace:
             self.run(TICK_S)

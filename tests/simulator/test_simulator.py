@@ -43,6 +43,7 @@ MUST_BE_REACHED = [
     "agent fenced by a peer",
     "output held for want of a lease",
     "turn announced",
+    "results by way of a notary",
     "batch not started at a shut gate",
     "rows that never came",
     "loader deposed",

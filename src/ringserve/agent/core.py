@@ -202,20 +202,21 @@ class AgentCore:
                 assert_never(message)
         self._flush(member, now)
 
-    def peer_changed(self, host: str, up: bool) -> None:
+    def peer_changed(self, host: str, up: bool, now: float) -> None:
         """The link that this agent dials to `host` has come up or gone down."""
         (self._peers_up.add if up else self._peers_up.discard)(host)
         for member in self.members.values():
             if member.returns_to == host:
                 member.can_return = up
                 if not up:
-                    member.lose("the link to the head broke")
+                    member.lose("the link for results broke")
+                    self._flush(member, now)
 
     def peer_left(self, host: str, now: float) -> None:
         """The last link that `host` dialled to this agent has closed."""
         for member in self.members.values():
-            if member.head and member.ring.stages[-1].host == host:
-                member.lose("the link from the last stage broke")
+            if member.head and member.returns_from == host:
+                member.lose("the link that brings results broke")
                 self._flush(member, now)
 
     def refuse_route(self, host: str, origin: str, route: Route) -> Refused | None:

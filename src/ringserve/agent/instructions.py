@@ -1,5 +1,6 @@
 """What the agent's core asks its shell to do, in order."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from ringserve.plan.schema import Ring
@@ -130,10 +131,10 @@ class Discard:
 
 @dataclass(frozen=True, slots=True)
 class RecordReturned:
-    """Record rows that are back at the head, as proof that outlives the last host's disk."""
+    """Record rows that have been all the way round, as proof that outlives the last host's disk."""
 
     ring: RingId
-    tables: list[bytes]
+    tables: Sequence[bytes]
 
 
 @dataclass(frozen=True, slots=True)

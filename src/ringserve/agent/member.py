@@ -15,6 +15,7 @@ from ringserve.agent.instructions import (
     Keep,
     KillStage,
     Log,
+    RecordReturned,
     SetLease,
     StartStage,
     ToPeer,
@@ -57,7 +58,10 @@ class Member:
         }
         hosts, last = ring.hosts, len(ring.stages) - 1
         self.next_host = hosts[(hosts.index(host) + 1) % len(hosts)]
-        self.returns_to = ring.head if last in places and not self.head else None
+        # Results go from the last stage to the notary, and from there to the head.
+        self._relays = ring.notary == host != ring.head
+        self.returns_to = ring.head if self._relays else ring.notary if last in places else None
+        self.returns_from = ring.stages[-1].host if ring.notary == host else ring.notary
         self.peers = {self.next_host, self.returns_to or host} - {host}
         self.routes_down = {
             Route(self.id, index, lane)
@@ -167,6 +171,7 @@ class Member:
             blocks=min(lap.blocks, *(worker.blocks for worker in workers)),
             costs=lap.costs + b"".join(worker.cost.pack(worker.index) for worker in workers),
             links=(max(lap.links[0], *links), lap.links[1] + sum(links)),
+            has_notary=lap.has_notary or self._relays,
         )
         if self.next_host == self._host:
             self.receive_lap(lap, now)
@@ -242,6 +247,9 @@ class Member:
             if self.head.wants_lap:
                 self.send_lap(now)
             self.places[0].dispatch(now)
+        elif self._relays and returned.epoch == self._epoch:
+            self._out.append(RecordReturned(self.id, returned.tables))
+            self._out.append(ToPeer(self.ring.head, msgspec.structs.replace(returned, tables=())))
 
     def gate_opened(self, batches: list[Batch], gate: int, now: float) -> None:
         for batch in batches:
@@ -267,11 +275,14 @@ class Member:
             self._pass_on(worker, turn, 0, now)
         else:
             results = [(b.lane, b.number, t) for b, t in zip(turn, done.tokens, strict=True)]
-            returned = Returned(self.id, turn[0].epoch, results)
-            if self.returns_to:
-                self._out.append(ToPeer(self.returns_to, returned))
+            tables = self.head.tables_for_notary(turn) if self.head else ()
+            returned = Returned(self.id, turn[0].epoch, results, tables)
+            away = self.returns_to if tables or not self.head else None
+            if away:
+                self._out.append(ToPeer(away, returned))
             self._discard(worker, turn)
-            self.receive_returned(returned, now)
+            if not away:
+                self.receive_returned(returned, now)
 
     # Stages
 

@@ -84,14 +84,14 @@ class Peers:
             link.abort()
             return
         self._outgoing[host] = link
-        self._core.peer_changed(host, True)
+        self._core.peer_changed(host, True, clock.now())
         try:
             with suppress(LinkError):
                 await self._listen(link)
         finally:
             link.abort()
             del self._outgoing[host]
-            self._core.peer_changed(host, False)
+            self._core.peer_changed(host, False, clock.now())
             self._drain()
 
     async def _listen(self, link: Link) -> None:

@@ -1,7 +1,7 @@
 """Carries out the core's instructions about stage processes, and checks weights for the loader."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -45,7 +45,7 @@ class Stages:
         self._returns: dict[RingId, tuple[Path, Record]] = {}
 
     def open_ring(self, ring_id: RingId, ring: Ring) -> None:
-        if ring.head == self._identity.name != ring.stages[-1].host:
+        if ring.notary == self._identity.name:
             # It is only a second proof. On a disk this bad, the stages fail and say why.
             with suppress(OSError):
                 path = self._reporter.open(ring_id, ring, len(ring.stages) - 1)
@@ -55,7 +55,7 @@ class Stages:
         if returns := self._returns.pop(ring, None):
             self._reporter.close(returns[0])
 
-    def record_returned(self, ring: RingId, tables: list[bytes]) -> None:
+    def record_returned(self, ring: RingId, tables: Sequence[bytes]) -> None:
         if returns := self._returns.get(ring):
             for table in tables:
                 returns[1].add(np.frombuffer(table, ENTRY))

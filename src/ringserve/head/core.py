@@ -12,7 +12,7 @@ from ringserve.head.session import Session
 from ringserve.head.work import Work
 from ringserve.plan.schema import Limits, Ring
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.ring import Lane, Lap, Returned
+from ringserve.protocol.ring import Batch, Lane, Lap, Returned
 from ringserve.protocol.sessions import Cancel, Ended, HeadToGateway, Open, RingReport
 from ringserve.rows import blocks_for, cache_blocks
 
@@ -86,6 +86,7 @@ class Head:
         self._last_epoch = count << 32 | self._incarnation & 0xFFFF_FFFF
         blocks = min(lap.blocks, cache_blocks(self.limits.cache_rows))
         self.epoch = Epoch(self.id, self._last_epoch, lap.fingerprint, blocks)
+        self.epoch.has_notary = lap.has_notary
         self._quiet_s = 0
 
     def close_epoch(self) -> None:
@@ -168,6 +169,14 @@ class Head:
             for session in list(self.epoch.work.sessions.values()):
                 if session.gateway == gateway:
                     self.epoch.work.close(session)
+
+    def tables_for_notary(self, turn: list[Batch]) -> tuple[bytes, ...]:
+        """What another host must record before a turn that ended on this one may return."""
+        epoch = self.epoch
+        if epoch is None or not epoch.has_notary or turn[0].epoch != epoch.number:
+            return ()
+        numbers = {batch.number for batch in turn}
+        return tuple(each.table for each in epoch.flights[turn[0].lane] if each.number in numbers)
 
     def returned(self, returned: Returned, now: float) -> None:
         epoch = self.epoch

@@ -34,6 +34,14 @@ class Ring(Struct, frozen=True):
         """Each host once, in the order that a lap visits them."""
         return tuple(dict.fromkeys(stage.host for stage in self.stages))
 
+    @property
+    def notary(self) -> str | None:
+        """The host that results pass first, which keeps a second record of the last stage's rows.
+
+        That is the head, unless the ring ends there. A ring on one host has none.
+        """
+        return next((host for host in self.hosts if host != self.stages[-1].host), None)
+
 
 class Reload(Struct, frozen=True):
     strategy: Literal["overlap", "swap"] = "overlap"

@@ -45,6 +45,11 @@ MAX_HANDSHAKES = 1024
 REDIAL_S = 0.2
 DEAD_PEER_S = 60
 """TCP gives up on a machine that acknowledges nothing for this long. A pause can be shorter."""
+RETRANSMIT_S = 2
+"""The longest pause between TCP's tries. Left to double, it makes a cut last up to twice as long,
+and four times after one more lost packet. Linux gives up after 15 unanswered probes of a closed
+window, so a shorter one would break links in short cuts."""
+TCP_RTO_MAX_MS = 44
 CHECK_S = 2.0
 """How often a node looks whether its credentials have changed."""
 MAX_CONNECTIONS = 8
@@ -179,6 +184,8 @@ def tune(sock: socket.socket, keepalive_s: int = DEAD_PEER_S // 4) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, keepalive_s)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, keepalive_s)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAD_PEER_S * 1000)
+    with suppress(OSError):  # Linux has it from 6.15.
+        sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, RETRANSMIT_S * 1000)
 
 
 async def dial(identity: Identity, address: str, purpose: Purpose) -> Link:

@@ -85,13 +85,15 @@ class Route(Struct, frozen=True, tag=True):
     lane: Lane
 
 
-class Returned(Struct, frozen=True, tag=True):
+class Returned(Struct, frozen=True, tag=True, omit_defaults=True):
     """The last stage's results for one turn, on their way to the head."""
 
     ring: RingId
     epoch: int
     batches: list[tuple[Lane, int, list[Token]]]
     """Each batch's lane, number and tokens."""
+    tables: tuple[bytes, ...] = ()
+    """The batches' tables, on the way to a notary that is not the head (see `Ring.notary`)."""
 
 
 class Lap(Struct, frozen=True, tag=True):
@@ -114,6 +116,8 @@ class Lap(Struct, frozen=True, tag=True):
     """Each stage's measured cost, as `head.costs` packs it."""
     links: tuple[float, float] = (0, 0)
     """What a row costs on the slowest link so far, and on all of them together."""
+    has_notary: bool = False
+    """A notary that is not the head will take results. Agents before 0.4.0 do not say so."""
 
 
 class Alarm(Struct, frozen=True, tag=True):

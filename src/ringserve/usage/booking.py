@@ -111,7 +111,8 @@ class Booking:
                 if admits(RingId(ring_id.generation, load_id, ring_id.ring), ring_id):
                     ring = decode_ring(stages)
                     places.update((stage.host, stage.last_layer) for stage in ring.stages)
-                    places.add((ring.head, ring.stages[-1].last_layer))
+                    if notary := ring.notary:
+                        places.add((notary, ring.stages[-1].last_layer))
         return self._places[ring_id]
 
     def _hear(self, arrival: Arrival, report: Report) -> float:

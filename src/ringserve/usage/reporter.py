@@ -53,7 +53,7 @@ class Reporter:
     def open(self, ring_id: RingId, ring: Ring, index: int) -> Path:
         """Make a record for one process of a stage, or raise `OSError`.
 
-        The head also keeps one under the last stage's index, of the batches that come back.
+        A ring's notary also keeps one under the last stage's index, of the batches that come back.
         """
         self._mount()
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)

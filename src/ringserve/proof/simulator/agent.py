@@ -202,7 +202,7 @@ class Agent(Process):
             self._senders[route] = Sender(self, self._gates, buffers, address, dialler)
 
     def _peer_changed(self, host: str, up: bool) -> None:
-        self._feed(self.core.peer_changed, host, up)
+        self._feed(self.core.peer_changed, host, up, self.clock)
 
     def _to_peer(self, host: str, message: PeerMessage) -> None:
         if isinstance(message, Refused) and host in self._dialled_by:
@@ -297,7 +297,7 @@ class Agent(Process):
             case do.ToGateway():
                 self._gateways[order.gateway].send(order.message)
             case do.RecordReturned():
-                pass  # It only repeats the last stage's record, which is never lost here.
+                self._site.usage.returned(order.ring, self.name, order.tables)
             case do.WakeAt():
                 self.after(order.time - self.clock + 1e-6, self._wake)
             case do.ToLoader():

@@ -1,6 +1,7 @@
 """Usage twice over: every row as it really ran, and the ledger's accounting of reported ranges."""
 
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -9,7 +10,7 @@ from ringserve.proof.history import StageUsage, UsageReport
 from ringserve.proof.simulator.world import EPOCH_S, World
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import RANGE, Part
-from ringserve.rows import PROBE, Table
+from ringserve.rows import ENTRY, PROBE, Table
 from ringserve.usage.accounting import REPEATED, ROWS, Request, by_stage
 
 _Range = tuple[int, bytes, int, str, int, int, int, float]
@@ -24,6 +25,7 @@ class Usage:
         self._began: dict[tuple[int, int], tuple[int, float]] = {}
         self._runs: defaultdict[tuple[int, range], list[tuple[bytes, int]]] = defaultdict(list)
         self._first: dict[tuple[int, bytes], float] = {}
+        self._notarised: set[bytes] = set()
         self.unreported: dict[str, list[Part]] = {}
         """What each machine's records hold for the ledger."""
 
@@ -47,6 +49,18 @@ class Usage:
             entry = np.array([(request, session, 0, EPOCH_S + began, start, end)], RANGE)
             part = Part(ring_id, stage.last_layer, entry.tobytes())
             self.unreported.setdefault(machine, []).append(part)
+
+    def returned(self, ring_id: RingId, host: str, tables: Sequence[bytes]) -> None:
+        """The head records these just before their tokens leave. The notary must have, by then."""
+        ring = self._rings.get((ring_id.generation, ring_id.ring))
+        for table in tables:
+            if ring and ring.notary and not np.frombuffer(table, ENTRY)["flags"][0] & PROBE:
+                if host == ring.notary:
+                    self._notarised.add(table)
+                self._world.reached["results by way of a notary"] += host != ring.notary
+                self._world.require(
+                    table in self._notarised, f"only one host of {ring_id} recorded a result"
+                )
 
     def ran_since(self, since: float) -> dict[tuple[int, int], int]:
         """By generation and layer, the rows of the requests that began after that time."""
