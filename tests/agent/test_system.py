@@ -47,6 +47,21 @@ def test_up_names_the_cause_of_an_agents_crash(cluster, tmp_path, monkeypatch):
         cluster.up(cluster.plan(ring("east", "h1", 12)))
 
 
+def test_a_host_with_no_room_for_shared_memory_fails_the_load_and_serves_on(cluster):
+    two_hosts = cluster.plan(ring("east", "h1 h2", 12))
+    cluster.up(two_hosts)
+    agent, stages = cluster.node("h2").process, cluster.stages()
+    limits = agent.rlimit(resource.RLIMIT_AS)
+    agent.rlimit(resource.RLIMIT_AS, (agent.memory_info().vms + (256 << 20), limits[1]))
+    error = cluster.load(two_hosts, "--force", check=False).error
+    assert "on host h2" in error
+    assert "Cannot allocate memory" in error
+    assert answered_by(cluster) == 1
+    assert set(stages) <= set(cluster.stages())
+    agent.rlimit(resource.RLIMIT_AS, limits)
+    assert cluster.load(two_hosts, "--force").generation == answered_by(cluster) == 3
+
+
 @contextmanager
 def room_for(files):
     """Let this process open only so many more."""

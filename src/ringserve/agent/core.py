@@ -15,7 +15,6 @@ from ringserve.agent.instructions import (
     Instruction,
     KillStage,
     Log,
-    OpenRing,
     RecordReturned,
     Rejoin,
     SetLease,
@@ -137,7 +136,7 @@ class AgentCore:
         self.members[load.generation, ring.name] = member
         for index, worker in member.workers.items():
             places[index].workers.append(worker)
-        self.out += Log(member.id, "starting this host's stages"), OpenRing(load, ring)
+        self.out.append(Log(member.id, "starting this host's stages"))
         member.tick(0, now)
 
     def _leave(self, member: Member, now: float) -> None:

@@ -48,14 +48,6 @@ class Connect:
 
 
 @dataclass(frozen=True, slots=True)
-class OpenRing:
-    """Make the ring's shared memory, and dial its routes that leave this host."""
-
-    load: Load
-    ring: Ring
-
-
-@dataclass(frozen=True, slots=True)
 class CloseRing:
     """Drop the ring's shared memory and routes, with every batch in them."""
 
@@ -70,7 +62,10 @@ class SetLease:
 
 @dataclass(frozen=True, slots=True)
 class StartStage:
-    """Exactly one `stage_exited` follows, sooner or later."""
+    """Exactly one `stage_exited` follows, sooner or later.
+
+    A ring's first start also makes its shared memory, and dials its routes that leave this host.
+    """
 
     load: Load
     ring: Ring
@@ -158,7 +153,6 @@ Instruction = (
     | ToPeer
     | ToGateway
     | Connect
-    | OpenRing
     | CloseRing
     | SetLease
     | StartStage

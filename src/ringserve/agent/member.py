@@ -247,7 +247,7 @@ class Member:
             if self.head.wants_lap:
                 self.send_lap(now)
             self.places[0].dispatch(now)
-        elif self._relays and returned.epoch == self._epoch:
+        elif self._relays and self._epoch_open and returned.epoch == self._epoch:
             self._out.append(RecordReturned(self.id, returned.tables))
             self._out.append(ToPeer(self.ring.head, msgspec.structs.replace(returned, tables=())))
 

@@ -44,10 +44,24 @@ class Routes:
         self._soon = asyncio.get_running_loop().call_soon_threadsafe
         self._rings: dict[RingId, _Ring] = {}
         self._greeting: set[Receiver] = set()
+        self._addresses: dict[str, str] = {}
 
-    def open(self, load: Load, ring: Ring) -> None:
+    def open(self, load: Load, ring: Ring) -> dict[int, Leg]:
+        """Make the ring's legs and senders unless they exist, or raise `OSError` and keep none."""
+        ring_id = load.ring_id(ring.name)
+        if ring_id not in self._rings:
+            self._rings[ring_id] = _Ring()
+            try:
+                self._furnish(load, ring)
+            except OSError:
+                self.close(ring_id)
+                raise
+            self.aim(self._addresses)
+        return self._rings[ring_id].legs
+
+    def _furnish(self, load: Load, ring: Ring) -> None:
         ring_id, host = load.ring_id(ring.name), self._identity.name
-        self._rings[ring_id] = own = _Ring()
+        own = self._rings[ring_id]
         for index, stage in enumerate(ring.stages):
             before = own.legs.get(index - 1)
             if stage.host == host:
@@ -60,13 +74,14 @@ class Routes:
                     )
 
     def close(self, ring: RingId) -> None:
-        own = self._rings.pop(ring)
+        own = self._rings.pop(ring, _Ring())
         for sender in own.senders.values():
             sender.close()
         for receiver in (*own.receivers.values(), *own.successors.values()):
             receiver.interrupt()
 
     def aim(self, addresses: dict[str, str]) -> None:
+        self._addresses = addresses
         for own in self._rings.values():
             for sender in own.senders.values():
                 sender.origin = addresses.get(self._identity.name, "")
@@ -76,7 +91,7 @@ class Routes:
         return self._rings[ring].legs[index]
 
     def set_lease(self, ring: RingId, until: float) -> None:
-        for leg in self._rings[ring].legs.values():
+        for leg in self._rings.get(ring, _Ring()).legs.values():
             leg.arena.lease_until = until
 
     def forward(self, batch: Batch) -> None:
@@ -144,7 +159,8 @@ class Routes:
         route = offer.route
         if refusal := self._core.refuse_route(host, offer.origin, route):
             return refusal
-        own = self._rings[route.ring]
+        if not (own := self._rings.get(route.ring)):
+            return Refused(route.ring, retired=False)
         self._greeting.discard(receiver)
         receiver.route, receiver.renews = route, offer.renews and route in own.receivers
         if unused := own.successors.pop(route, None):

@@ -189,15 +189,11 @@ class Shell:
             case do.Connect():
                 self._peers.connect(order.peers, order.addresses)
                 self.routes.aim(order.addresses)
-            case do.OpenRing():
-                self.routes.open(order.load, order.ring)
-                self.stages.open_ring(order.load.ring_id(order.ring.name), order.ring)
             case do.CloseRing():
                 self.routes.close(order.ring)
                 self.stages.close_ring(order.ring)
             case do.StartStage():
-                leg = self.routes.leg(order.load.ring_id(order.ring.name), order.index)
-                self.stages.start(order, leg)
+                self.stages.start(order, self.routes.open)
             case do.KillStage():
                 self.stages.kill(order.ring, order.index)
             case do.Log():

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -13,7 +12,7 @@ from ringserve.agent.core import AgentCore
 from ringserve.agent.instructions import RunTurn, StartStage
 from ringserve.agent.leg import Leg
 from ringserve.plan.schema import Ring
-from ringserve.protocol.control import Verified, Verify
+from ringserve.protocol.control import Load, Verified, Verify
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity
 from ringserve.rows import ENTRY
@@ -44,12 +43,14 @@ class Stages:
         self._running: dict[tuple[RingId, int], Child] = {}
         self._returns: dict[RingId, tuple[Path, Record]] = {}
 
-    def open_ring(self, ring_id: RingId, ring: Ring) -> None:
-        if ring.notary == self._identity.name:
-            # It is only a second proof. On a disk this bad, the stages fail and say why.
-            with suppress(OSError):
-                path = self._reporter.open(ring_id, ring, len(ring.stages) - 1)
+    def _open_returns(self, ring_id: RingId, ring: Ring) -> None:
+        if ring.notary == self._identity.name and ring_id not in self._returns:
+            path = self._reporter.open(ring_id, ring, len(ring.stages) - 1)
+            try:
                 self._returns[ring_id] = path, Record(path)
+            except OSError:
+                self._reporter.close(path)
+                raise
 
     def close_ring(self, ring: RingId) -> None:
         if returns := self._returns.pop(ring, None):
@@ -71,7 +72,7 @@ class Stages:
         await self._reporter.flush()
         self._reporter.finish()
 
-    def start(self, order: StartStage, leg: Leg) -> None:
+    def start(self, order: StartStage, open_legs: Callable[[Load, Ring], dict[int, Leg]]) -> None:
         load, index, stage = order.load, order.index, order.ring.stages[order.index]
         ring = load.ring_id(order.ring.name)
         record: Path | None = None
@@ -91,6 +92,8 @@ class Stages:
             self._core.stage_spawned(ring, index, pid)
 
         try:
+            leg = open_legs(load, order.ring)[index]
+            self._open_returns(ring, order.ring)
             record = self._reporter.open(ring, order.ring, index)
             job = Launch(
                 self._identity.cluster.id,

@@ -213,7 +213,7 @@ class Agent(Process):
 
     # Rings and stages.
 
-    def _open_ring(self, order: do.OpenRing) -> None:
+    def _open_ring(self, order: do.StartStage) -> None:
         ring, stages = order.load.ring_id(order.ring.name), order.ring.stages
         self.buffers[ring], self._leases[ring] = Buffers(self, order.load.pin.row_bytes), 0
         for index in range(1, len(stages)):
@@ -237,6 +237,8 @@ class Agent(Process):
     def _start_stage(self, order: do.StartStage) -> None:
         ring, index = key = order.load.ring_id(order.ring.name), order.index
         self.world.require(key not in self.stages, f"{self.name} started a stage twice")
+        if ring not in self.buffers:
+            self._open_ring(order)
 
         def say(message: StageMessage) -> None:
             self._from_stage(lambda: self.core.stage_said(ring, index, message, self.clock))
@@ -309,8 +311,6 @@ class Agent(Process):
                 self.after(self.world.random.choice([0.001, 0.02, 0.4]), self._store)
             case do.Connect():
                 self._connect(order)
-            case do.OpenRing():
-                self._open_ring(order)
             case do.CloseRing():
                 self._close_ring(order.ring)
             case do.StartStage():
