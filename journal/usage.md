@@ -185,15 +185,28 @@ and could not grow on a full disk.
 
 The head keeps a second record of what came back, so that the last stage has a witness. We had not
 considered a plan that puts both on one host. [Finding 31](independent-checks.md#the-sixth-check-repeated)
-showed that host's loss taking its last stages' unreported rows. The report says that it is incomplete, and
-the manual now states the limit. **It is not fixed.** These options were weighed, and none was built:
+showed that host's loss taking its last stages' unreported rows. The report said that it was incomplete.
 
 | Option | Against it |
 |---|---|
 | Infer the rows from the gateway's count of tokens | Outcomes are best effort, and name no attempt, so the credit to a ring would be a guess. |
 | Infer from a stream's next row that its last one went all the way round | A record does not know where the prompt ends, so its format would change. Each answer's last row stays unknown. |
 | Let laps carry the returned ranges to the next host | The last quarter of a second stays unknown. |
-| **Send the results to the head by way of another host, which records them first** | Exact, and the one to build. It adds a hop to such rings, that host must keep the tables, and every agent of the ring must first be known to support it. |
+| **Send the results to the head by way of another host, which records them first** | Chosen, since it is exact. It adds a round trip to such rings. |
+| Let the head go on at once, and hold back only the tokens until the other host answers | No round trip in the lap, but a second queue that must be ordered with every other message to a gateway, and dropped with its epoch. |
+
+That host is the ring's *notary*. In other rings the head is, so there is one rule: results go from the
+last stage to the notary, and from there to the head. We had expected the notary to need its own copy of
+the tables. The head has them on the same host as the last stage, so they travel with the results, and
+the notary keeps no state. An agent of 0.3.0 would drop such a message. So the notary marks each lap, an
+older agent drops the mark by not knowing it, and an epoch takes the detour only if its first lap had it.
+
+The simulator had skipped these records as "never lost here", which is why it could not see the fault. It
+now requires that the notary has recorded a batch before its tokens leave. On real processes, the old
+code showed 5,147 of 10,257 rows at the last layers, and the new code shows all.
+
+The second record used to be optional: an agent that could not open it went on in silence. Now the
+host's stages do not start without it.
 
 ## Bugs
 

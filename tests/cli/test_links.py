@@ -94,6 +94,27 @@ def test_a_busy_link_loses_no_message_in_two_rotations(machines, order):
     uvloop.run(main())
 
 
+@pytest.mark.parametrize("way", [("dialler", "listener"), ("listener", "dialler")])
+def test_a_link_that_has_carried_much_takes_a_new_key_and_loses_nothing(machines, monkeypatch, way):
+    monkeypatch.setattr(links, "REKEY_BYTES", 100_000)
+
+    async def main():
+        async with machines.linked() as ends:
+            sender, receiver = (ends[name] for name in way)
+            idle = asyncio.create_task(sender.receive(NUMBER))
+            connections, numbers = set(), count()
+            while len(connections) <= 2 * links.MAX_CONNECTIONS:
+                connections.add(sender._writer)
+                sender.send((number := next(numbers), bytes(10_000)))
+                assert (await receiver.receive(NUMBER))[0] == number
+                await asyncio.sleep(0.001)
+            assert number >= 10 * (len(connections) - 1)
+            assert not idle.done()
+            idle.cancel()
+
+    uvloop.run(main())
+
+
 @pytest.mark.parametrize("current", ["dialler", "listener"])
 def test_a_link_that_stays_under_the_old_authority_is_cut(machines, current):
     async def main():

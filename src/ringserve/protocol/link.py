@@ -3,6 +3,7 @@
 A link outlives a rotation, and loses no message in it. When the dialler's credentials change, it
 makes a new connection under them. Each end then writes `MOVED` as its last word on the old one, and
 reads the new one only after the other's. A link that stays under an untrusted authority is cut.
+A link that has carried much moves in the same way, since `ssl` cannot ask TLS for a new key.
 """
 
 import asyncio
@@ -54,6 +55,8 @@ CHECK_S = 2.0
 """How often a node looks whether its credentials have changed."""
 MAX_CONNECTIONS = 8
 """Of one link: the newest, and those that are not yet read to their end."""
+REKEY_BYTES = 64 << 30
+"""TLS 1.3 allows one AES-GCM key 362 GiB (RFC 8446, section 5.5)."""
 MOVED = LENGTH.pack(0)
 
 T = TypeVar("T")
@@ -70,6 +73,7 @@ class Link:
         self._redial: Callable[[], Awaitable[Link]] | None = None
         self._renewal: asyncio.Task[None] | None = None
         self._renewing = asyncio.Lock()
+        self._carried = 0
 
     def send(self, message: object) -> None:
         """Queue a message. On a link that has ended, this does nothing: `receive` reports it."""
@@ -79,7 +83,8 @@ class Link:
         if transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
             transport.abort()
         else:
-            transport.write(frame(message))
+            transport.write(data := frame(message))
+            self._carried += len(data)
 
     async def receive(
         self,
@@ -94,6 +99,7 @@ class Link:
                 (size,) = LENGTH.unpack(prefix)
                 if size > max_bytes:
                     raise LinkError(f"a message of {size} bytes is over the limit of {max_bytes}")
+                self._carried += size
                 return decoder.decode(await self._unread[0][0].readexactly(size))
         except TimeoutError as error:
             raise LinkError("the other end went silent") from error
@@ -144,13 +150,14 @@ class Link:
             who = f"{self.peer.role} {self.peer.name}"
             log.warning("cutting the link to %s, whose credential is no longer trusted", who)
             self.abort()
-        elif self._redial and self._trust.is_outdated(standing):
+        elif self._redial and (self._trust.is_outdated(standing) or self._carried > REKEY_BYTES):
             self._renewal = asyncio.create_task(self._renew(self._redial))
 
     async def _renew(self, redial: Callable[[], Awaitable["Link"]]) -> None:
         with suppress(RingserveError):  # The other end may be paused, or a step behind.
             async with self._renewing:
                 new = await redial()
+                self._carried = 0
                 if new.peer.renews:
                     self._move(new)
                 else:
