@@ -1,10 +1,11 @@
 """Sends uneven traffic, and records each exchange as a JSON line. Imports nothing from ringserve.
 
-clients.py RECORD --gateways H:P,H:P --seed S --seconds T --rate R [--mix MIX]
+clients.py RECORD --gateways H:P,H:P --seed S --seconds T --rate R [--mix MIX] [--stock]
 """
 
 import argparse
 import asyncio
+import functools
 import json
 import math
 import random
@@ -103,6 +104,62 @@ async def exchange(seen, leave_after):
         writer.close()
 
 
+@functools.cache
+def stock_client(gateway, tenant):
+    import openai
+
+    return openai.AsyncOpenAI(
+        base_url=f"http://{gateway}/v1",
+        api_key=TENANTS[tenant],
+        max_retries=0,
+        http_client=openai.DefaultAsyncHttpxClient(trust_env=False),
+    )
+
+
+async def stock_exchange(seen, leave_after):
+    """Through the `openai` package. An answer is done whenever that raises nothing."""
+    import openai
+
+    def begin(response):
+        headers = response.headers
+        seen.update(status=response.status_code, first=time.time(), id=headers.get("x-request-id"))
+        seen.update(generation=int(headers.get("ringserve-generation", 0)))
+        seen.update(retry="retry-after" in headers)
+
+    body, client = {**seen["body"], "model": "m"}, stock_client(seen["gateway"], seen["tenant"])
+    endpoint = client.chat.completions if "messages" in body else client.completions
+    try:
+        response = await endpoint.with_raw_response.create(
+            extra_body={"ignore_eos": body.pop("ignore_eos")},
+            extra_headers={"Idempotency-Key": seen["key"]} if seen["key"] else {},
+            timeout=SILENCE_S[body["stream"]],
+            **body,
+        )
+        begin(response)
+        if body["stream"]:
+            async with response.parse() as chunks:
+                async for chunk in chunks:
+                    take(seen, chunk.model_dump())
+                    if leave_after and len(seen["text"]) >= leave_after:
+                        return "left"
+        else:
+            take(seen, response.parse().model_dump())
+        seen["done"] = True
+    except openai.APITimeoutError:
+        return "hung"
+    except openai.APIConnectionError:
+        return "broken"
+    except openai.APIError as error:
+        if isinstance(error, openai.APIStatusError):
+            begin(error.response)
+        seen["error"] = error.body
+    except Exception as error:
+        # Some releases let their HTTP library's own errors through in mid-stream.
+        kinds = {"ReadTimeout": "hung", "ReadError": "broken", "RemoteProtocolError": "broken"}
+        return kinds.get(type(error).__name__, f"unreadable: {error!r}")
+    return "ended"
+
+
 class Clients:
     def __init__(self, args, record):
         self.args, self.record, self.past = args, record, []
@@ -113,7 +170,7 @@ class Clients:
         seen = {"tenant": tenant, "body": body, "key": key, "kind": kind, "text": "", "names": []}
         seen.update(gateway=rng.choice(self.gateways), sent=time.time())
         try:
-            seen["how"] = await exchange(seen, leave_after)
+            seen["how"] = await (stock_exchange if self.args.stock else exchange)(seen, leave_after)
         except (OSError, asyncio.IncompleteReadError) as error:
             ours = isinstance(error, TimeoutError) and error.errno is None
             seen["how"] = "hung" if ours else "broken"
@@ -189,6 +246,7 @@ if __name__ == "__main__":
     parser.add_argument("record", type=argparse.FileType("w"))
     parser.add_argument("--gateways", required=True)
     parser.add_argument("--mix", choices=MIXES, default="mixed")
+    parser.add_argument("--stock", action="store_true")
     for option in ("--seed", "--seconds", "--rate"):
         parser.add_argument(option, type=float, required=True)
     args = parser.parse_args()

@@ -4,6 +4,7 @@ judge.py FOLDER [--calm | --blackout UNIX_TIME]
 With --calm no fault ran, so a request that was sent once must show its exact rows.
 So must one with a single attempt, if FOLDER has the loader's ledger.sqlite.
 At a blackout every host lost power. An incomplete report may then lack the last 10 s of answers.
+A request from before a lost ledger may lack rows, if the report of its generation says so.
 """
 
 import functools
@@ -103,8 +104,14 @@ def judge_exchange(seen):
         require(seen["retry"] or status not in (429, 503), "4: no Retry-After", brief)
         require(status != 422 or seen["kind"] == "changed", "4: 422 for the same body", brief)
         require(not (error and seen.get("finish")), "4: a cut answer has a finish reason", brief)
+    if any(op["began"] < seen["sent"] < op["end"] for op in changes if op["do"] == "lossless"):
+        counts["requests that nothing may fail"] += 1
+        code = error["code"] if error else None
+        sound = code in (None, "overloaded", "gateway_stopping") or status in (410, 422)
+        require(sound and not (status == 200 and (error or how == "broken")), "4: failed", brief)
     if status != 200:
         return
+    counts["streams cut after a token"] += how != "left" and not seen.get("done")
     generation, (text, finish, prompt, count) = seen["generation"], seen["reference"]
     require(seen["kind"] != "changed", "4: a key took another body", brief)
     name = [seen["id"], f"generation-{generation}"]
@@ -112,8 +119,8 @@ def judge_exchange(seen):
     require(text.startswith(seen["text"]), "1: wrong text", brief)
     if seen.get("done"):
         counts["complete answers"] += 1
-        used = seen["usage"]
-        got = seen["text"], seen["finish"], used["prompt_tokens"], used["completion_tokens"]
+        used = seen.get("usage") or defaultdict(int)
+        got = seen["text"], seen.get("finish"), used["prompt_tokens"], used["completion_tokens"]
         require(got == seen["reference"], "1: wrong answer", brief, finish, prompt, count)
     began = first_sent.get(seen["key"], seen["sent"])
     for op in changes:
@@ -150,9 +157,42 @@ def judge_processes():
             lists = [e for e in events if e["what"] == "stages" and e["at"] < op["end"]]
             hosts = {e["node"]: e["stages"] for e in lists}
             running = sorted((g, f"{r} {i}", h) for h in hosts for g, r, i, _ in hosts[h])
-            places = load_of(op["generation"])["places"]
+            places = op.get("amended") or load_of(op["generation"])["places"]
             planned = sorted((op["generation"], *place) for place in places.items())
             require(running == planned, "3: not converged", running, planned)
+
+
+def judge_directed():
+    for op in changes:
+        if op["do"] == "expect":
+            counts[f"expected: {op['that']}"] += 1
+            require(op["held"], op["that"], op)
+        if op["do"] == "drained":
+            reports = op["before"], op["after"]
+            before, after = (ran_on(op["host"], report) for report in reports)
+            if all(report and report["complete"] for report in reports):
+                counts["drains whose rows were compared"] += 1
+                require(before == after, "a drained host ran rows", op["end"], before, after)
+            require(not ran_on(op["host"], op["since"]), "a drained host got a request", op)
+
+
+def ran_on(host, report):
+    stages = report["stages"] if report else []
+    return sum(each["rows"] + each["repeated_rows"] for each in stages if each["host"] == host)
+
+
+def forgotten(usage):
+    """Until when a lost ledger excuses each generation. One after every loss must be complete."""
+    losses = [event for event in events if event["what"] in ("lost ledger", "lost folder")]
+    excused = defaultdict(float)
+    for number, report in usage.get("generations", {}).items():
+        later = [each for each in losses if each["at"] > load_of(int(number))["began"]]
+        counts["complete generations"] += report["complete"]
+        require(report["complete"] or later or not losses, "5: a needless gap", number, report)
+        if not report["complete"]:
+            times = (each["at"] for each in later if each["what"] == "lost ledger")
+            excused[int(number)] = max(times, default=0)
+    return excused
 
 
 def by_layer(report):
@@ -181,6 +221,9 @@ def judge_gaps(report, blackout):
     for gap in report["gaps"]:
         host = re.match(r"host (\S+) ", gap)
         lost = host and (blackout or seen[host[1], "start"] > seen[host[1], "exit"] + 1)
+        lost = lost or (host and seen[host[1], "lost folder"])
+        lost = lost or ("ledger" in gap and seen["store", "lost ledger"])
+        lost = lost or ("the journal does not place" in gap and seen["store", "store: journal"])
         require(lost, "5: a gap with no loss", gap)
     require(report["complete"] != bool(report["gaps"]), "5: gaps and complete disagree")
 
@@ -189,6 +232,7 @@ def judge_usage(usage):
     least, most, sends, floor = Counter(), {}, Counter(), Counter()
     owed, inexact, attempts = Counter(), set(), ledger_attempts()
     blackout = float(sys.argv[-1]) if "--blackout" in sys.argv else 0
+    excused = forgotten(usage)
     for seen in answered:
         _, _, prompt, count = seen["reference"]
         name = seen["generation"], seen["id"]
@@ -199,11 +243,15 @@ def judge_usage(usage):
         # A blackout can erase a whole attempt, so that the ledger takes the next for the only one.
         if "stop" in seen["body"] or seen["sent"] < blackout < seen["end"] + 10:
             inexact.add(name)
+        if seen["sent"] < excused[name[0]]:
+            inexact.add(name)
         if seen.get("done"):
             cached = seen["usage"]["prompt_tokens_details"]["cached_tokens"]
             rows = prompt - cached + seen["reference"][3] - 1
             owed[name] = max(owed[name], rows)
-            if not blackout - 10 < seen["end"] < blackout or usage["requests"]["complete"]:
+            if seen["sent"] < excused[name[0]]:
+                counts["answers that a lost ledger excuses"] += 1
+            elif not blackout - 10 < seen["end"] < blackout or usage["requests"]["complete"]:
                 least[name] = max(least[name], rows)
     lines = usage["requests"]["requests"]
     judge_gaps(usage["requests"], blackout)
@@ -214,7 +262,7 @@ def judge_usage(usage):
             require(least[name] <= line["rows"] <= most[name], "5: bounds", line, least[name])
             if sends[name] == 1 and "--calm" in sys.argv:
                 require(line["rows"] == least[name], "5: not exact", line, least[name])
-            counts["requests that a blackout left short"] += line["rows"] < owed[name]
+            counts["requests that a loss left short"] += line["rows"] < owed[name]
             if attempts.get(name) == 1 and least[name] and name not in inexact:
                 counts["... exactly"] += 1
                 exact = (line["rows"], line["repeated_rows"]) == (least[name], 0)
@@ -258,6 +306,7 @@ if __name__ == "__main__":
     for seen in record:
         judge_exchange(seen)
     judge_processes()
+    judge_directed()
     for file in folder.rglob("usage.json"):
         judge_usage(json.loads(file.read_text()))
     print(len(record), "requests", json.dumps(dict(sorted(counts.items()))))

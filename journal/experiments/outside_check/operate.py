@@ -91,6 +91,8 @@ def usage():
     ]
     report = {"requests": lines, "stages": run("usage")}
     report["sample"] = {each: run("usage", "--request", each) for each in sample}
+    numbers = {int(each.split("-")[1]) for each in ids}
+    report["generations"] = {each: run("usage", "--generation", each) for each in numbers}
     (folder / "usage.json").write_text(json.dumps(report))
     note(do="unload", generation=completed[-1][0], result=run("unload", completed[-1][0]))
     time.sleep(1)
