@@ -344,14 +344,18 @@ def folders():
             keep_copy(f"state/{name}")
     steps = [(kind, old) for kind in (HOSTS, HOSTS, GATEWAYS) for old in (True, False)]
     for kind, old in turns(steps, 2, 6):
-        with down(name := rng.choice(kind)):
-            (put_back if old else shutil.rmtree)(f"state/{name}")
-        event(name, f"{'old' if old else 'wiped'} folder")
-        # Rows may be lost with two hosts of a ring, so all report before the next one goes.
-        wait_for("every host to report", all_reported)
-        if kind is HOSTS:
-            time.sleep(5)
-            event(name, "lost folder")
+        lose_folder(rng.choice(kind), old)
+
+
+def lose_folder(name, old=False):
+    with down(name):
+        (put_back if old else shutil.rmtree)(f"state/{name}")
+    event(name, f"{'old' if old else 'wiped'} folder")
+    # Rows may be lost with two hosts of a ring, so all report before the next one goes.
+    wait_for("every host to report", all_reported)
+    if name in HOSTS:
+        time.sleep(5)
+        event(name, "lost folder")
 
 
 def all_reported():
@@ -427,6 +431,10 @@ def upgrade():
             time.sleep(6)
     kinds = [each["kind"] for each in wait_for("the loader", lambda: run("status"))["problems"]]
     expect("no version differs at the end", "versions_differ" not in kinds)
+    if not args.calm:
+        # These rings were loaded on mixed releases, and must now have their second record.
+        for name in ["h1", "h3"]:
+            lose_folder(name)
     expect("the traffic outlasted the upgrade", time.time() < until)
 
 
@@ -437,7 +445,7 @@ parser.add_argument("case", choices=CASES)
 parser.add_argument("folder", type=Path)
 parser.add_argument("seed", type=int)
 parser.add_argument("port", type=int, help="the first of nine")
-parser.add_argument("--seconds", type=float, default=120, help="of traffic")
+parser.add_argument("--seconds", type=float, help="of traffic: 120, or 180 for an upgrade")
 parser.add_argument("--rate", type=float, default=8, help="conversations a second")
 parser.add_argument("--calm", action="store_true", help="no random faults, and none may fail")
 parser.add_argument("--postgres", action="store_true", help="with two loaders")
@@ -448,6 +456,7 @@ if (args.case == "upgrade") != bool(args.old):
     parser.error("--old and the case `upgrade` go together")
 if args.calm and args.case not in ("rotation", "amendments", "upgrade"):
     parser.error("this case has no calm form")
+args.seconds = args.seconds or (180 if args.old else 120)
 rng, keepers = random.Random(args.seed), {}
 args.folder.mkdir()
 os.chdir(args.folder)

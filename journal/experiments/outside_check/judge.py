@@ -245,7 +245,7 @@ def judge_usage(usage):
             inexact.add(name)
         if seen["sent"] < excused[name[0]]:
             inexact.add(name)
-        if seen.get("done"):
+        if seen.get("done") and seen.get("usage"):  # With none, it is a wrong answer.
             cached = seen["usage"]["prompt_tokens_details"]["cached_tokens"]
             rows = prompt - cached + seen["reference"][3] - 1
             owed[name] = max(owed[name], rows)
