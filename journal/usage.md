@@ -205,6 +205,9 @@ The simulator had skipped these records as "never lost here", which is why it co
 now requires that the notary has recorded a batch before its tokens leave. On real processes, the old
 code showed 5,147 of 10,257 rows at the last layers, and the new code shows all.
 
+On a busy machine, one stream on such a ring took 102.5, 101.7 and 103.0 ms a token, against 103.1, 100.4
+and 100.0 without the detour. One pair of chat runs near 3,930 tokens/s was 99.9% and 100% good.
+
 The second record used to be optional: an agent that could not open it went on in silence. Now the
 host's stages do not start without it.
 

@@ -307,6 +307,51 @@ def test_usage_of_a_load_that_the_loader_does_not_know_yet_is_kept(story):
     story(tell)
 
 
+def backlog(first):
+    """More sessions than one report holds."""
+    return [[(first + n * 100 + s, s, 0, 1) for s in range(100)] for n in range(50)]
+
+
+def test_usage_of_a_load_that_is_never_known_leaves_later_reports_complete(story):
+    async def tell(world):
+        async with world.agent() as reporter:
+            reporter.close(run_stage(reporter, *backlog(1), generation=2))
+            between = time.time()
+            reporter.close(run_stage(reporter, [(9000, 0, 0, 5)], generation=2))
+            after = time.time()
+            reporter.close(run_stage(reporter, [(9001, 0, 0, 7)]))
+            async with world.loader():
+                assert "generation 2 ring solo" in (await world.usage(since=between))[1]
+                assert await world.usage(since=after) == (7, "")
+        assert len(world.records()) >= 2
+
+    story(tell)
+
+
+def test_a_load_that_is_learnt_amid_a_backlog_does_not_hide_the_part_that_was_refused(
+    story, monkeypatch
+):
+    book = Ledger.book
+
+    async def tell(world):
+        def and_then_learn(ledger, arrivals):
+            replies = book(ledger, arrivals)
+            if any(reply.refused for reply in replies):
+                world.loads = [*world.loads[:1], journaled(2, rings=("solo",))]
+            return replies
+
+        monkeypatch.setattr(Ledger, "book", and_then_learn)
+        monkeypatch.setattr("ringserve.usage.reporter.HARVEST_S", 60)
+        async with world.loader(), world.agent() as reporter:
+            await world.usage()
+            run_stage(reporter, *backlog(1), generation=2)
+            rows, gaps = await world.usage()
+            assert 0 < rows < 5000 and "generation 2 ring solo" in gaps
+            assert await world.usage() == (5000, "")
+
+    story(tell)
+
+
 def test_a_gateway_sends_its_outcomes_before_it_exits(story):
     async def tell(world):
         outcomes = OutcomeReporter(Identity(world.cluster, "gateway", "g"), dict)

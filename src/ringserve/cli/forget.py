@@ -18,4 +18,4 @@ def run(args: argparse.Namespace) -> None:
     request = Forget(args.role, args.name, **changes.signature(args))
     note = Client(args.cluster).call(request, Done).note
     result = {"role": args.role, "name": args.name, "note": note}
-    show_result(args.json, result, f"{args.role} {args.name} is forgotten", *note.splitlines())
+    show_result(args.json, result, note or f"{args.role} {args.name} is forgotten")

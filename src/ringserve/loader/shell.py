@@ -191,7 +191,10 @@ class LoaderNode:
             lead = await worker.call(store.lead)
             if standby.should_claim(clock.now(), lead):
                 return await worker.call(partial(store.claim, lead, self._identity.name))
-            self._explain(f"is a standby, and {lead.holder} leads")
+            if lead.holder == self._identity.name:
+                self._explain("is waiting for its own earlier lead to lapse")
+            else:
+                self._explain(f"is a standby, and {lead.holder} leads")
             await asyncio.sleep(POLL_S)
 
     async def _lead(self, store: Store, worker: Worker, term: int) -> None:

@@ -45,7 +45,7 @@ class Part(Struct, frozen=True):
 
     ring: RingId
     layer: int
-    """The stage's last layer. The head reports rows that came back as the last stage's."""
+    """The stage's last layer. A ring's notary reports rows that came back as the last stage's."""
     ranges: bytes
     dropped: bool = False
     """The record had no room for some session."""

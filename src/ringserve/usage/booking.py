@@ -53,6 +53,12 @@ class Arrival:
         # An impossible time means that the node's clock has been set since.
         return time if 0 < time < self.at + SKEW_S else self.at
 
+    def newest(self, part: Part) -> float:
+        """The latest time to which any of the part's rows could be booked."""
+        if part.dropped or not part.ranges:
+            return self.at
+        return max(self.corrected(began) for _, _, _, began, _, _ in RANGES(part.ranges))
+
 
 @dataclass(slots=True)
 class _News:

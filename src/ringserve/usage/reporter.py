@@ -150,9 +150,10 @@ class Reporter:
         sheaves: list[Sheaf] = []
         due = bool(question)
         ended = [harvest for harvest in self._records.values() if self._has_ended(harvest)]
-        for harvest in list(self._records.values()):
+        # A ring that is refused meanwhile is still sent whole, so the ledger knows what it lacks.
+        for harvest in [h for h in self._records.values() if h.label.ring not in self._refused]:
             # One that was closed during a report may be another stage's file by now.
-            if harvest.label.ring in self._refused or harvest.path not in self._records:
+            if harvest.path not in self._records:
                 continue
             for window in harvest.windows():
                 if sheaf := harvest.take(window, math.inf if harvest in ended else began_before):

@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from datetime import UTC, datetime
 
+from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import Answer, Cursor, Line, Query
 from ringserve.rows import tenant_id
 from ringserve.sql import Database
@@ -36,6 +37,8 @@ class Search:
         self._requests: list[tuple[bytes, int, Request]] = []
         self._gaps: list[str] = []
         self._more: Cursor | None = None
+        self.unbooked: list[tuple[str, RingId, float]] = []
+        """Hosts with usage of a ring that the ledger refuses, and when the newest of it began."""
 
     def debtors(self, roll: Roll) -> list[str]:
         """The hosts that may hold rows which the query asks about."""
@@ -48,7 +51,7 @@ class Search:
                 "WHERE retired_at IS NULL OR retired_at >= ?",
                 (retired_at,),
             )
-        hosts = {host: state for host, generation, state in debts if self.covers(generation)}
+        hosts = {host: state for host, generation, state in debts if self._covers(generation)}
         return sorted(
             host
             for host, state in hosts.items()
@@ -70,7 +73,7 @@ class Search:
                 )
             )
 
-    def covers(self, generation: int) -> bool:
+    def _covers(self, generation: int) -> bool:
         return self._query.generation in (None, generation)
 
     def steps(self) -> Iterator[list[Line]]:
@@ -164,7 +167,7 @@ class Search:
 
     def _add(self, key: bytes, generation: int, request: Request) -> None:
         if (
-            self.covers(generation)
+            self._covers(generation)
             and self._tenant in (None, request.tenant)
             and self._since <= request.first < self._until
         ):
@@ -184,7 +187,7 @@ class Search:
             self._db.execute("SELECT generation, ring, stages FROM usage_rings")
         ):
             counts = [ended[generation, name, measure] for measure in (ROWS, REPEATED)]
-            if self.covers(generation) and (idle_too or any(counts)):
+            if self._covers(generation) and (idle_too or any(counts)):
                 ring = decode_ring(stages)
                 layers = [stage.last_layer for stage in ring.stages]
                 rows, repeated = (by_stage(layers, each) for each in counts)
@@ -244,6 +247,12 @@ class Search:
         self._gaps += (
             f"{_loss(host, cause)} (requests up to {STILL_OPEN if at == OPEN else utc(at)})"
             for (host, cause), at in found.items()
+        )
+        self._gaps += (
+            f"host {host} has usage of {ring}, which the journal does not place there "
+            f"(requests up to {utc(newest)})"
+            for host, ring, newest in self.unbooked
+            if self._covers(ring.generation) and newest >= since
         )
 
 

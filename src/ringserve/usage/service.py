@@ -63,11 +63,24 @@ class _Node:
     """The question that was put when a rival left. Earlier answers may have been set aside."""
     busy_until: float = 0
     """Until then, a query waits for the node's reports to be booked."""
-    refused: set[RingId] = field(default_factory=set)
+    refused: dict[RingId, float] = field(default_factory=dict)
+    """The rings of which the node holds usage that cannot be booked, and when the newest began."""
+    lately_refused: set[RingId] = field(default_factory=set)
+    """Those refused within the present backlog. A later part that is booked does not clear them."""
 
     def ask(self, question: int) -> None:
         self.asked = question
         self.link.send(wire.Collect(question))
+
+    def note_refusals(self, arrival: Arrival, report: wire.Report, reply: wire.Confirmed) -> None:
+        self.lately_refused.update(reply.refused)
+        for part in report.parts:
+            if part.ring in reply.refused:
+                self.refused[part.ring] = max(arrival.newest(part), self.refused.get(part.ring, 0))
+            elif part.ring not in self.lately_refused:
+                self.refused.pop(part.ring, None)
+        if not report.more:
+            self.lately_refused.clear()
 
 
 class LedgerService:
@@ -161,24 +174,21 @@ class LedgerService:
             if isinstance(message, wire.Report) and not all(map(_well_formed, message.parts)):
                 raise LinkError("a malformed usage report")
             node.busy_until = math.inf
-            link.send(reply := await self._wait_for_booking(link, message))
+            peer = link.peer
+            linked = [each.caller.incarnation for each in self._nodes[peer.role, peer.name]]
+            arrival = Arrival(peer.name, peer.incarnation, time.time(), message, linked)
+            link.send(reply := await self._wait_for_booking(link, arrival))
             node.collected = max(node.collected, message.collected)
             node.busy_until = clock.now() + wire.CONFIRM_S if _has_more(message) else 0
             if isinstance(message, wire.Report):
                 self._heard_a_host = True
-                node.refused -= {part.ring for part in message.parts}
-                node.refused.update(reply.refused)
+                node.note_refusals(arrival, message, reply)
 
-    async def _wait_for_booking(
-        self, link: Link, message: wire.Report | wire.Outcomes
-    ) -> wire.Confirmed:
-        peer = link.peer
-        linked = [node.caller.incarnation for node in self._nodes[peer.role, peer.name]]
-        arrival = Arrival(peer.name, peer.incarnation, time.time(), message, linked)
+    async def _wait_for_booking(self, link: Link, arrival: Arrival) -> wire.Confirmed:
         booked: asyncio.Future[wire.Confirmed] = asyncio.get_running_loop().create_future()
         self._waiting.append((arrival, booked))
         self._work.set()
-        if message.collected or _has_more(message):
+        if arrival.message.collected or _has_more(arrival.message):
             self._hurry.set()
         while not self._stopped and not (await asyncio.wait([booked], timeout=PENDING_S))[0]:
             link.send(wire.Pending())
@@ -274,12 +284,11 @@ class LedgerService:
         if self._heard_a_host:
             hosts = await self._call(partial(search.debtors, roll))
         gaps = [f"host {host} did not report" for host in roll.absent(hosts)]
-        gaps += (
-            f"host {node.caller.name} has usage of {ring}, which the journal does not place there"
+        search.unbooked = [
+            (node.caller.name, ring, newest)
             for node in self._linked()
-            for ring in sorted(node.refused)
-            if search.covers(ring.generation)
-        )
+            for ring, newest in sorted(node.refused.items())
+        ]
         if query.generation not in self._learnt and not await self._call(search.knows_generation):
             gaps.append(f"neither the journal nor the ledger knows generation {query.generation}")
         return gaps
