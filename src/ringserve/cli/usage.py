@@ -96,7 +96,8 @@ def run(args: argparse.Namespace) -> None:
         writer.writerow([*columns, "complete"])
         writer.writerows([*map(_inert, row), "false" if answer.gaps else "true"] for row in cells)
     elif lines:
-        show(*table([name.upper() for name in columns], [[*map(_readable, row)] for row in cells]))
+        rows = [[*map(_readable, columns, row)] for row in cells]
+        show(*table([name.upper() for name in columns], rows))
     else:
         show("No usage is recorded for that.")
     for name, counted in ("since", answer.since), ("until", answer.until):
@@ -175,8 +176,9 @@ async def ask(identity: Identity, query: Query | Keep) -> tuple[list[Line], Answ
     raise RingserveError(f"the ledger gave no answer: {cause}")
 
 
-def _readable(cell: int | str) -> str:
-    return f"{cell:,}" if isinstance(cell, int) else cell
+def _readable(column: str, cell: int | str) -> str:
+    """A generation has no commas, so that it can be pasted into a command."""
+    return f"{cell:,}" if isinstance(cell, int) and column != "generation" else str(cell)
 
 
 def _inert(cell: int | str) -> int | str:
