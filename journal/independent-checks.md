@@ -5,8 +5,8 @@ none of the system checked it from the documents alone. A second one, which also
 [checked again](#the-second-check) once the code was finished, and [a third](#the-third-check) after the
 last fixes. [A fourth](#the-fourth-check) checked release 0.2.0. [A fifth](#the-fifth-check) and
 [a sixth](#the-sixth-check) also used separate machines, and the sixth was
-[repeated](#the-sixth-check-repeated) on the final code of 0.3.0. These are model-run checks, not human
-audits.
+[repeated](#the-sixth-check-repeated) on the final code of 0.3.0. [A seventh](#the-seventh-check) covered much of
+what that left out. These are model-run checks, not human audits.
 
 ## Method
 
@@ -444,6 +444,61 @@ All that the sixth check did, but for the MTU and the replaced machine, and also
 resets of links. The judge sees promise 2 only in answers and the process list, and tests promise 4's
 stated times only against 120 s or 400 s of silence. It reads the rows of every layer for at most 60
 requests a run, and otherwise only each generation's totals.
+
+## The seventh check
+
+Another model, which wrote none of the system, added directed cases to the sixth check's recorder and
+judge. [Their README](experiments/outside_check/README.md) has the commands. Each run sent the same uneven
+traffic on one machine, with a fresh seed, and all but five also killed and paused nodes at random.
+
+| Case | Judged by, beside the earlier rules |
+|---|---|
+| PostgreSQL with two loaders | The earlier rules, while the leader and the database were killed and paused for up to 18 s |
+| An old store, and a lost store, ledger, journal and keys | Only a request from before a lost ledger may lack rows, and its generation's report must say so. Later generations and later times are complete |
+| Old and wiped folders of agents and gateways | No answer lacks a row at any layer |
+| Rotation, copied node by node | With no faults, no request fails. An old operator's folder gets no answer |
+| Amendments and drains | The processes equal the amended plan. A drained host runs no row, also across a reload and restarts |
+| The stock client | Whatever ends with no exception equals the whole reference. 292 answers were cut, and all raised one |
+| Upgrades from 0.2.0 and 0.3.0, loaders first | With no faults, no request fails and rows are exact. The rings end on their heads' hosts, which three runs then wiped |
+| SmolLM2 on two rings with different splits | `ringserve reference`: 510 answers, of which 48 had replayed rows, and none wrong |
+
+| With the stand-in | `15f2dd9` (0.3.0) | `618cf58` | `207d7c2` |
+|---|---|---|---|
+| Seeds | 8101 to 8111 | 8201 to 8212 | 8301 to 8307, and 8109 again |
+| Runs | 11 | 12 | 7 |
+| Requests | 27,086 | 34,725 | 26,324 |
+| Complete answers checked | 19,683 | 28,577 | 21,725 |
+| Requests whose rows were checked (exactly) | 14,519 (8,890) | 22,548 (14,745) | 16,201 (10,675) |
+| Loads, unloads, amendments, drains | 53, 12, 3, 11 | 78, 19, 14, 22 | 51, 14, 0, 12 |
+| Nodes killed, nodes paused | 102, 63 | 117, 60 | 78, 51 |
+| Old or lost stores and their parts | 10 | 10 | 10 |
+| Old or wiped folders | 13 | 21 | 14 |
+| Steps of rotation, nodes upgraded | 15, 15 | 9, 21 | 0, 22 |
+| Wrong tokens, hangs, doubled stages, rows counted twice | 0 | 0 | 0 |
+| Findings | 31 (twice), 32 | None | None |
+
+The judge's new rules convicted each of six kinds of doctored record.
+
+| | Finding | State at `207d7c2` |
+|---|---|---|
+| 31 | Seen again in 8103 and 8111. | Fixed in `7d85d35`. No answer lacked a row after 27 more losses of a host's folder. |
+| 32 | **After a lost journal, no report by time was complete again**, if a host had unreported rows of a load that had just ended (8109). No count was wrong, but `--require-complete` failed for good. `lost_load.sh` shows it. | Fixed in `89f0f55`. That script passes, and so does 8302, which met the same gap. |
+
+### Its own mistakes
+
+- It first made seven runs at once on eight cores. A gateway then took 5.3 s to listen, where the judge
+  allows 5 (8103), and an upgrade outlasted its traffic (8107). Both rules stand, and both runs fail them.
+- In 8104 a paused gateway died of SIGHUP as the shell that had started the run ended, and so did a paused
+  agent of another run. The run fails the rule against crashes.
+- It did not expect the gap of finding 32, which the manual lists. The judge now allows it after a lost
+  journal, and every directed run requires a later report to be complete.
+
+### What it left out
+
+Separate machines, network cuts, power loss, a PostgreSQL replica and its promotion, the stock client's own
+retries, and two hosts' folders lost at once. Gateways had no random faults while the store was lost, since
+a key may then be forgotten. The old operator refused the loader's certificate, so nothing showed that the
+loader refuses the old operator's. Rotation, amendments and the stock client did not run at `207d7c2`.
 
 ## Not covered by the first four
 
