@@ -4,6 +4,7 @@ import asyncio
 import json
 import signal
 
+from ringserve.cli.client import whoami
 from ringserve.cluster import Cluster
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import PlanFile, ring
@@ -136,6 +137,8 @@ def test_status_starts_with_what_is_wrong_and_slow_sets_a_place(cluster):
     cluster.run("slow", "--ring", "east", "--stage", 1, "--factor", 50)
     wait_for(lambda: ask(cluster).elapsed.total_seconds() >= 6 * 0.050, "a slow answer")
     cluster.run("slow", "--ring", "east", "--stage", 1, "--factor", 1)
+    slowed = [each for each in cluster.json("history")["events"] if each["action"] == "slow"]
+    assert [each["by"] for each in slowed] == [whoami()] * 2
 
     watch = cluster.spawn(cluster.argv("status", "--watch"))
     assert any(line.startswith("No problems.") for line in watch.stdout)

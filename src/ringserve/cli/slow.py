@@ -3,7 +3,7 @@
 import argparse
 
 from ringserve.cli import options
-from ringserve.cli.client import Client
+from ringserve.cli.client import Client, whoami
 from ringserve.cli.terminal import show_result
 from ringserve.protocol.operator import Done, Slow
 
@@ -19,7 +19,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    note = Client(args.cluster).call(Slow(args.ring, args.stage, args.factor), Done).note
+    request = Slow(args.ring, args.stage, args.factor, whoami())
+    note = Client(args.cluster).call(request, Done).note
     speed = "at its own speed" if args.factor == 1 else f"{args.factor:g} times slower"
     show_result(
         args.json,

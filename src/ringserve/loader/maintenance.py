@@ -132,7 +132,7 @@ def slow(review: Review, request: operator.Slow, begun: bool) -> Done | Progress
     if not begun and state.slowdowns.get(place, 1) != request.factor:
         review.journal.write(records.Slowed(*place, request.factor))
         detail = f"ring {request.ring} stage {request.stage} by {request.factor:g}"
-        note(review, operator.Change(), "slow", None, detail)
+        note(review, operator.Change(by=request.by), "slow", None, detail)
     hosts = list(dict.fromkeys(host for _, host in found))
     agents = [review.fleet.agents[host] for host in hosts if host in review.fleet.agents]
     if not all(agent.has(state.sequence) for agent in agents):

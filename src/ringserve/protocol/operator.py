@@ -131,6 +131,7 @@ class Slow(Struct, frozen=True, tag=True):
     ring: str
     stage: int
     factor: float
+    by: str = ""
 
 
 class Done(Struct, frozen=True, tag=True):
