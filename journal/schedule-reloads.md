@@ -144,6 +144,21 @@ prompts which had started got no rows for up to a minute. The model showed two c
 We hoped that the shrinking also explained the cliff on slow links. It does not: in 15 cases of 64 to
 120 µs a row, the share of good requests did not move.
 
+The same check saw a stream silent for 13.8 s. We first took that for a long lead, and only documented it.
+The cause is the one that fair queueing has with a new flow. Each token moves a stream's deadline on by
+the aim, so while streams outnumber the room all deadlines lag ever further behind the clock. A newer
+stream has lagged less, and gets nothing until the others reach its deadline. Now each tick gives a stream
+that has been passed over for longer than the largest lead the earliest deadline of all. Sorting by a
+second key would have done the same, but at a cost in every car.
+
+| Model: 170 s of overload, log-normal lengths, three seeds | Longest gap before, s | After |
+|---|---|---|
+| No reload | 4.8, 7.3, 11.2 | 1.7, 1.8, 2.0 |
+| A second generation after 120 s | 8.3, 6.7, 10.0 | 2.0, 1.8, 2.2 |
+
+The rows run differed by under 0.3%. Chat at 4,700 and 5,100, and at 4,300 through a reload, gave the same
+figures to the last digit. Our first model, with answers all of one length, showed only 4.5 s.
+
 ## A spread ring on slow links
 
 On separate machines the ring's estimate of its hops swung between 17 and 77 ms, and at times ran away.

@@ -208,6 +208,25 @@ def test_a_prompt_that_has_started_goes_on_while_streams_fill_every_car():
     assert all(min(r.first, r.refused) - r.arrived < 20 for r in requests + long)
 
 
+def test_no_stream_falls_silent_while_streams_outnumber_the_room():
+    """The end of a stretch leaves old streams far behind their aims, and newer ones less so."""
+    ring = ModelRing(Shape(limits=Limits(cache_rows=8_000_000), check_order=False))
+    requests = offer(ring, 70, 60, 400, 600)
+    ring.run(55)
+    ring.load(2)
+    ring.run(5)
+    offer(ring, 5, 30, 400, 100, generation=2)
+    ring.run(20)
+    work, pace = ring.head(1).epoch.work, ring.head(1).pace
+    assert work.decoding > pace.cars * pace.rows
+    replay = ring.ask(100, 50, generated=5)
+    ring.run(15)
+    assert replay.count > 5
+    streams = [each for each in (*requests, replay) if each.count]
+    silences = (ring.now - each.last for each in streams if each.count < each.answer)
+    assert max(*silences, *(each.longest_gap for each in streams)) < 3
+
+
 @pytest.mark.parametrize("wire_us", [3000, 8000])
 def test_a_ring_recovers_from_a_slow_spell_on_its_links(wire_us):
     ring = ModelRing(Shape(wire_us=wire_us))

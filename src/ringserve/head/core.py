@@ -107,6 +107,7 @@ class Head:
             self.close_epoch()  # No stage has the batches, and they have not come back.
         elif epoch and epoch.pace:
             self._judge_load(epoch.work, epoch.pace, served_s)
+            epoch.work.age(served_s, epoch.pace.most_lead_s)
             oldest = self._served_s - self.limits.queue_s
             for session in list(epoch.work.waiting):
                 if session.opened_at < oldest and not session.started and not session.replay:

@@ -168,6 +168,7 @@ class Epoch:
             finish = session.ending.judge(text, ends)
             message.tokens.append((session.id, index, token_id, text, finish))
             session.tokens.append(token_id)
+            session.passed_over_s = 0
             session.token_due = min(session.token_due + gap_s, latest)
             if finish is not Finish.NOT_YET:
                 work.close(session)

@@ -42,6 +42,8 @@ class Session:
         """Where its rows in flight are. Lanes overtake each other, so they are never in both."""
         self.token_due = 0.0
         """When the next token must be back, for the answer to meet the plan's aims so far."""
+        self.passed_over_s = 0.0
+        """How long its newest token has waited for a car, as far as ticks have seen."""
         self.rank = 0.0
         """Its place among waiting prompts: `token_due`, less the time that its rows take."""
         self.late_rank = 0.0

@@ -46,6 +46,18 @@ class Work:
                     session.sent += 1
         return spans
 
+    def age(self, served_s: float, most_s: float) -> None:
+        """A stream that has been passed over for too long becomes as urgent as any.
+
+        While streams outnumber the room, all fall behind their aims, and a newer one would be
+        silent until it was as far behind as the others.
+        """
+        first_due = min(map(_TOKEN_DUE, self.ready), default=0)
+        for session in self.ready:
+            session.passed_over_s += served_s
+            if session.passed_over_s > most_s:
+                session.token_due = first_due
+
     def take_prompts(
         self,
         rows: int,
