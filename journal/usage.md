@@ -211,6 +211,17 @@ and 100.0 without the detour. One pair of chat runs near 3,930 tokens/s was 99.9
 The second record used to be optional: an agent that could not open it went on in silence. Now the
 host's stages do not start without it.
 
+## Usage that can never be booked
+
+A host keeps usage of a load that the ledger does not know, and reports say so. We had assumed that the
+loader would learn of the load in the end. It never does if the load had ended when the journal was lost,
+so [every later report was incomplete](independent-checks.md#the-seventh-check). Deleting such records was
+no option, since they are the only copy. The gap now ends at the newest range that was refused.
+
+That narrowing at first made two reports wrongly complete, which a second reader found before release.
+The ledger knows the newest range only if it has seen them all. An agent of 0.3.0 stops at the first
+refusal, and any agent may stall amid a backlog. In both cases the gap now reaches to the present.
+
 ## Bugs
 
 After an upgrade on separate machines, three hosts were said to have lost power. Nothing in that code

@@ -28,7 +28,7 @@ class Ends(Leader):
         self.call("from_peer", "h2", message)
 
     def lap(self):
-        super().lap(has_notary=self.notary)
+        super().lap(relayed=self.notary)
 
     def end(self):
         """Run the oldest batch that is away through the last stage."""
@@ -94,4 +94,4 @@ def test_the_notary_ignores_another_epochs_results():
 def test_only_the_second_host_of_such_a_ring_offers(hosts, offers):
     agent = Agent("h2", hosts)
     agent.hear(Lap(RING, (1, 1), None))
-    assert [lap.has_notary for lap in agent.take(Lap)] == [offers]
+    assert [lap.relayed for lap in agent.take(Lap)] == [offers]

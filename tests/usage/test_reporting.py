@@ -328,6 +328,34 @@ def test_usage_of_a_load_that_is_never_known_leaves_later_reports_complete(story
     story(tell)
 
 
+@pytest.mark.parametrize("agent", ["stalls", "older"])
+def test_a_refused_backlog_that_stops_short_may_hide_usage_of_any_time(story, monkeypatch, agent):
+    exchange = line.LedgerLine.exchange
+
+    async def only_the_first_record(ledger, report):
+        if agent == "stalls" and not report.more:
+            await asyncio.Event().wait()
+        return await exchange(
+            ledger,
+            replace(report, parts=report.parts[:1] * report.more, persists=agent == "stalls"),
+        )
+
+    async def tell(world):
+        world.loads = []
+        async with world.agent() as reporter:
+            reporter.close(run_stage(reporter, *backlog(1), generation=2))
+            between = time.time()
+            reporter.close(run_stage(reporter, [(9000, 0, 0, 5)], generation=2))
+            async with world.loader():
+                while "ring solo" not in (await world.usage())[1]:
+                    await asyncio.sleep(0.1)
+                assert "generation 2 ring solo" in (await world.usage(since=between))[1]
+
+    monkeypatch.setattr(service, "CATCH_UP_S", 2)
+    monkeypatch.setattr(line.LedgerLine, "exchange", only_the_first_record)
+    story(tell)
+
+
 def test_a_load_that_is_learnt_amid_a_backlog_does_not_hide_the_part_that_was_refused(
     story, monkeypatch
 ):

@@ -126,7 +126,10 @@ class Discard:
 
 @dataclass(frozen=True, slots=True)
 class RecordReturned:
-    """Record rows that have been all the way round, as proof that outlives the last host's disk."""
+    """Record rows that have been all the way round, as proof that outlives the last host's disk.
+
+    Only the ring's notary keeps such a record. On another host this does nothing.
+    """
 
     ring: RingId
     tables: Sequence[bytes]

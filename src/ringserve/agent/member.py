@@ -60,7 +60,9 @@ class Member:
         self.next_host = hosts[(hosts.index(host) + 1) % len(hosts)]
         # Results go from the last stage to the notary, and from there to the head.
         self._relays = ring.notary == host != ring.head
-        self.returns_to = ring.head if self._relays else ring.notary if last in places else None
+        self.returns_to = ring.notary if last in places else None
+        if self._relays:
+            self.returns_to = ring.head
         self.returns_from = ring.stages[-1].host if ring.notary == host else ring.notary
         self.peers = {self.next_host, self.returns_to or host} - {host}
         self.routes_down = {
@@ -171,7 +173,7 @@ class Member:
             blocks=min(lap.blocks, *(worker.blocks for worker in workers)),
             costs=lap.costs + b"".join(worker.cost.pack(worker.index) for worker in workers),
             links=(max(lap.links[0], *links), lap.links[1] + sum(links)),
-            has_notary=lap.has_notary or self._relays,
+            relayed=lap.relayed or self._relays,
         )
         if self.next_host == self._host:
             self.receive_lap(lap, now)
@@ -275,13 +277,13 @@ class Member:
             self._pass_on(worker, turn, 0, now)
         else:
             results = [(b.lane, b.number, t) for b, t in zip(turn, done.tokens, strict=True)]
-            tables = self.head.tables_for_notary(turn) if self.head else ()
+            tables = self.head.tables_to_relay(turn) if self.head else ()
             returned = Returned(self.id, turn[0].epoch, results, tables)
-            away = self.returns_to if tables or not self.head else None
-            if away:
-                self._out.append(ToPeer(away, returned))
-            self._discard(worker, turn)
-            if not away:
+            if self.returns_to and (tables or not self.head):
+                self._out.append(ToPeer(self.returns_to, returned))
+                self._discard(worker, turn)
+            else:
+                self._discard(worker, turn)
                 self.receive_returned(returned, now)
 
     # Stages

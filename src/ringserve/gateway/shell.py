@@ -47,7 +47,7 @@ from ringserve.protocol.control import (
     Restored,
 )
 from ringserve.protocol.handshake import Identity, LinkError
-from ringserve.protocol.link import REDIAL_S, Link, dial, stay_with_loader, tune
+from ringserve.protocol.link import REDIAL_S, Link, dial, keep_alive, stay_with_loader
 from ringserve.protocol.sessions import HeadToGateway
 from ringserve.state_file import StateFile
 from ringserve.usage.line import incarnations
@@ -110,7 +110,7 @@ class Shell:
         sys.setswitchinterval(0.0002)
         gc.freeze()
         gc.set_threshold(20_000)
-        tune(settings.listener)
+        keep_alive(settings.listener)
         settings.listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
         server = await loop.create_server(
             partial(Connection, self._site, Flusher()),

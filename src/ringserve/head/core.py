@@ -35,7 +35,7 @@ class Head:
         self.out: list[tuple[int, HeadToGateway]] = []
         """Messages for gateways, by the number of the gateway's link."""
         self.returned_tables: list[bytes] = []
-        """The tables of batches that are back, to be recorded before `out` is sent."""
+        """The tables of batches that are back, which a notary records before `out` is sent."""
         self.epoch: Epoch | None = None
         self.laps_sent = 0
         self.wants_lap = False
@@ -86,7 +86,7 @@ class Head:
         self._last_epoch = count << 32 | self._incarnation & 0xFFFF_FFFF
         blocks = min(lap.blocks, cache_blocks(self.limits.cache_rows))
         self.epoch = Epoch(self.id, self._last_epoch, lap.fingerprint, blocks)
-        self.epoch.has_notary = lap.has_notary
+        self.epoch.relayed = lap.relayed
         self._quiet_s = 0
 
     def close_epoch(self) -> None:
@@ -171,10 +171,10 @@ class Head:
                 if session.gateway == gateway:
                     self.epoch.work.close(session)
 
-    def tables_for_notary(self, turn: list[Batch]) -> tuple[bytes, ...]:
+    def tables_to_relay(self, turn: list[Batch]) -> tuple[bytes, ...]:
         """What another host must record before a turn that ended on this one may return."""
         epoch = self.epoch
-        if epoch is None or not epoch.has_notary or turn[0].epoch != epoch.number:
+        if epoch is None or not epoch.relayed or turn[0].epoch != epoch.number:
             return ()
         numbers = {batch.number for batch in turn}
         return tuple(each.table for each in epoch.flights[turn[0].lane] if each.number in numbers)

@@ -56,7 +56,7 @@ class Epoch:
         self.ring = ring
         self.number = number
         self.fingerprint = fingerprint
-        self.has_notary = False
+        self.relayed = False
         """The ring ends on the head's host, and its results go by way of another."""
         self.work = Work(blocks)
         self.probes = deque(OPENING_PROBES)

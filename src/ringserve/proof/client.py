@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 import httptools
 
 from ringserve.proof.history import Chunk, Exchange, Outcome, now
-from ringserve.protocol.link import tune
+from ringserve.protocol.link import keep_alive
 
 PATIENCE_S = 150.0
 """Silence for this long is a hang. It is well over the time in which a gateway must give up."""
@@ -47,7 +47,7 @@ class Call(asyncio.Protocol):
             self._end("broken", str(error))
         else:
             # A gateway that loses power tells nobody, and would be taken for one that hangs.
-            tune(transport.get_extra_info("socket"))
+            keep_alive(transport.get_extra_info("socket"))
             transport.write(self._encode(url.netloc))
             while not self._ending.done():
                 await asyncio.wait([self._ending], timeout=self._heard_at + PATIENCE_S - now())

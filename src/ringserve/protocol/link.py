@@ -46,6 +46,7 @@ MAX_HANDSHAKES = 1024
 REDIAL_S = 0.2
 DEAD_PEER_S = 60
 """TCP gives up on a machine that acknowledges nothing for this long. A pause can be shorter."""
+KEEPALIVE_S = DEAD_PEER_S // 4
 RETRANSMIT_S = 2
 """The longest pause between TCP's tries. Left to double, it makes a cut last up to twice as long,
 and four times after one more lost packet. Linux gives up after 15 unanswered probes of a closed
@@ -185,12 +186,17 @@ def _watch(identity: Identity, link: Link) -> None:
     _watched[identity][0].add(link)
 
 
-def tune(sock: socket.socket, keepalive_s: int = DEAD_PEER_S // 4) -> None:
+def keep_alive(sock: socket.socket, keepalive_s: int = KEEPALIVE_S) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, keepalive_s)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, keepalive_s)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAD_PEER_S * 1000)
+
+
+def tune(sock: socket.socket, keepalive_s: int = KEEPALIVE_S) -> None:
+    """For a link between nodes, whose round trip is far shorter than `RETRANSMIT_S`."""
+    keep_alive(sock, keepalive_s)
     with suppress(OSError):  # Linux has it from 6.15.
         sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, RETRANSMIT_S * 1000)
 

@@ -116,7 +116,7 @@ class Lap(Struct, frozen=True, tag=True):
     """Each stage's measured cost, as `head.costs` packs it."""
     links: tuple[float, float] = (0, 0)
     """What a row costs on the slowest link so far, and on all of them together."""
-    has_notary: bool = False
+    relayed: bool = False
     """A notary that is not the head will take results. Agents before 0.4.0 do not say so."""
 
 

@@ -69,6 +69,8 @@ class Report(Struct, frozen=True, tag=True):
     """The host has a backlog, and the next report follows at once."""
     born: Time = 0
     """When `disk` was drawn, by the host's clock."""
+    persists: bool = False
+    """The host sends the rest of a backlog after a refusal. Agents before 0.4.0 do not."""
 
 
 class Heartbeat(Struct, frozen=True, tag=True):

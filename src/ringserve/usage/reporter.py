@@ -189,7 +189,7 @@ class Reporter:
         await asyncio.to_thread(_save, disk)
         numbers = disk.id, disk.number, disk.confirmed
         reply = await self._line.exchange(
-            Report(*numbers, time.time(), held, parts, question, more, disk.born)
+            Report(*numbers, time.time(), held, parts, question, more, disk.born, persists=True)
         )
         self._told = held
         self._refused.update(reply.refused)

@@ -76,7 +76,8 @@ class _Node:
         self.lately_refused.update(reply.refused)
         for part in report.parts:
             if part.ring in reply.refused:
-                self.refused[part.ring] = max(arrival.newest(part), self.refused.get(part.ring, 0))
+                newest = arrival.newest(part) if report.persists else arrival.at
+                self.refused[part.ring] = max(newest, self.refused.get(part.ring, 0))
             elif part.ring not in self.lately_refused:
                 self.refused.pop(part.ring, None)
         if not report.more:
@@ -284,8 +285,8 @@ class LedgerService:
         if self._heard_a_host:
             hosts = await self._call(partial(search.debtors, roll))
         gaps = [f"host {host} did not report" for host in roll.absent(hosts)]
-        search.unbooked = [
-            (node.caller.name, ring, newest)
+        search.unbooked = [  # A host that has not reported everything may hold newer usage.
+            (node.caller.name, ring, time.time() if roll.absent([node.caller.name]) else newest)
             for node in self._linked()
             for ring, newest in sorted(node.refused.items())
         ]
