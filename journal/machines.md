@@ -8,7 +8,8 @@ without those comforts, by someone who had written none of the system.
 
 Rented virtual machines with 1 to 4 cores (most had 2; AMD EPYC), on a tunnelled network with an MTU
 of 60,000 and round trips of 1 to 3 ms. The tunnels use the machines' own cores, about 0.6 of a core
-at 112 MB/s each way. Larger requests were refused or only partly met, so 27 at once was the most.
+at 112 MB/s each way. Larger requests were refused or only partly met, so 27 at once was the most
+until the run of [83 rings](#83-rings).
 
 One plain TCP connection carried 160 to 270 MB/s within either of two groups of machines (a few
 senders managed about 100), and about 65 MB/s between the groups. They probably sat on two physical
@@ -172,7 +173,7 @@ not run the reload alone, so we cannot split the blame. The ledger had 3,376,851
 slice for the old generation, where the clients' whole answers need 3,326,571, and 120,793 repeated
 rows for both. The upper bound was too loose to mean much.
 
-**83 rings, 64,000 sessions and 250,000 tokens/s were not measured.** The machines were not to be had.
+The machines for more rings were not to be had then. [83 rings](#83-rings) came later, in another layout.
 
 ## The guide, word for word
 
@@ -320,3 +321,90 @@ Shorter runs with a trace of the head showed more:
 - **Most misses near the knee were first tokens, while gaps had about 8 ms to spare.** Taking only 0.3 of the
   streams' slip out of the cars gave 98.9% good and no refusal at 2,258, against 97.2% and 75 refusals on
   the same seed. That is one pair of short runs, and the links were a tenth quicker in the better one.
+
+## 83 rings
+
+Commit `325516c`, on up to 131 virtual machines. Each ring had 12 stages and 6 agents on one machine of
+4 cores, which makes 996 stages and 498 agents. **So no row crossed machines, and none was encrypted.**
+Links between these machines are slower than the stages, and would have hidden everything else. These
+runs test what rings share: routing, the gateways, the loader and the ledger.
+
+One SQLite loader had a machine of its own, as did each gateway (2 cores, and one with 8). We went from
+20 gateways to 32 after the first run, since the tunnels took about half of their machines. Fifteen
+machines of 8 cores ran `bench chat --shard`, and each request chose a gateway at random. Speeds vary
+between runs, and processors by up to a factor of 2 between machines.
+
+Each line is one full run on a fresh seed, and these are all that we took. `bench/results/rings.jsonl` has
+them in order. **No request failed, and none of 2,407,188 answers was wrong.**
+
+| Run | Gateways | Offered tokens/s | Delivered | Good | Worst 10 s | Sessions | At the run's peak |
+|---|---|---|---|---|---|---|---|
+| Steady | 20 | 249,277 | 237,747 | **99.8%** | 99.5% | 44,307 | 49,313 |
+| Through a reload | 32 | 249,111 | 235,126 | **99.0%** | 93.6% | 45,329 | 49,681 |
+| Steady | 32 | 326,890 | 308,096 | 98.2% | 96.2% | 61,524 | 71,883 |
+| Steady | 32 | 352,480 | 330,789 | 96.2% | 90.8% | 67,194 | 85,939 |
+
+Fewer tokens are delivered than offered because the load still rises in the window. After it, the first
+two runs delivered about 255,000 and 260,000 a second, with over 99% good. The other two were past the knee: after
+the window, the good share of a half minute fell to 82% in one and 25% in the other.
+
+Single rings ran on machines of the same shape. The first ran alone, with its gateway and client
+elsewhere. The others ran in pairs while the fleet did, each with its own gateway and client on its machine.
+
+| One ring | Offered, and the good share |
+|---|---|
+| Steady, alone | 3,025: 100% |
+| Steady | 3,019: 100%; 3,176: 99.9%; 4,297: 99.1%; 4,390: 99.9%; 4,537: 99.7%; 4,585: 95.7% |
+| Through a reload | 3,072: 99.9%; 3,092: 99.9% |
+
+| Target | Verdict |
+|---|---|
+| 250,000 tokens/s | Passed at 0.3% below it, steady and through a reload. We took no run between 249,277 and 326,890. |
+| 64,000 sessions | Held with no failure, but **missed** on latency: 96.2% good, where 99% is needed. |
+| 90% of linear | **Missed** at the knee. Against 83 times the best single ring, 4,537, the fleet passed at 66% and missed at 87%. At 3,000 a ring, it does about as well as one. |
+
+### Later turns lose their cache
+
+From the clients' records, we matched each later turn in the window with the turn before it. It missed
+if it had to compute more than 64 tokens of that history again.
+
+| Run | Later turns that missed | Second turns | Third and later | Share of all rows |
+|---|---|---|---|---|
+| One ring, alone | 0 of 781 | | | 0 |
+| 249,277 | 4.8% | 7.0% | 0.8% | 1.9% |
+| 326,890 | 9.5% | 11.9% | 5.1% | 3.8% |
+| 352,480 | 11.7% | 14.2% | 6.8% | 4.4% |
+| Through a reload | 26.7% | 23.6% | 32.5% | 14.3% |
+
+The causes below come from reading `gateway/routing.py`. No change has tested them.
+
+- **A gateway remembers only its own requests**, and the next turn meets the same one 1 time in 32. A first
+  turn that spilled to a rival ring is followed by a second at its hashed home, where nothing is cached.
+  Busier rings spill more, which makes them busier.
+- **In a reload, a gateway guesses for only 20 s that an unknown turn began on the draining ring.** With
+  many gateways nearly every turn is unknown. Later turns had 68% of their tokens cached before the switch,
+  54% in the next 30 s and 38% in the 30 s after those.
+
+That explains part of the distance from linear. The rings' machines also differed: at 326,890, a ring took
+1.7 to 2.7 cores. We cannot split the blame.
+
+### What the rings share
+
+| | One ring | 249,277 | Through a reload | 326,890 | 352,480 |
+|---|---|---|---|---|---|
+| The loader's cores | 0.03 | 0.60 | 0.61 | 0.80 | 0.74 |
+| The loader's resident MiB | 64 | 262 | 289 | 341 | 341 |
+| The median gateway's cores | 0.09 | 0.51 | 0.44 | 0.49 | 0.51 |
+| The largest gateway's resident MiB | 65 | 112 | 107 | 119 | 116 |
+| `status`, the slowest, s | 0.4 | 0.5 | 0.5 | 0.5 | 0.5 |
+| `usage` in the window, s | 0.4 | 14 | 13 | 26 | 23 |
+
+- `load` of all 83 rings took 11.8 s, of which `load_s` is 10. In the reload, the new generation's first token
+  came after 13 s, and the old one had drained after 171 s.
+- **Usage was always complete**, with no repeated row, and all 12 stages of each ring agreed. Each run's rows lay
+  within the bounds that the clients' records give, which are 20% apart because of the streams cut off at the end.
+- On the idle fleet `usage` took 0.5 s, but 6 to 8 s with `--since` over a million requests. The ledger grew to
+  730 MB for 2.4 million.
+- The loader is the one shared process whose load cannot be spread. It idled at 0.2 of a core.
+- `status` listed no problem at 352,480, even while every ring had a wait of 1.6 to 2.8 s.
+- No node logged a warning, other than the gateways' about a file limit of 20,000.
