@@ -20,8 +20,6 @@ from ringserve.proof.plans import ring
 from ringserve.proof.trial import Trial
 
 FAULT_S = 20
-# Longer than the plan lets a ring take to serve, and then its old one to drain.
-RELOAD_S = 600
 
 
 def placement(deep):
@@ -48,7 +46,7 @@ def play(cluster, deep, seed):
     struck = Random(seed).sample(agents, round(len(agents) / 20))
     paused, killed = struck[::2], struck[1::2]
     began = time.monotonic()
-    loading = ThreadPoolExecutor().submit(cluster.load, plan(2), within_s=RELOAD_S)
+    loading = ThreadPoolExecutor().submit(cluster.load, plan(2))
     wait_for(lambda: any(stage.generation == 2 for stage in cluster.stages()), "new stages")
     cluster.kill(loader)
     for agent in paused:
