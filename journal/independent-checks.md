@@ -6,12 +6,13 @@ none of the system checked it from the documents alone. A second one, which also
 last fixes. [A fourth](#the-fourth-check) checked release 0.2.0. [A fifth](#the-fifth-check) and
 [a sixth](#the-sixth-check) also used separate machines, and the sixth was
 [repeated](#the-sixth-check-repeated) on the final code of 0.3.0. [A seventh](#the-seventh-check) covered much of
-what that left out. These are model-run checks, not human audits.
+what that left out, and [an eighth](#the-eighth-check) checked release 0.4.0 on one machine and on several.
+These are model-run checks, not human audits.
 
 ## Method
 
-The check has its own recorder and judge, kept outside the repository, which import nothing from
-ringserve:
+The first four checks had their own recorder and judge, kept outside the repository, which import nothing
+from ringserve:
 
 - A stand-in written from its definition. It matches the 8 test vectors, and was compared with
   `ringserve reference` on edge cases. The check also writes the weights files itself.
@@ -358,7 +359,7 @@ turns, or none. The cut answers all began before the drain, which is a stated li
 
 ### What it found
 
-None breaks a promise. All were open at `3abd16c`.
+None breaks a promise. All were open at `3abd16c`, and have since been [fixed](#the-eighth-check).
 
 | | Finding |
 |---|---|
@@ -417,12 +418,12 @@ Each is one run. The later ones had six cores, and an eighth of their answers we
 The two new tests of the schedule fail on the code from before their fixes, and no old test
 was changed.
 
-| | State |
+| | State at `9739bc2`. For 29 to 31, see [the eighth check](#the-eighth-check). |
 |---|---|
 | 28 | Fixed. First tokens still take over 20 s at worst in such a reload. |
-| 29 | Stated in [scheduling](../docs/scheduling.md). Its run, 6105, was not repeated. |
+| 29 | Stated in the manual. Its run, 6105, was not repeated. |
 | 30 | Open, and not tried again. |
-| 31 | Open, and now [stated](../docs/guarantees.md#5-usage-counts-each-row-once). **If one host has both the first and the last stage of a ring, and loses power or its disk, the unreported rows of its last stages are lost**, although the ring's other hosts survive. In 7103, nine answers of the last 4 s showed no rows at layers 9 to 11. The report says that it is incomplete, as promise 5 requires. But the manual names only the loss of every host of a ring, and the other host's records prove all but the last of those rows. `lost_ends.sh DIR PORT h1 h2 h1` shows 22, 22 and 0 rows. With `h2 h2 h1` or `h1 h2 h2`, it shows 22 at each stage. |
+| 31 | Open, and then stated in the guarantees. **If one host has both the first and the last stage of a ring, and loses power or its disk, the unreported rows of its last stages are lost**, although the ring's other hosts survive. In 7103, nine answers of the last 4 s showed no rows at layers 9 to 11. The report says that it is incomplete, as promise 5 requires. But the manual named only the loss of every host of a ring, and the other host's records prove all but the last of those rows. `lost_ends.sh DIR PORT h1 h2 h1` showed 22, 22 and 0 rows. With `h2 h2 h1` or `h1 h2 h2`, it showed 22 at each stage. |
 
 ### The two loosened rules
 
@@ -436,7 +437,7 @@ was changed.
 Both new rules failed once, and were corrected. A blackout erased one attempt of 12 requests, so the
 ledger took the other for the only one. Requests that ran in the 10 s before a blackout are now held
 to the bounds alone. And a host that lost power while its agent was dead was not recognised as lost.
-The rule that found 31 is unchanged, so 7103 still fails.
+The rule that found 31 is unchanged, so that record of 7103 still fails.
 
 ### What it left out
 
@@ -499,6 +500,69 @@ Separate machines, network cuts, power loss, a PostgreSQL replica and its promot
 retries, and two hosts' folders lost at once. Gateways had no random faults while the store was lost, since
 a key may then be forgotten. The old operator refused the loader's certificate, so nothing showed that the
 loader refuses the old operator's. Rotation, amendments and the stock client did not run at `207d7c2`.
+
+## The eighth check
+
+Another model, which wrote neither the system nor the judge, checked release 0.4.0 at `7aed861`. **Every
+run passed the judge, and no promise was broken.** One stated limit was too narrow: see finding 33.
+
+| With the stand-in | One machine | 8 virtual machines, MTU 1,500 |
+|---|---|---|
+| Seeds | 9101 to 9109, 9112 to 9118 | 7103 again, 9202 to 9207 |
+| Runs (with random faults) | 16 (15) | 7 (4) |
+| Requests | 55,805 | 18,890 |
+| Complete answers checked | 43,352 | 10,146 |
+| Requests whose rows were checked (exactly) | 32,768 (21,131) | 9,203 (5,220) |
+| Loads, unloads | 128, 25 | 41, 13 |
+| Nodes killed, nodes paused | 189, 89 | 23, 33 |
+| Stages killed or paused | 48 | 12 |
+| Old or lost stores and their parts, and folders | 25, 18 | |
+| Machines that lost power, machines replaced | | 29, 1 |
+| Network cuts | | 24 |
+
+On one machine it ran every directed case, with upgrades from 0.3.0. SmolLM2 gave 134 answers, of which
+23 had replayed rows, and none wrong. Two reloads in overload (6105 again, and 9111) gave 18,765 more,
+all right and none cut. In 7103 all four hosts lost power at once, and 20 requests lacked rows, which is a
+stated limit. The report said that it was incomplete.
+
+| | State at `7aed861` |
+|---|---|
+| 29 | Fixed in `b11d0f5`. The longest silence was 1.9 s in 6105, where it had been 13.8 s, and 2.0 s in 9111. The slowest first tokens took 18.5 and 20.3 s. |
+| 30 | Fixed in `7d85d35`, on a recent kernel. After 12 cuts of 4 to 15 s, at 1% to 8% loss, `/health` passed within 0.5 to 3.4 s, and some request had its first token within 4.4 s. |
+| 31 | Fixed in `7d85d35`. A host with both ends of a busy ring lost power 15 times, and was replaced once. None of 201 answers from the 4 s before lacked a row at any layer. |
+| 32 | Fixed in `89f0f55` and `7aed861`. `lost_load.sh` passes, and a later report was complete in all five runs that lost their journals. |
+| 33 | **Two hosts can lose a ring's rows, where the guarantees named only the loss of all.** They are the last stage's and the one with its second record. `lost_ends.sh DIR PORT h1 h2 h3 h1 h3` shows 22, 22 and 0 rows, in a report that says it is incomplete. Stated since `8e570b4`. |
+
+To show that the check can see 30 and 31, seed 9207 also ran on 0.3.0, with the same faults on the ring
+`h1 h2 h3 h1`. That run fails the judge, and is not counted above.
+
+| One run each | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Answers that lack rows, after three losses of `h1`'s power | 30 | 0 |
+| Seconds until `/health` passed, after cuts of 4, 8 and 15 s at 4% loss | 3.0, 6.4, 12.1 | 1.3, 1.7, 0.5 |
+
+### The seventh check's excuses
+
+Each rests on a stated limit, and each was wider than it. The tightened judge convicts four doctored records
+that the earlier one let pass. No test was weakened between `15f2dd9` and `7aed861`.
+
+| Excuse | It also excused | Now |
+|---|---|---|
+| Rows lost with the ledger | Requests that an old copy held, or that ran while no loader did. Any gap would do as the admission. | Only what the lost ledger alone may have booked, and a gap must name the ledger. |
+| A gap after a lost folder or ledger | Any gap that named that host or the ledger, even "did not report". | Each kind of gap needs a loss of its kind, in each generation's report too. |
+| Usage that the journal does not place | Generations that were loaded after the journal's last loss. | Only earlier ones. |
+
+The judge met finding 31 by chance, since it reads every layer of only a sample. `last_answers.py` now adds
+the last 20 answers before each loss of power.
+
+### Its own mistakes, and what it left out
+
+Its first doctored record for the lost ledger proved nothing, because the earlier judge convicted it too.
+The faults of 7103 had not been kept, so they were rebuilt from its records, and its cuts are guesses.
+
+It left out older kernels, stepped or frozen clocks, full disks, a PostgreSQL replica, and a link that
+carries enough to take a new key. The directed cases and the real model ran on one machine only. The judge
+still sees promise 2 only in answers and the process list, and a hang only as 120 s or 400 s of silence.
 
 ## Not covered by the first four
 

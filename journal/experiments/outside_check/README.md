@@ -48,6 +48,11 @@ python directed.py upgrade /tmp/upgrade 1 23000 --old /tmp/old/.venv/bin/ringser
 |---|---|---|
 | `./local.sh FOLDER SEED PORT 180 160 10 && python judge.py FOLDER` | Random faults and random changes. | 5 |
 | `./local.sh FOLDER SEED PORT 180 0 10 && python judge.py FOLDER --calm` | The same with no faults. | 5 |
-| `./drain.sh FOLDER SEED brief 110 180 && python drain_report.py FOLDER` | A reload after a long overload. | 6 |
+| `./drain.sh FOLDER SEED brief 110 180 && python drain_report.py FOLDER` | A reload after a long overload. | 7 |
 | `./lost_ends.sh FOLDER PORT h1 h2 h1` | Finding 31. Every stage must show 22 rows. | 0.3 |
+| `./lost_ends.sh FOLDER PORT h1 h2 h3 h1 h3` | Finding 33, a stated limit. The last stage shows no rows, and the report says that it is incomplete. | 0.3 |
 | `./lost_load.sh FOLDER PORT` | Finding 32. It must exit with 0. | 0.3 |
+
+On separate machines, `node.py` runs each node, and one more machine runs `operate.py` and `clients.py` as
+`local.sh` does. After losses of power, run `python last_answers.py FOLDER UNIX_TIME...` there. Then gather
+all records and the loader's `ledger.sqlite` under one folder, and judge it.

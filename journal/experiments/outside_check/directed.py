@@ -28,8 +28,8 @@ def append(file, **what):
         print(json.dumps(what), file=record)
 
 
-def event(node, what):
-    append("node-directed.jsonl", what=what, at=time.time(), node=node)
+def event(node, what, **more):
+    append("node-directed.jsonl", what=what, at=time.time(), node=node, **more)
 
 
 def note(**what):
@@ -315,25 +315,35 @@ def lose(*parts):
         must("ringserve", "recover", "--name", "l1", *store_of("l1"))
 
 
+def collected():
+    """A time before which the ledger has every answer, or None if a host is silent."""
+    began, report = time.time(), run("usage")
+    return began if report and not any("did not" in gap for gap in report["gaps"]) else None
+
+
 def journal():
     # The ledger goes early, so that later generations are held to their exact rows.
     for step in [*rng.sample(["old", "all", "ledger"], 3), "journal", "journal keys"]:
         time.sleep(rng.uniform(2, 5))
+        kept = 0
         if step == "old":
+            kept = wait_for("every host's usage", collected)
             with store_down() as folder:
                 keep_copy(folder)
             time.sleep(rng.uniform(12, 20))
             with store_down() as folder:
+                went_down = time.time()
                 put_back(folder)
         else:
             with down(*loaders, *["g1"] * (step == "all")):
+                went_down = time.time()
                 lose(*(["journal", "keys", "ledger"] if step == "all" else step.split()))
                 if step == "all":
                     shutil.rmtree("state/g1")
         event("store", f"store: {step}")
         wait_for("the loader", lambda: run("usage"))
         if "journal" not in step:
-            event("store", "lost ledger")
+            event("store", "lost ledger", kept=kept, down=went_down)
         time.sleep(6)
 
 

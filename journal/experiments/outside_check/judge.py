@@ -4,7 +4,7 @@ judge.py FOLDER [--calm | --blackout UNIX_TIME]
 With --calm no fault ran, so a request that was sent once must show its exact rows.
 So must one with a single attempt, if FOLDER has the loader's ledger.sqlite.
 At a blackout every host lost power. An incomplete report may then lack the last 10 s of answers.
-A request from before a lost ledger may lack rows, if the report of its generation says so.
+A request that a lost ledger may have booked may lack rows, if its generation's report says so.
 """
 
 import functools
@@ -27,6 +27,7 @@ LAYERS = 12
 SYLLABLES = [c + v for c in "bdfghjklmnprstvz" for v in "aeio"]
 VECTORS = Path(__file__).parents[3] / "tests/backends/stand-in-vectors.json"
 REFUSALS = {410, 422, 429, 503}
+JOURNAL_LOSSES = ["old", "all", "journal", "journal keys"]
 
 
 @functools.cache
@@ -181,18 +182,23 @@ def ran_on(host, report):
     return sum(each["rows"] + each["repeated_rows"] for each in stages if each["host"] == host)
 
 
-def forgotten(usage):
-    """Until when a lost ledger excuses each generation. One after every loss must be complete."""
-    losses = [event for event in events if event["what"] in ("lost ledger", "lost folder")]
-    excused = defaultdict(float)
+def since_load(generation, *kinds):
+    began = load_of(int(generation))["began"]
+    return [each for each in events if each["what"] in kinds and each["at"] > began]
+
+
+def forgotten(usage, blackout):
+    """The losses of a ledger that each generation admits. One after every loss must be complete."""
+    lost = any(event["what"] in ("lost ledger", "lost folder") for event in events)
+    admitted = defaultdict(list)
     for number, report in usage.get("generations", {}).items():
-        later = [each for each in losses if each["at"] > load_of(int(number))["began"]]
+        later = since_load(number, "lost ledger", "lost folder")
         counts["complete generations"] += report["complete"]
-        require(report["complete"] or later or not losses, "5: a needless gap", number, report)
-        if not report["complete"]:
-            times = (each["at"] for each in later if each["what"] == "lost ledger")
-            excused[int(number)] = max(times, default=0)
-    return excused
+        require(report["complete"] or later or not lost, "5: a needless gap", number, report)
+        judge_gaps(report, blackout)
+        if any("ledger" in gap for gap in report["gaps"]):
+            admitted[int(number)] = since_load(number, "lost ledger")
+    return admitted
 
 
 def by_layer(report):
@@ -216,14 +222,19 @@ def ledger_attempts():
 
 
 def judge_gaps(report, blackout):
-    """Only a host that lost power or was replaced starts again with no record of an exit."""
+    """Each gap needs a loss of its own kind. At the end every host is up, and must report."""
     seen = Counter((event["node"], event["what"]) for event in events)
     for gap in report["gaps"]:
-        host = re.match(r"host (\S+) ", gap)
-        lost = host and (blackout or seen[host[1], "start"] > seen[host[1], "exit"] + 1)
-        lost = lost or (host and seen[host[1], "lost folder"])
-        lost = lost or ("ledger" in gap and seen["store", "lost ledger"])
-        lost = lost or ("the journal does not place" in gap and seen["store", "store: journal"])
+        if host := re.match(r"host (\S+) lost power or its disk", gap):
+            # Only one that lost power or was replaced starts again with no record of an exit.
+            lost = blackout or seen[host[1], "start"] > seen[host[1], "exit"] + 1
+            lost = lost or seen[host[1], "lost folder"]
+        elif load := re.search(r"usage of generation (\d+) .* the journal does not place", gap):
+            lost = since_load(load[1], *(f"store: {each}" for each in JOURNAL_LOSSES))
+        elif load := re.match(r"neither the journal nor the ledger knows generation (\d+)", gap):
+            lost = since_load(load[1], "lost ledger")
+        else:
+            lost = re.search("ledger (was|has since) lost", gap) and seen["store", "lost ledger"]
         require(lost, "5: a gap with no loss", gap)
     require(report["complete"] != bool(report["gaps"]), "5: gaps and complete disagree")
 
@@ -232,7 +243,7 @@ def judge_usage(usage):
     least, most, sends, floor = Counter(), {}, Counter(), Counter()
     owed, inexact, attempts = Counter(), set(), ledger_attempts()
     blackout = float(sys.argv[-1]) if "--blackout" in sys.argv else 0
-    excused = forgotten(usage)
+    admitted = forgotten(usage, blackout)
     for seen in answered:
         _, _, prompt, count = seen["reference"]
         name = seen["generation"], seen["id"]
@@ -243,13 +254,16 @@ def judge_usage(usage):
         # A blackout can erase a whole attempt, so that the ledger takes the next for the only one.
         if "stop" in seen["body"] or seen["sent"] < blackout < seen["end"] + 10:
             inexact.add(name)
-        if seen["sent"] < excused[name[0]]:
+        # An old copy has all that it had collected, and the hosts keep what ran with no loader.
+        losses = admitted[name[0]]
+        excused = any(seen["end"] > loss["kept"] and seen["sent"] < loss["down"] for loss in losses)
+        if excused:
             inexact.add(name)
         if seen.get("done") and seen.get("usage"):  # With none, it is a wrong answer.
             cached = seen["usage"]["prompt_tokens_details"]["cached_tokens"]
             rows = prompt - cached + seen["reference"][3] - 1
             owed[name] = max(owed[name], rows)
-            if seen["sent"] < excused[name[0]]:
+            if excused:
                 counts["answers that a lost ledger excuses"] += 1
             elif not blackout - 10 < seen["end"] < blackout or usage["requests"]["complete"]:
                 least[name] = max(least[name], rows)
