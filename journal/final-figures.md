@@ -3,11 +3,37 @@
 [performance.md](../docs/performance.md) has the results. This is how they were chosen, and what is
 doubtful about them.
 
+## 0.4.0
+
+Every rate and part was that of 0.3.0's last set, and only the 1,000 stages were taken more than three
+times on a machine. Only overload and failover could feel 0.4.0's changes, so the other differences from
+0.3.0 show how much the machines vary:
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Steady on A | 99.5 to 99.9% at 4,514 to 5,061 | 99.6 to 99.9% at 4,514 to 4,753 |
+| Steady on B | 97.2 to 98.9% at 4,426 to 4,569 | 99.9% at 4,454, 99.5% at 4,610, 83.1% at 4,804 |
+| Reload on A | 98.1 to 100% at 3,926 to 4,583 | 98.0 to 99.7% at 4,047 to 4,297 |
+| Reload on B | 94.2 to 97.0% at 4,141 to 4,294 | 97.4 to 99.8% at 3,998 to 4,276 |
+| `saturate`, and Ray's graph | 21,796; 16,978 | 20,491; 18,367 |
+| Failover's p99 longest gap | 6.1 s | 7.0 s |
+
+1,000 stages first ran on A beside heavy work, and started 9.7 to 14.2 s after `load_s`, on 1.9 to 2.1 idle cores.
+To rule out a regression, both releases then ran in turn on 16 of its cores. 0.4.0 took 9.7, 4.7 and 9.5 s
+and idled on 2.0, 0.9 and 2.3 cores, and 0.3.0 took 8.4, 5.1 and 9.4 s, on 1.5, 1.6 and 2.2. The manual has B's runs.
+
+`bench/fleet_faults.py` asks for 32 cores. On 8 it failed four times of four with 0.3.0, at load averages up to
+345: twice at its 120 s limit on `load`, once waiting for new stages, and once, with that limit raised, on three
+unstreamed answers that took over 150 s. The raised limit was taken back. On 16 cores with 0.4.0, one run hit the
+limit with one ring left to drain, one passed in 114 s, and the deep ring passed in 67 s. On B's 32 cores,
+the seed that had failed passed three times of three. Its reload took 80, 76 and 87 s, where 0.1.0 (`a90d924`) took
+51, 60 and 84 in turn with it. The cores waited 15 to 386 s for their host, and the difference was not traced.
+
 ## 0.3.0
 
 Chat ran two clusters at a time, and in the baseline's slot three, where 0.2.0 had run five. The figures
 were taken twice, because a [fault in the schedule](schedule-reloads.md#links-about-as-quick-as-the-stages)
-was fixed after the first time. The manual has the second. These are all the runs of the first, on the
+was fixed after the first time. The section above has the second. These are all the runs of the first, on the
 code of `8d63d35`, alternating with `first-working` on the same kind of machine. No answer was wrong.
 
 | Run | `--rate` | Offered | Good | Worst 10 s | Failed | Seed |
@@ -47,7 +73,7 @@ Two things changed for the second time, and **both were chosen after seeing the 
 
 The second time was at `ba16b63`. Then the sixth check led to one more fix, `9739bc2`, and there was no
 time to take chat on that machine a third time. So chat on the final code ran on the development machine
-(the manual's A), and the manual shows both. **A is the kinder machine**, for `first-working` too, so the
+(the manual's A). **A is the kinder machine**, for `first-working` too, so the
 difference between A and B says nothing about the two commits. One of A's three reloads offered less than
 4,000, so a fourth round followed, and then one run of each kind at a higher load. Those were not
 alternated with `first-working`. The closed loops and peers were taken again on B. At `ba16b63`, with the

@@ -322,6 +322,21 @@ Shorter runs with a trace of the head showed more:
   streams' slip out of the cars gave 98.9% good and no refusal at 2,258, against 97.2% and 75 refusals on
   the same seed. That is one pair of short runs, and the links were a tenth quicker in the better one.
 
+## Chat on six machines, at 0.4.0
+
+[The manual](../docs/performance.md#separate-machines) has the nine runs. Our mistake was to take the first three
+groups in the order of the machines' numbers. A matrix of all links then showed two sets of nine, mostly at 80 to
+270 MB/s within a set and about 55 between them, and three machines that were slow to everyone.
+
+We timed the links only then, so we cannot say why the chosen groups got worse. In the last steady run,
+at 986 offered, delivery swung between 200 and 1,300 tokens/s about every 35 s, from a generation that had
+been overloaded before. That looks like the schedule's stretch coming and going on a slow link. Next time,
+log each link's cost and the stretch beside the run, and start every run on a new generation.
+
+Stopping every process of a machine with SIGTERM at once made its agent exit with an error, since the process
+that starts stages died first. The agent then does not mark its records as whole, so a reboot would look
+like a power loss. The guide's `KillMode=mixed` avoids that.
+
 ## 83 rings
 
 Commit `325516c`, on up to 131 virtual machines. Each ring had 12 stages and 6 agents on one machine of
