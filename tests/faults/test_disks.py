@@ -139,9 +139,18 @@ def test_an_unload_survives_an_old_journal(cluster, start):
     assert reload(cluster, 1) > 1
 
 
-@pytest.mark.parametrize("host", ["h1", "h2", "h3"], ids=["head", "middle", "last"])
-def test_rows_that_a_lost_disk_had_passed_on_are_still_counted(cluster, start, host):
-    run = start(cluster.plan(EAST, WEST, stand_in=BRISK))
+LOST_HOSTS = {
+    "head": ("h1", [EAST, WEST]),
+    "middle": ("h2", [EAST, WEST]),
+    "last": ("h3", [EAST, WEST]),
+    "both-ends-of-two": ("h1", [ring("east", "h1 h2 h1", 12)]),
+    "both-ends-of-three": ("h1", [ring("east", "h1 h2 h3 h1", 12)]),
+}
+
+
+@pytest.mark.parametrize(("host", "rings"), LOST_HOSTS.values(), ids=LOST_HOSTS)
+def test_rows_that_a_lost_disk_had_passed_on_are_still_counted(cluster, start, host, rings):
+    run = start(cluster.plan(*rings, stand_in=BRISK))
     cluster.kill("loader")  # So that the disk holds the only record of its rows.
     run.load_up(40, COUNTABLE)
     run.answers(60)
@@ -151,20 +160,6 @@ def test_rows_that_a_lost_disk_had_passed_on_are_still_counted(cluster, start, h
     run.answers()
     run.judge()
     assert not run.assert_exact_usage().complete, "it cannot know that it has every repeat"
-
-
-@pytest.mark.parametrize("hosts", ["h1 h2 h1", "h1 h2 h3 h1"])
-def test_a_ring_that_ends_on_its_heads_host_loses_no_row_with_that_disk(cluster, start, hosts):
-    run = start(cluster.plan(ring("east", hosts, 12), stand_in=BRISK))
-    cluster.kill("loader")
-    run.load_up(40, COUNTABLE)
-    run.answers(60)
-    cluster.wipe("h1")
-    cluster.restart("loader")
-    cluster.restart("h1")
-    run.answers()
-    run.judge()
-    assert not run.assert_exact_usage().complete
 
 
 def test_usage_outlives_a_loader_outage_and_the_deaths_within_it(cluster, start):

@@ -188,20 +188,24 @@ def test_an_overloaded_ring_stretches_only_as_far_as_its_cache_allows():
     assert all(request.refused == request.arrived for request in refused)
 
 
-def test_a_prompt_that_has_started_goes_on_while_streams_fill_every_car():
-    """A second generation ends a stretch, which leaves more streams than the cars have room for.
-    `queue_s` no longer protects such a prompt, or a replay."""
-    ring = ModelRing(Shape(limits=Limits(cache_rows=8_000_000), check_order=False))
-    requests = offer(ring, 70, 60, 400, 300)
-    long = offer(ring, 0.2, 60, 8000, 10)
+def end_a_stretch(ring, then_s):
+    """A second generation ends a stretch, which leaves more streams than the cars have room for."""
     ring.run(55)
     ring.load(2)
     ring.run(5)
     offer(ring, 5, 30, 400, 100, generation=2)
-    ring.run(15)
+    ring.run(then_s)
     work, pace = ring.head(1).epoch.work, ring.head(1).pace
     assert work.decoding > pace.cars * pace.rows
-    assert pace.rows > 160, "smaller cars would only lengthen the streams' wait"
+
+
+def test_a_prompt_that_has_started_goes_on_while_streams_fill_every_car():
+    """`queue_s` no longer protects such a prompt, or a replay."""
+    ring = ModelRing(Shape(limits=Limits(cache_rows=8_000_000), check_order=False))
+    requests = offer(ring, 70, 60, 400, 300)
+    long = offer(ring, 0.2, 60, 8000, 10)
+    end_a_stretch(ring, then_s=15)
+    assert ring.head(1).pace.rows > 160, "smaller cars would only lengthen the streams' wait"
     replay = ring.ask(1000, 10, generated=5)
     ring.run(15)
     assert replay.first - replay.arrived < 5
@@ -212,13 +216,7 @@ def test_no_stream_falls_silent_while_streams_outnumber_the_room():
     """The end of a stretch leaves old streams far behind their aims, and newer ones less so."""
     ring = ModelRing(Shape(limits=Limits(cache_rows=8_000_000), check_order=False))
     requests = offer(ring, 70, 60, 400, 600)
-    ring.run(55)
-    ring.load(2)
-    ring.run(5)
-    offer(ring, 5, 30, 400, 100, generation=2)
-    ring.run(20)
-    work, pace = ring.head(1).epoch.work, ring.head(1).pace
-    assert work.decoding > pace.cars * pace.rows
+    end_a_stretch(ring, then_s=20)
     replay = ring.ask(100, 50, generated=5)
     ring.run(15)
     assert replay.count > 5
