@@ -72,3 +72,11 @@ next row with `prefetchw` while loading this one took that from 1.5-2.2 to 1.0-1
   than 3 ms of the difference.
 - That links could be left out of the schedule's model. With TLS they cost ten times what a stage of
   one layer does, and the first convoy schedule fell from 4,000 tokens/s to under 300.
+
+## When a ring's shared memory cannot be made
+
+It used to be made as a host joined a ring, where nothing could take an error. So the agent exited, and
+took the serving generation with it. Catching the error there would have needed a new event, a back-off
+and a way to tell the loader, all of which a stage's start already has. So the first start now makes the
+memory and the senders, and a failure is that stage's. With the agent's address space capped, the load
+fails by name, and five such loads in a row left it at 38 descriptors and 9 threads.

@@ -85,3 +85,11 @@ or 0.30, so those checks were only a part of their idle cost.
 - That encrypting while the last chunk is sent would pay. Encryption is a small part of a chunk's time.
 - That a further socket could simply join in the order of its dialling. Each handshake ends on a thread of
   its own, so a later one can overtake. Each place has its own ticket.
+
+## Links for messages
+
+These stay in TLS, and had kept one key for life. That began to matter when results took their tables to a
+[notary](usage.md#a-ring-that-ends-on-its-heads-host): by estimate about 2 MB/s on a full ring, which reaches
+TLS's 362 GiB in two days. A link now moves to a new connection after 64 GiB, as it does in a rotation.
+Moving every hour was rejected on paper, since it would put every idle link through that step for no gain.
+The move is tested with a limit of 100 KB, and no run has reached the real one.
