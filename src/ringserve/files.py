@@ -11,11 +11,14 @@ def write_durably(path: Path, data: bytes) -> None:
     try:
         with open(descriptor, "wb") as file:
             file.write(data)
+            # Safeguard: a file is synced
+            # Safeguard: a file is flushed before its sync
             file.flush()
             os.fsync(descriptor)
         os.replace(draft, path)
     finally:
         Path(draft).unlink(missing_ok=True)
+    # Safeguard: a file's folder is synced
     sync_folder(path.parent)
 
 

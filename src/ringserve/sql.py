@@ -91,6 +91,7 @@ class Database:
         # Two connections that write and checkpoint together can lose commits before SQLite 3.51.3.
         self._lock = os.open(path.with_suffix(".lock"), os.O_CREAT | os.O_RDWR, 0o600)
         try:
+            # Safeguard: SQLite has one writer
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise StoreError(f"{path} is in use by another process") from None
@@ -98,9 +99,11 @@ class Database:
         try:
             connection.execute("PRAGMA journal_mode = WAL")
             # The same as FULL with a WAL, and safe too where the file system cannot have one.
+            # Safeguard: SQLite syncs every commit
             connection.execute("PRAGMA synchronous = EXTRA")
             connection.execute(f"PRAGMA wal_autocheckpoint = {CHECKPOINT_PAGES}")
             connection.execute(f"PRAGMA journal_size_limit = {MAX_IDLE_WAL_BYTES}")
+            # Safeguard: SQLite's folder is synced
             sync_folder(path.parent)
         except BaseException:
             connection.close()
@@ -135,6 +138,7 @@ class Database:
         connection.execute("SET extra_float_digits = 3")  # Or times may come back rounded.
         connection.execute(f"SET idle_in_transaction_session_timeout = {STALLED_MS}")
         connection.execute(
+            # Safeguard: PostgreSQL syncs every commit
             "SELECT set_config('synchronous_commit', 'on', false) "
             "WHERE current_setting('synchronous_commit') IN ('off', 'local', 'remote_write')"
         )

@@ -59,6 +59,7 @@ class StateFile:
                 raise RingserveError(
                     f"{self._path} has format {found.version}, and this release reads {VERSION}"
                 )
+            # Safeguard: the assignment's cluster
             if found.cluster_id != self._cluster_id:
                 raise RingserveError(f"{self._path} belongs to another cluster")
             return msgspec.json.decode(data, type=_State).known
@@ -71,6 +72,7 @@ class StateFile:
     def write(self, known: Assignment) -> str:
         """Return what went wrong, if anything."""
         try:
+            # Safeguard: the assignment is synced
             write_durably(self._path, msgspec.json.encode(_State(VERSION, self._cluster_id, known)))
         except OSError as error:
             return f"cannot write {self._path}: {error.strerror}"

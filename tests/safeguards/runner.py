@@ -1,15 +1,18 @@
 """Takes each safeguard out of a copy of the package, and runs the test that must then fail.
 
-The files in `table/` list the safeguards. Each has a source file and a name, the `text` that is the
-safeguard, what the code is `without` it, and the `test`. A safeguard is caught only if that test
-passes on the whole copy, and fails an assertion on the changed one. A crash or a hang is a miss: it
-shows that the change broke something, but not that any test looks at the promise.
+The files in `table/` list the safeguards by name. A comment `# Safeguard: NAME` marks each in the
+source, so it can move between files. The entry has the `text` that is the safeguard, which must
+begin within `REACH_LINES` of the marker, what the code is `without` it, and the `test`. A safeguard
+is caught only if that test passes on the whole copy, and fails an assertion on the changed one. A
+crash or a hang is a miss: it shows that the change broke something, but not that any test looks at
+the promise.
 """
 
 import argparse
 import itertools
 import multiprocessing
 import os
+import re
 import shutil
 import sys
 import tempfile
@@ -17,7 +20,7 @@ import tomllib
 from collections import ChainMap, Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from queue import SimpleQueue
 from xml.etree import ElementTree
@@ -29,6 +32,8 @@ ROOT = Path(__file__).parents[2]
 PACKAGE = ROOT / "src" / "ringserve"
 TABLES = sorted(Path(__file__).with_name("table").glob("*.toml"))
 HANG_S = 180
+MARKER = re.compile(r"# Safeguard: (.+)\n")
+REACH_LINES = 12
 ASSERTIONS = ("assert ", "AssertionError", "Failed: DID NOT RAISE")
 
 # Starting Python and importing these would cost several times as much as most of the tests do.
@@ -47,24 +52,41 @@ _FORKS.set_forkserver_preload(
 )
 
 
+@cache
+def markers():
+    """For each name, the files that mark it and where each marker ends."""
+    found = {}
+    for path in sorted(PACKAGE.rglob("*.py")):
+        for marker in MARKER.finditer(path.read_text()):
+            found.setdefault(marker[1], []).append((path.relative_to(PACKAGE), marker.end()))
+    return found
+
+
 @dataclass(frozen=True)
 class Safeguard:
-    file: str
     name: str
     text: str
     without: str
     test: str
 
     def __str__(self):
-        return f"{self.file}: {self.name}"
+        files = (str(file) for file, _ in markers().get(self.name, ()))
+        return ": ".join([*files, self.name])
 
-    def removed_from(self, source):
-        if (found := source.count(self.text)) != 1:
+    def removed(self):
+        """Return the safeguard's file, and that file's source without it."""
+        places = markers().get(self.name, ())
+        if len(places) != 1:
+            raise LookupError(f"its marker is in the source {len(places)} times, not once")
+        file, marked = places[0]
+        source = (PACKAGE / file).read_text()
+        start = source.find(self.text, marked)
+        if start < 0 or source.count("\n", marked, start) > REACH_LINES:
             raise LookupError(
-                f"its text is in the file {found} times, not once. If the code has changed, change "
-                f"its entry in tests/safeguards/table to match: {self.text!r}"
+                f"its text does not follow its marker. If the code has changed, change its entry "
+                f"in tests/safeguards/table to match: {self.text!r}"
             )
-        return source.replace(self.text, self.without)
+        return file, source[:start] + self.without + source[start + len(self.text) :]
 
 
 @dataclass(frozen=True)
@@ -75,11 +97,7 @@ class Verdict:
 
 
 def read(table):
-    return [
-        Safeguard(file, name, **entry)
-        for file, entries in tomllib.loads(table.read_text()).items()
-        for name, entry in entries.items()
-    ]
+    return [Safeguard(name, **entry) for name, entry in tomllib.loads(table.read_text()).items()]
 
 
 class Copy:
@@ -102,12 +120,13 @@ class Copy:
         return {tests[0]: Verdict("broken", f"{tests[0]} fails with nothing taken out: {why}")}
 
     def judge(self, safeguard):
-        path = self._package / safeguard.file
         try:
-            source = path.read_text()
-            compile(changed := safeguard.removed_from(source), path, "exec")
-        except (OSError, LookupError, SyntaxError) as error:
+            file, changed = safeguard.removed()
+            compile(changed, file, "exec")
+        except (LookupError, SyntaxError) as error:
             return Verdict("broken", str(error))
+        path = self._package / file
+        source = path.read_text()
         self._write(path, changed)
         try:
             ending, why = self._run([safeguard.test])

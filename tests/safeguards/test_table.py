@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tests.safeguards.runner import TABLES, Safeguard, read, verdicts
+from tests.safeguards.runner import TABLES, markers, read, verdicts
 
 
 @pytest.mark.parametrize("table", TABLES, ids=lambda table: table.stem)
@@ -17,17 +17,21 @@ def test_taking_out_any_safeguard_makes_a_test_fail(table):
     assert not faults, "\n".join(["To try one again: scripts/safeguards 'ITS NAME'", *faults])
 
 
+def test_every_marker_has_one_entry():
+    assert sorted(each.name for table in TABLES for each in read(table)) == sorted(markers())
+
+
 def test_only_a_failed_assertion_counts_as_a_catch():
-    test = "agent/test_stage.py::test_a_batch_of_an_earlier_epoch_computes_nothing"
-    real = Safeguard("stage/core.py", "", "turn.epoch < self._epoch", "False", test)
+    in_stages = read(next(table for table in TABLES if table.stem == "stage"))
+    real = next(each for each in in_stages if each.without == "if False:")
     cases = {
         real: "caught",
-        replace(real, without="self._epoch > turn.epoch"): "missed",
-        replace(real, without="no_such_name"): "missed",
-        replace(real, text="import numpy as np", without="import no_such_module"): "missed",
+        replace(real, without=real.text): "missed",
+        replace(real, without="if no_such_name:"): "missed",
+        replace(real, without="if __import__('no_such_module'):"): "missed",
         replace(real, without="("): "broken",
         replace(real, text="no such text"): "broken",
-        replace(real, text="self._epoch"): "broken",
+        replace(real, name="no such marker"): "broken",
         replace(real, test="agent/test_stage.py::test_that_is_gone"): "broken",
     }
     assert {case: verdict.word for case, verdict in verdicts(list(cases))} == cases

@@ -51,6 +51,7 @@ class Child:
         self._pidfd = pidfd
         self._loop.add_reader(self._channel.fileno(), self._read)
         self._spawned(pid)
+        # Safeguard: a kill that comes before the birth
         if self._doomed:
             self.kill()
 

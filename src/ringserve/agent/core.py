@@ -59,23 +59,30 @@ class AgentCore:
 
     def _member(self, ring: RingId) -> Member | None:
         member = self.members.get((ring.generation, ring.ring))
+        # Safeguard: equality, for every message
         return member if member and admits(member.id, ring) else None
 
     def _refusal(self, ring: RingId) -> Refused:
         return signing.refusal(self.known, ring)
 
     def refused(self, refusal: Refused, now: float) -> None:
+        # Safeguard: news of another load stops nothing
         held = self.known if self._member(refusal.ring) else None
+        # Safeguard: a peer's news of retirement is obeyed
         if known := held and signing.convinced(held, refusal):
             self._adopt(known, now)
+            # Safeguard: a peer's tombstone goes to the loader
             self.out.append(Rejoin())
 
     # The loader
 
     def assign(self, assignment: Assignment, now: float) -> None:
         known = self.known
+        # Safeguard: an assignment's term (agent core)
+        # Safeguard: an assignment's sequence (agent core)
         if known and (assignment.term, assignment.sequence) < (known.term, known.sequence):
             return
+        # Safeguard: tombstones are merged (agent core)
         self._adopt(signing.following(known, assignment), now)
 
     def stored(self, sequence: int, problem: str, now: float) -> None:
@@ -90,6 +97,7 @@ class AgentCore:
     def send_status(self, now: float) -> None:
         self._status_at = now
         members = self.members.values()
+        # Safeguard: a dying stage is still reported
         workers = [*self._stopping.values(), *(w for m in members for w in m.workers.values())]
         status = AgentStatus(
             now,
@@ -108,15 +116,19 @@ class AgentCore:
             for ring in assigned.load.plan.rings
             if assigned.states[ring.name].has_stages
             and self._host in ring.hosts
+            # Safeguard: a tombstone overrules an assignment (agent core)
             and not known.tombstones.covers(assigned.load.ring_id(ring.name))
         }
         for member in list(self.members.values()):
             if member.id not in wanted:
                 self._leave(member, now)
+        # Safeguard: the assignment is stored
+        # Safeguard: the assignment is acknowledged once stored
         self.out.append(Store(known))
         for ring_id, (load, ring) in wanted.items():
             if held := self._member(ring_id):
                 held.amend(load)
+            # Safeguard: a ring waits for its old processes
             elif not any(stopping == ring_id for stopping, _ in self._stopping):
                 self._join(load, ring, now)
         slowdowns = {(ring, index): factor for ring, index, factor in known.slowdowns}
@@ -142,6 +154,7 @@ class AgentCore:
     def _leave(self, member: Member, now: float) -> None:
         del self.members[member.id.generation, member.id.ring]
         self._health.pop(member.id, None)
+        # Safeguard: a retired ring's lease is cancelled
         self.out.append(SetLease(member.id, 0))
         for index, worker in member.workers.items():
             member.places[index].workers.remove(worker)
@@ -150,9 +163,11 @@ class AgentCore:
             if worker.life != "down":
                 worker.life = "stopping"
                 self._stopping[member.id, index] = worker
+                # Safeguard: a retired ring's stages are killed
                 self.out.append(KillStage(member.id, index))
         self.out += CloseRing(member.id), Log(member.id, "stopping this host's stages")
         if member.head:
+            # Safeguard: a retired head refuses its gateways
             self.out += (ToGateway(gateway, self._refusal(member.id)) for gateway in self._gateways)
             member.head.close_epoch()
             self.out += (ToGateway(*message) for message in member.head.out)
@@ -162,7 +177,9 @@ class AgentCore:
 
     def tick(self, now: float) -> None:
         # Time in which this process did not run counts against no stage and no request.
+        # Safeguard: the host's own pause blames no stage
         elapsed_s = 0 if self._ticked_at is None else min(now - self._ticked_at, 2 * TICK_S)
+        # Safeguard: nothing runs on the disk's word
         self._ticked_at = now
         for member in self.members.values():
             report = not member.skips_tick(now)
@@ -185,6 +202,7 @@ class AgentCore:
             self.refused(message, now)
             return
         member = self._member(message.ring)
+        # Safeguard: only a ring's own hosts speak for it
         if member is None or host not in member.ring.hosts:
             self.out.append(ToPeer(host, self._refusal(message.ring)))
             return
@@ -208,6 +226,7 @@ class AgentCore:
             if member.returns_to == host:
                 member.can_return = up
                 if not up:
+                    # Safeguard: a broken link to the head closes the epoch
                     member.lose("the link for results broke")
                     self._flush(member, now)
 
@@ -215,6 +234,7 @@ class AgentCore:
         """The last link that `host` dialled to this agent has closed."""
         for member in self.members.values():
             if member.head and member.returns_from == host:
+                # Safeguard: a broken link from the last stage closes the epoch
                 member.lose("the link that brings results broke")
                 self._flush(member, now)
 
@@ -228,6 +248,7 @@ class AgentCore:
             return Refused(route.ring, retired=False)
         if (
             route in member.routes
+            # Safeguard: rows come from the host before
             and member.ring.stages[route.stage - 1].host == host != self._host
         ):
             return None
@@ -242,6 +263,8 @@ class AgentCore:
         member = self._member(route.ring)
         if member is None:
             return  # Its buffer went with the ring.
+        # Safeguard: equality, for a batch on a current link
+        # Safeguard: a batch belongs to its link's lane
         if admits(member.id, batch.ring) and (batch.stage, batch.lane) == (route.stage, route.lane):
             member.enqueue(batch, now)
             self._flush(member, now)
@@ -294,6 +317,7 @@ class AgentCore:
         self._gateways.remove(gateway)
         for member in self.members.values():
             if member.head:
+                # Safeguard: a lost gateway's sessions stop
                 member.head.gateway_left(gateway)
 
     def from_gateway(self, gateway: int, message: GatewayToHead, now: float) -> None:
@@ -309,6 +333,7 @@ class AgentCore:
                 member.head.open(gateway, message, now)
                 member.places[0].dispatch(now)
             case Cancel():
+                # Safeguard: a cancelled session stops
                 member.head.cancel(message)
             case Confirm():
                 member.confirm(message.asked_at, now)
@@ -330,6 +355,7 @@ class AgentCore:
         if changed:
             self.send_status(now)
         if head.returned_tables:
+            # Safeguard: returned rows are recorded at the head
             self.out.append(RecordReturned(member.id, head.returned_tables))
             head.returned_tables = []
         if head.out:

@@ -43,6 +43,7 @@ def parse(header: memoryview) -> Batch:
         batch = _decode(*_HEADER.unpack(header))
     except (ValueError, msgspec.DecodeError) as error:
         raise LinkError(f"a malformed frame: {error}") from error
+    # Safeguard: a frame fits its buffer
     if not 0 < batch.rows <= MAX_BATCH_ROWS:
         raise LinkError(f"a frame of {batch.rows} rows, where the limit is {MAX_BATCH_ROWS}")
     return batch
@@ -60,6 +61,7 @@ class Writer:
         seal(batch, frame)
         if batch.gate:
             self._wire.send(frame[: (sent := HEADER_BYTES)])
+        # Safeguard: rows wait for their gate
         while (gate := batch.gate) and not leg.gates.wait(gate):
             if gate == NEVER or self._closed():
                 raise LinkError("a stage ended before it had released its rows")
@@ -88,6 +90,7 @@ class Writer:
     def close(self) -> None:
         for batch in self.lent:
             # A reader that was only paused may yet read those pages, so they are never used again.
+            # Safeguard: a broken link's lent pages are never used again
             self._leg.free(batch.buffer, renew=True)
 
 

@@ -27,13 +27,16 @@ class Lease:
     def stamp(self, lap: LapId, now: float, length_s: float) -> bool:
         """Note a lap that is about to be forwarded. False for an old one, which must not be."""
         incarnation, counter = lap
+        # Safeguard: a lap is stamped once
         if counter <= self._newest.get(incarnation, 0):
             return False
         self._newest[incarnation] = counter
         self._stamps = {old: at for old, at in self._stamps.items() if at + length_s > now}
+        # Safeguard: a lease needs a lap that returned
         self._stamps[lap] = now
         return True
 
     def extend(self, returned: LapId | None, length_s: float) -> None:
         if returned in self._stamps:
+            # Safeguard: a lease runs from the stamp
             self.until = max(self.until, self._stamps[returned] + length_s)

@@ -102,12 +102,14 @@ class Member:
                 if worker.age_s > plan.reload.place_s + 2 * self.load.pin.load_s:
                     self._kill(worker, "the stage hung while it started")
             elif worker.life == "ready" and worker.overdue_s > plan.limits.hung_s:
+                # Safeguard: a hung stage is killed
                 self._kill(worker, "the stage hung on a batch")
         if self.head:
             self.head.tick(elapsed_s if self.lease.holds(now) else 0)
             if not self.skips_tick(now):
                 self.send_lap(now)
         if not self.lease.holds(now) and self.next_host != self._host:
+            # Safeguard: a host with no lease asks its neighbour
             self._out.append(ToPeer(self.next_host, Ask(self.id)))
 
     def skips_tick(self, now: float) -> bool:
@@ -123,21 +125,27 @@ class Member:
 
     def confirm(self, asked_at: float, now: float) -> None:
         lapsed = now >= self.confirmed_until
+        # Safeguard: confirmation counts from the question
+        # Safeguard: confirmation is never dated ahead
         self.confirmed_until = max(self.confirmed_until, min(asked_at, now) + self.lease_s)
         if lapsed:
             self.send_lap(now)
 
     def send_lap(self, now: float) -> None:
+        # Safeguard: the head needs confirmation
         if self.head and now < self.confirmed_until:
             self.head.laps_sent += 1
             self.head.wants_lap = False
+            # Safeguard: the head vouches only for returned laps
             lap = Lap(self.id, (self._incarnation, self.head.laps_sent), self._returned_lap)
             self._forward_lap(lap, now)
 
     def receive_lap(self, lap: Lap, now: float) -> None:
         if self.head is None:
             self._forward_lap(lap, now)
+            # Safeguard: only a later lap proves a lap
             self._extend_lease(lap.after, now)
+        # Safeguard: the head knows its own laps
         elif lap.id[0] == self._incarnation and lap.id > (self._returned_lap or (0, 0)):
             self._returned_lap = lap.id
             self.head.lap_returned(lap)
@@ -149,6 +157,7 @@ class Member:
         """Return whether a lapsed lease has come back."""
         lapsed = not self.lease.holds(now)
         self.lease.extend(returned, self.lease_s)
+        # Safeguard: stages get the agent's lease
         self._out.append(SetLease(self.id, self.lease.until))
         if renewed := lapsed and self.lease.holds(now):
             self.dispatch(now)
@@ -156,19 +165,24 @@ class Member:
 
     def _forward_lap(self, lap: Lap, now: float) -> None:
         workers = self.workers.values()
+        # Safeguard: a hung stage withholds laps
         if any(worker.overdue_s for worker in workers):
             return  # The head then sees a broken ring, and requests go elsewhere.
+        # Safeguard: an old lap is not forwarded
         if not self.lease.stamp(lap.id, now, self.lease_s):
             return
         ready = self.can_return and not self.routes_down and all(w.life == "ready" for w in workers)
+        # Safeguard: a restart changes the laps' fingerprint
         history = b"%d %d" % (self._incarnation, self._losses)
         links = [worker.link_row_s for worker in workers]
         lap = msgspec.structs.replace(
             lap,
+            # Safeguard: a lap says what is down
             ready=lap.ready and ready,
             busy=lap.busy
             or any(worker.turn or worker.leaving or worker.queued_rows for worker in workers),
             fingerprint=xxh3_64_intdigest(history, lap.fingerprint),
+            # Safeguard: a lap gathers the highest epoch
             highest_epoch=max(lap.highest_epoch, self._epoch),
             blocks=min(lap.blocks, *(worker.blocks for worker in workers)),
             costs=lap.costs + b"".join(worker.cost.pack(worker.index) for worker in workers),
@@ -184,26 +198,33 @@ class Member:
 
     def lose(self, why: str) -> None:
         """A batch or a cache may have been lost here, so nothing more of this epoch may run."""
+        # Safeguard: a loss changes the laps' fingerprint
         self._losses += 1
         if self._epoch_open:
             self._out.append(Log(self.id, f"closed the epoch: {why}"))
+            # Safeguard: waiting batches go with a closed epoch
             self._epoch_open = False
             self._drop_waiting()
+            # Safeguard: a loss raises an alarm
             self.receive_alarm(Alarm(self.id, self._epoch))
 
     def receive_alarm(self, alarm: Alarm) -> None:
         if self.head is None:
             self._out.append(ToPeer(self.next_host, alarm))
+        # Safeguard: an alarm's epoch
         elif self.head.epoch and self.head.epoch.number == alarm.epoch:
             self.head.close_epoch()
 
     def route_changed(self, route: Route, up: bool) -> None:
         # A link that replaces a live one has lost whatever the old one still carried.
+        # Safeguard: a broken link closes the epoch
+        # Safeguard: a replaced link closes the epoch
         if route not in self.routes_down:
             self.lose(f"the link into stage {route.stage} broke")
         (self.routes_down.discard if up else self.routes_down.add)(route)
 
     def _open_epoch(self, epoch: int) -> None:
+        # Safeguard: waiting batches go when an epoch opens
         self._epoch, self._epoch_open = epoch, True
         self._drop_waiting()
         for worker in self.workers.values():
@@ -222,8 +243,12 @@ class Member:
         self._out += (Discard(self.id, worker.index, batch.buffer) for batch in batches)
 
     def _in_epoch(self, batch: Batch) -> bool:
+        # Safeguard: only a probe opens an epoch
+        # Safeguard: an epoch opens once
         if batch.opens_epoch and batch.epoch > self._epoch:
             self._open_epoch(batch.epoch)
+        # Safeguard: a batch's epoch
+        # Safeguard: a closed epoch runs nothing
         return self._epoch_open and batch.epoch == self._epoch
 
     # Batches
@@ -231,6 +256,9 @@ class Member:
     def enqueue(self, batch: Batch, now: float) -> None:
         worker = self.workers[batch.stage]
         current = self._in_epoch(batch)
+        # Safeguard: no batch is skipped
+        # Safeguard: no batch is repeated
+        # Safeguard: no batch waits for a restarted stage
         if current and batch.number == worker.expected[batch.lane] and worker.life == "ready":
             worker.expected[batch.lane] += 1
             worker.queues[batch.lane].append(batch)
@@ -249,7 +277,9 @@ class Member:
             if self.head.wants_lap:
                 self.send_lap(now)
             self.places[0].dispatch(now)
+        # Safeguard: the notary records only its own epoch
         elif self._relays and self._epoch_open and returned.epoch == self._epoch:
+            # Safeguard: the notary records
             self._out.append(RecordReturned(self.id, returned.tables))
             self._out.append(ToPeer(self.ring.head, msgspec.structs.replace(returned, tables=())))
 
@@ -271,12 +301,14 @@ class Member:
                 self._out.append(Forward(batch))
 
     def _release(self, worker: Worker, turn: list[Batch], done: Done, now: float) -> None:
+        # Safeguard: a closed epoch's output goes no further
         if not self._in_epoch(turn[0]):
             self._discard(worker, turn)
         elif worker.index + 1 < len(self.ring.stages):
             self._pass_on(worker, turn, 0, now)
         else:
             results = [(b.lane, b.number, t) for b, t in zip(turn, done.tokens, strict=True)]
+            # Safeguard: results that end on the head's host go by way of the notary
             tables = self.head.tables_to_relay(turn) if self.head else ()
             returned = Returned(self.id, turn[0].epoch, results, tables)
             if self.returns_to and (tables or not self.head):
@@ -301,14 +333,18 @@ class Member:
                 worker.life, worker.error, worker.bad_model = "ready", "", False
             case Held():
                 # Were it still overdue, no lap could bring the lease that it waits for.
+                # Safeguard: a held turn withholds no laps
                 worker.phase, worker.turn_s = "held", 0
             case NotStarted():
                 worker.phase = "free"
+                # Safeguard: a turn that was handed back runs again
+                # Safeguard: a closed epoch's unstarted turn is dropped
                 if not self._in_epoch(worker.turn[0]):
                     self._discard(worker, worker.turn)
                     worker.turn = []
             case Failed():
                 worker.bad_model = message.bad_model
+                # Safeguard: a stage that refuses a turn is killed
                 self._kill(worker, message.error)
             case _:
                 assert_never(message)
@@ -322,7 +358,9 @@ class Member:
         worker.leaving = Leaving(turn, gate, now - worker.started_at, passes)
         if passes:
             # The stage may still write there, even if the next one drops the batch.
+            # Safeguard: a buffer outlasts the stage that may still write to it
             self._out += (Keep(self.id, worker.index, batch.buffer) for batch in turn)
+            # Safeguard: a batch that is passed on early keeps its gate
             self._pass_on(worker, turn, gate, now)
 
     def _finish_turn(self, worker: Worker, done: Done, now: float) -> None:
@@ -361,5 +399,6 @@ class Member:
         worker.turn, worker.leaving = [], None
         worker.exited(now)
         self._out.append(Log(self.id, f"a stage ended: {worker.error}", index))
+        # Safeguard: a stage's end closes the epoch
         self.lose(f"stage {index} ended")
         self.places[index].dispatch(now)

@@ -80,6 +80,7 @@ class Peers:
             await asyncio.sleep(REDIAL_S)
 
     async def _use(self, host: str, link: Link) -> None:
+        # Safeguard: messages go to the host that is meant
         if link.peer.name != host:
             link.abort()
             return

@@ -61,6 +61,7 @@ class Place:
             if worker.turn[0].lane == Lane.EXPRESS:
                 self._gap_at = now + worker.cost.turn(worker.turn_rows)
             # Two generations must not run at once. A stage keeps its own turns apart by itself.
+            # Safeguard: a generation waits for the other to leave the place
             after = {gate for other, gate in gates.items() if other is not worker}
             after.update(batch.gate for batch in worker.turn if batch.gate)
             self._out.append(

@@ -176,6 +176,7 @@ class Routes:
 
     def _is_current(self, receiver: Receiver, route: Route) -> bool:
         own = self._rings.get(route.ring)
+        # Safeguard: a replaced link delivers nothing
         return own is not None and own.receivers.get(route) is receiver
 
     def _arrived(self, receiver: Receiver, route: Route, leg: Leg, batch: Batch) -> None:
@@ -198,6 +199,7 @@ class Routes:
             del own.successors[route]
         elif self._is_current(receiver, route):
             successor = own.successors.pop(route, None)
+            # Safeguard: a renewed link takes over only after a goodbye
             if successor and goodbye:
                 own.receivers[route] = successor
                 return

@@ -223,6 +223,7 @@ class Sender(_End):
         )
         sock.sendall(frame(self._identity.hello("rows")) + frame(offer))
         peer = self._identity.check(_read(sock, GREETING), sock.getpeercert(), dialled="rows")
+        # Safeguard: rows go to the host that is meant
         if peer.name != self.host:
             raise LinkError(f"{self._address} is {peer.name}, not {self.host}")
         return sock, _read(sock, _REPLY)
@@ -321,6 +322,7 @@ class Receiver(_End):
         """Choose the wire, and whether it borrows the sender's pages."""
         # A proxy or a tunnel would show each end other ports, and may lead anywhere.
         ends = _ends(sock)[::-1]
+        # Safeguard: rows stay encrypted beyond one kernel
         same_machine = ends == offer.ends and _is_local(ends)
         if offer.seals and not same_machine:
             return self._gather(sock), False
@@ -330,6 +332,7 @@ class Receiver(_End):
 
     def _gather(self, first: ssl.SSLSocket) -> Sealed:
         awaited = {secrets.token_bytes(): Future[socket.socket]() for _ in range(SOCKETS - 1)}
+        # Safeguard: each sealed wire has a fresh key
         seal = Seal(secrets.token_bytes(KEY_BYTES), tuple(awaited))
         _joining.update(awaited)
         try:

@@ -80,6 +80,7 @@ class Sealed(Wire):
             try:
                 cipher.decrypt_into(nonce, sealed, None, clear)
             except InvalidTag:
+                # Safeguard: a chunk that fails its tag ends the link
                 raise LinkError("its bytes were changed on the way") from None
             start += len(clear)
         return start
@@ -97,8 +98,10 @@ class Sealed(Wire):
         return self.sockets[self._number % len(self.sockets)]
 
     def _take_turn(self) -> tuple[socket.socket, AESGCM, bytes]:
+        # Safeguard: a chunk's nonce is its number
         turn = self._socket(), self._cipher, self._number.to_bytes(NONCE_BYTES)
         self._number += 1
+        # Safeguard: a key is replaced before its limit
         if not self._number % CHUNKS_A_KEY:
             self._key = HKDFExpand(SHA256(), KEY_BYTES, b"ringserve rows").derive(self._key)
             self._cipher = AESGCM(self._key)

@@ -66,8 +66,10 @@ class Worker:
     def can_run(self, now: float) -> bool:
         if self.turn and any(batch.gate for batch in self.turn):
             return False  # The stage has waited for these rows once already.
+        # Safeguard: a stage that hangs after its notice gets no turn
         if self.leaving and self.overdue_s:
             return False
+        # Safeguard: no turn is handed over without a lease
         return self.life == "ready" and self.phase == "free" and self.lease.holds(now)
 
     @property

@@ -46,8 +46,10 @@ def digest(data: bytes) -> bytes:
 
 
 def key_nonce(tenant: str, key: str) -> bytes:
+    # Safeguard: tenants' keys are apart
     return digest(digest(tenant.encode()) + key.encode())
 
 
 def request_id(nonce: bytes, input_hash: bytes) -> bytes:
+    # Safeguard: the usage key has the input
     return digest(nonce + input_hash)

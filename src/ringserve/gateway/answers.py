@@ -62,6 +62,7 @@ class Answers:
         input_hash, key = arrival.ask.input_hash(arrival.tenant), arrival.key
         earlier = parse_completion_id(key) if key else None
         if earlier:
+            # Safeguard: the usage key is the same for a resend
             nonce = earlier.nonce
         else:
             nonce = key_nonce(arrival.tenant, key) if key else self._random.randbytes(ID_BYTES)
@@ -72,10 +73,12 @@ class Answers:
             nonce,
             input_hash,
             must_bind=bool(key and not earlier),
+            # Safeguard: a completion id fixes the generation
             fixed=earlier.generation if earlier else arrival.generation,
             resent=bool(earlier),
             progress_at=now,
         )
+        # Safeguard: a completion id's input
         if earlier and earlier.input_hash != input_hash:
             self.fail(request, _key_reused())
         else:
@@ -105,9 +108,12 @@ class Answers:
             if request is None:
                 continue
             ring, draft = request.ring, request.draft
+            # Safeguard: equality, for a token
             if ring is None or draft is None or not admits(ring.id, ring_id):
                 tally.stale_messages += 1
                 continue
+            # Safeguard: no token is repeated
+            # Safeguard: no token is skipped
             if index != len(draft.tokens):
                 if index > len(draft.tokens):
                     self._replay(now, request, ring)
@@ -135,6 +141,7 @@ class Answers:
 
     def ended(self, now: float, message: Ended) -> None:
         request = self._sessions.get(message.session)
+        # Safeguard: equality, for a session's end
         if not (request and request.ring and admits(request.ring.id, message.ring)):
             return
         self._detach(request, cancel=False)
@@ -157,10 +164,13 @@ class Answers:
             return
         request.question, request.must_bind = 0, False
         asked_for = request.arrival.generation
+        # Safeguard: a key's input
+        # Safeguard: a key's generation, if one is asked for
         if message.input_hash != request.input_hash or asked_for not in (None, message.generation):
             self.fail(request, _key_reused())
             return
         request.fixed, request.resent, request.progress_at = message.generation, True, now
+        # Safeguard: the store's generation wins
         if message.generation == request.draft.generation.number:
             self._release(now, request, request.draft)
         else:
@@ -191,10 +201,13 @@ class Answers:
             draft, idle_s = request.draft, now - request.progress_at
             if draft is None:
                 if idle_s > (limits.stall_s if request.tokenizing else limits.queue_s):
+                    # Safeguard: the time limit with no ring
                     self.fail(request, self._no_ring(request))
             elif request.question and now - request.asked_at > limits.queue_s:
                 text = "the store cannot bind the Idempotency-Key now; try again, or send none"
+                # Safeguard: the time limit with no store
                 self.fail(request, ApiError("store_unavailable", text))
+            # Safeguard: the time limit with no token
             elif not draft.finish and idle_s > (stall_s := draft.generation.limits.stall_s):
                 text = f"no ring of generation {draft.generation.number} gave a token"
                 self.fail(request, ApiError("stalled", f"{text} for {stall_s:g} s"))
@@ -246,6 +259,7 @@ class Answers:
         self._detach(request, cancel=True)
         del self.waiting[request.arrival.client]
         draft = request.draft
+        # Safeguard: another generation starts from nothing
         if draft and draft.generation is ring.generation:
             self._tally.replays += bool(draft.tokens)
         else:
@@ -264,11 +278,14 @@ class Answers:
         message = Open(
             ring.id,
             request.session,
+            # Safeguard: the usage key is the same for a replay
             request.id,
             request.arrival.tenant,
+            # Safeguard: a replay has the tokens so far
             prompt.tokens.tobytes() + draft.tokens.tobytes(),
             prompt.options,
             len(draft.tokens),
+            # Safeguard: a replay has the text so far
             draft.text.tail,
         )
         self._out.append(ToHead(ring.head, message))
@@ -282,6 +299,7 @@ class Answers:
         if ring := request.ring:
             del self._sessions[request.session], ring.sessions[request.session]
             if cancel:
+                # Safeguard: a client that hangs up is cancelled
                 self._out.append(ToHead(ring.head, Cancel(ring.id, request.session)))
             if not ring.sessions and ring.leaving:
                 self.emptied = True
@@ -299,6 +317,7 @@ class Answers:
         self._out.append(ToLoader(bind))
 
     def _release(self, now: float, request: Request, draft: Draft) -> None:
+        # Safeguard: nothing leaves until the key is bound
         if request.must_bind:
             if not request.question:
                 request.question, request.asked_at = self._random.randrange(1, 1 << 63), now
@@ -307,6 +326,7 @@ class Answers:
             return
         arrival, load, prompt = request.arrival, draft.generation.load, draft.prompt
         if not draft.flowing:
+            # Safeguard: the first token fixes the generation
             draft.flowing, request.fixed = True, load.generation
             name = request.completion_id(load.generation)
             heading = Heading(

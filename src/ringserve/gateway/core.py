@@ -85,6 +85,8 @@ class Gateway:
     def from_head(self, now: float, host: str, message: HeadToGateway) -> None:
         self._heard_at[host] = now
         view = self.rings.views.get(message.ring)
+        # Safeguard: only a ring's head speaks for it
+        # Safeguard: a ring that is not placed is not confirmed
         if view is None or view.head != host or not view.state.has_stages:
             self._refuse(host, message)
         elif isinstance(message, Tokens):
@@ -94,6 +96,7 @@ class Gateway:
         elif isinstance(message, Ended):
             self.answers.ended(now, message)
         else:
+            # Safeguard: a head's news of retirement is kept
             for broken in self.rings.retire(message) or [view]:
                 self._break(broken, lost=True)
             self._review(now)
@@ -118,6 +121,7 @@ class Gateway:
     def tokenizer_loaded(self, now: float, load: Load, result: Tokenizer | str) -> None:
         """Take a load's tokenizer, or the reason why there is none."""
         generation = self.rings.generations.get(load.generation)
+        # Safeguard: a tokenizer's load id
         if generation and generation.load.load_id == load.load_id:
             if isinstance(result, str):
                 generation.problem = result
@@ -134,6 +138,7 @@ class Gateway:
         if late_s > PAUSE_S:
             self._forgive(now, late_s)
         for view in self.rings.views.values():
+            # Safeguard: a silent ring is left
             if view.healthy and now - view.heard_at > view.lease_s:
                 self._break(view, lost=False)
         self.answers.place_waiting(now)
@@ -186,6 +191,7 @@ class Gateway:
             return
         if isinstance(message, Tokens):
             self.tally.stale_messages += 1
+        # Safeguard: a refusal carries news of retirement (gateway core)
         self.out.append(ToHead(host, signing.refusal(self.rings.known, message.ring)))
 
     def _hear_report(self, now: float, view: RingView, report: RingReport) -> None:

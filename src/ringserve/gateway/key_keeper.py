@@ -68,6 +68,7 @@ class KeyKeeper:
     def _write(self, keys: list[Bound]) -> None:
         # A loader of release 0.1.0 does not say which key it has bound.
         if named := [key for key in keys if key.request]:
+            # Safeguard: a key is logged before its answer leaves
             self._log.add(*named)
             self._offer.logged(len(named))
         keys.clear()

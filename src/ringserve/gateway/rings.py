@@ -78,7 +78,9 @@ class RingView:
     def usable(self) -> bool:
         return (
             self.healthy
+            # Safeguard: a ring that is only placed takes nothing
             and self.state >= RingState.SERVING
+            # Safeguard: a drained ring is never used again
             and not self.drained
             and self.generation.tokenizer is not None
         )
@@ -108,6 +110,7 @@ class Rings:
     def __init__(self, remembered: Assignment | None = None) -> None:
         """What an earlier incarnation `remembered` can only retire rings, and inform the loader."""
         self.assignment: Assignment | None = None
+        # Safeguard: the loader hears what outlived a restart
         self.known = remembered
         """The newest assignment, with every tombstone that this gateway has heard of."""
         self.generations: dict[int, Generation] = {}
@@ -142,6 +145,8 @@ class Rings:
 
     def is_stale(self, assignment: Assignment) -> bool:
         held = self.assignment
+        # Safeguard: an assignment's term (gateway rings)
+        # Safeguard: an assignment's sequence (gateway rings)
         return bool(held and (assignment.term, assignment.sequence) < (held.term, held.sequence))
 
     def assign(self, assignment: Assignment, current_at: float) -> list[RingView]:
@@ -152,6 +157,8 @@ class Rings:
         """
         before, generations = self.views, self.generations
         self.assignment = assignment
+        # Safeguard: tombstones are merged (gateway rings)
+        # Safeguard: tombstones outlive a restart
         self.known = signing.following(self.known, assignment)
         self.views, self.generations = {}, {}
         for assigned in assignment.loads:
@@ -159,6 +166,7 @@ class Rings:
             if self.tombstones.covers_generation(load.generation):
                 continue
             generation = generations.get(load.generation)
+            # Safeguard: a generation's load id
             if generation is None or generation.load.load_id != load.load_id:
                 generation = Generation(load)
             self.generations[load.generation] = generation
@@ -191,6 +199,7 @@ class Rings:
         generation.rings = []
         for ring in load.plan.rings:
             ring_id, state = load.ring_id(ring.name), assigned.states[ring.name]
+            # Safeguard: a tombstone overrules an assignment (gateway rings)
             if state == RingState.RETIRED or self.tombstones.covers(ring_id):
                 continue
             view = before.get(ring_id) or RingView(
@@ -203,6 +212,7 @@ class Rings:
             )
             if view.state < RingState.DRAINING:
                 view.draining_since = current_at
+            # Safeguard: a ring's state only rises (gateway rings)
             view.state = max(view.state, state)
             view.lease_s = load.plan.lease_s(ring)
             view.resting = ring.name in assigned.resting

@@ -166,6 +166,7 @@ class Site:
         if client.heading and client.events:
             name = client.heading.id
             self._note(error, about | {"generation": name.generation, "request": str(name)})
+            # Safeguard: a cut stream ends in an error event
             client.connection.end_stream(error_event(error))
         else:
             self._refuse(client.connection, error, about)

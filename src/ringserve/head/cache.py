@@ -21,6 +21,7 @@ GROWTH_ROWS = 512
 
 class Cache:
     def __init__(self, blocks: int) -> None:
+        # Safeguard: probes have blocks of their own
         self._never_used = blocks_for(PROBE_ROWS)
         self._end = blocks
         self.size = blocks - self._never_used
@@ -54,6 +55,7 @@ class Cache:
         self.demand.add(new_rows, growth, (wanted - in_use) / self.size)
         for block in prefix:
             if block not in self._users:
+                # Safeguard: a block in use is not evicted
                 del self._idle[block]
                 self._held += 1
             self._users[block] = self._users.get(block, 0) + 1
@@ -75,6 +77,7 @@ class Cache:
 
     def share(self, session: Session) -> None:
         """Make the session's full, returned blocks findable."""
+        # Safeguard: only returned rows are shared
         for index in range(session.shared_blocks, session.returned // BLOCK_ROWS):
             key = _key(session, index, session.blocks[index - 1])
             if key in self._found_by:
@@ -92,6 +95,7 @@ class Cache:
         self._free += private
         self._held -= len(private)
         self._set_aside -= session.spare_blocks
+        # Safeguard: a child is evicted before its parent
         for block in reversed(session.blocks[: session.shared_blocks]):
             self._users[block] -= 1
             if not self._users[block]:
@@ -102,6 +106,7 @@ class Cache:
     def _prefix(self, session: Session) -> Iterator[int]:
         """The prompt's cached blocks, short of its last row, which must run to give a token."""
         block = 0
+        # Safeguard: a prompt's last row always runs
         for index in range((session.prompt_rows - 1) // BLOCK_ROWS):
             found = self._found_by.get(_key(session, index, block))
             if found is None:
@@ -116,10 +121,14 @@ class Cache:
             self._never_used += 1
             return self._never_used - 1
         block, _ = self._idle.popitem(last=False)
+        # Safeguard: an evicted block is forgotten
         del self._found_by[self._key.pop(block)]
         return block
 
 
 def _key(session: Session, index: int, parent: int) -> bytes:
     tokens = session.tokens[index * BLOCK_ROWS : (index + 1) * BLOCK_ROWS].tobytes()
+    # Safeguard: a block's key has its tenant
+    # Safeguard: a block's key has its parent
+    # Safeguard: a block's key has all its tokens
     return tokens + (b"b%d" % parent if index else b"t" + session.tenant.encode())

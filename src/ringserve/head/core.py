@@ -62,14 +62,19 @@ class Head:
         return bool(self.epoch and self.epoch.pace and not self.epoch.work.sessions)
 
     def lap_returned(self, lap: Lap) -> None:
+        # Safeguard: a lap from before a loss opens nothing
         if lap.id[1] <= self._stale_laps:
             return
         epoch = self.epoch
         if epoch is None:
+            # Safeguard: only a ready ring gets an epoch
             if lap.ready:
                 self._open_epoch(lap)
+        # Safeguard: a lap that is not ready closes the epoch
+        # Safeguard: the laps' fingerprint
         elif not lap.ready or lap.fingerprint != epoch.fingerprint:
             self.close_epoch()
+        # Safeguard: a rival's epoch closes this one
         elif lap.highest_epoch > epoch.number:
             self.close_epoch()  # Another incarnation of this head has been at work.
         else:
@@ -82,8 +87,11 @@ class Head:
 
     def _open_epoch(self, lap: Lap) -> None:
         # The low bits keep two incarnations of this head from ever opening the same epoch.
+        # Safeguard: a new epoch is above all others
         count = (max(lap.highest_epoch, self._last_epoch) >> 32) + 1
+        # Safeguard: two heads never open the same epoch
         self._last_epoch = count << 32 | self._incarnation & 0xFFFF_FFFF
+        # Safeguard: the cache fits every stage
         blocks = min(lap.blocks, cache_blocks(self.limits.cache_rows))
         self.epoch = Epoch(self.id, self._last_epoch, lap.fingerprint, blocks)
         self.epoch.relayed = lap.relayed
@@ -92,6 +100,7 @@ class Head:
     def close_epoch(self) -> None:
         if self.epoch:
             for session in self.epoch.work.sessions.values():
+                # Safeguard: a closed epoch's sessions are told
                 self.out.append((session.gateway, Ended(self.id, session.id, "lost")))
         self.epoch = None
         self._stale_laps = self.laps_sent
@@ -103,6 +112,7 @@ class Head:
         epoch = self.epoch
         if epoch and epoch.moved:
             self._quiet_s, epoch.moved = 0, False
+        # Safeguard: batches that never return close the epoch
         if epoch and epoch.in_flight and self._quiet_s > self.limits.hung_s:
             self.close_epoch()  # No stage has the batches, and they have not come back.
         elif epoch and epoch.pace:
@@ -132,19 +142,24 @@ class Head:
 
     def open(self, gateway: int, request: Open, now: float) -> None:
         if not (self.epoch and self.epoch.pace):
+            # Safeguard: a session with no epoch is told
             self.out.append((gateway, Ended(self.id, request.session, "lost")))
             return
         work = self.epoch.work
+        # Safeguard: a session opens once
         if request.session in work.sessions:
             return
         session = Session(gateway, request, self._served_s)
+        # Safeguard: a prompt that can never fit is refused
         if not 0 < blocks_for(session.prompt_rows) <= work.cache.size:
             self.out.append((gateway, Ended(self.id, session.id, "too_large")))
             return
         rows_per_s = self.epoch.pace.prompt_rows_per_s(work.decoding)
         wait_s = work.waiting.rows_ahead(session.tenant) / (rows_per_s * self._achieved)
         wait_s = max(wait_s, self._served_s - work.waiting.waits_since(session.tenant))
+        # Safeguard: the limit on sessions
         if len(work.sessions) >= self.limits.sessions or (
+            # Safeguard: a long wait is refused at once
             wait_s > ACCEPTED_QUEUE * self.limits.queue_s and not session.replay
         ):
             self._refuse(session, wait_s)
@@ -181,10 +196,12 @@ class Head:
 
     def returned(self, returned: Returned, now: float) -> None:
         epoch = self.epoch
+        # Safeguard: a result's epoch
         if epoch is None or returned.epoch != epoch.number:
             return
         messages, in_order = epoch.receive(returned, self.returned_tables, now)
         self.out += messages
+        # Safeguard: a result out of order closes the epoch
         if not in_order:
             self.close_epoch()
         elif not epoch.pace and not epoch.probes:
@@ -202,6 +219,7 @@ class Head:
         return RingReport(
             self.id,
             now,
+            # Safeguard: a ring with no lease is not healthy
             healthy=leased,
             intact=True,
             running=len(work.sessions) - waiting,

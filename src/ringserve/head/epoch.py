@@ -115,6 +115,7 @@ class Epoch:
         in_order = True
         for lane, number, tokens in returned.batches:
             flights = self.flights[lane]
+            # Safeguard: a result's number
             in_order = bool(flights) and flights[0].number == number
             if not in_order:
                 break
@@ -170,6 +171,7 @@ class Epoch:
             session.tokens.append(token_id)
             session.passed_over_s = 0
             session.token_due = min(session.token_due + gap_s, latest)
+            # Safeguard: no row runs past the last token
             if finish is not Finish.NOT_YET:
                 work.close(session)
             elif end % BLOCK_ROWS or work.cache.grow(session):

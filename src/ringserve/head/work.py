@@ -75,6 +75,7 @@ class Work:
 
         def suits(session: Session) -> bool:
             return (
+                # Safeguard: a session's rows use one lane at a time
                 (session.lane == lane or session.returned == session.sent)
                 and (not whole or session.unsent_prompt_rows <= rows)
                 and (session.started or (not blocked and (session.replay or not owed)))
@@ -120,6 +121,7 @@ class Work:
 
     def free_if_settled(self, session: Session) -> None:
         # Rows still in the ring would overwrite the cache of a block's next owner.
+        # Safeguard: blocks and seats are freed once rows are back
         if session.started and session.returned == session.sent:
             self.cache.release(session)
             heapq.heappush(self._free_seats, session.seat)

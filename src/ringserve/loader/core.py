@@ -119,6 +119,7 @@ class Loader:
         doubted_at = self._fleet.doubted.get((hello.role, hello.name))
         if not node and doubted_at is not None and now - doubted_at < DOUBT_S / 2:
             return f"{hello.role} {hello.name} {UNSIGNED}"
+        # Safeguard: one process has a node's name
         if node and node.hello.incarnation != hello.incarnation and now - node.heard_at < SILENT_S:
             self._fleet.rivals[hello.role, hello.name] = now
             return f"another {hello.role} named {hello.name} is running"
@@ -165,6 +166,7 @@ class Loader:
     def sign_with(self, signer: Signer) -> None:
         """After a rotation, every node gets its assignment again under the new keys."""
         if signer is not self._signer:
+            # Safeguard: a rotation signs every assignment again
             self._signer, self._assigned = signer, 0
 
     def tick(self, now: float) -> None:
@@ -191,12 +193,16 @@ class Loader:
         earlier = self._fleet.nodes[node.role].get(node.hello.name)
         if earlier is not node and self.objection(now, node.hello):
             return self._close(now, node.link)
+        # Safeguard: only signed news is merged
         known = join.known and self._signer.believed(join.known)
+        # Safeguard: a memory that makes no sense is refused
         if known and not well_formed(known):
             return self._close(now, node.link)
+        # Safeguard: a node's memory is merged
         if known:
             merge(journal, known, term_is_ours=self._told_term.get(key) == journal.term)
         ours = self._told_term.get(key) == journal.term
+        # Safeguard: a node with unsigned news is turned away
         if join.known and has_news(journal, join.known, term_is_ours=ours):
             self._fleet.doubted[key] = now
             return self._close(now, node.link)
@@ -235,6 +241,7 @@ class Loader:
         journal.unix_time = now + self._unix_offset
         review.begin(now, keep_timers=not stalled)
         self._news = False
+        # Safeguard: a new leader listens first
         if self._listening:
             for link, request in self._requests.items():
                 self._tell(link, request, Progress("the loader is waiting for the nodes to report"))
@@ -246,6 +253,7 @@ class Loader:
             snapshot, self._unsnapshotted = msgspec.msgpack.encode(journal.state), 0
         self.out.append(Commit(self._held_term, journal.term, tuple(journal.unsaved), snapshot))
         self._news |= bool(journal.unsaved)
+        # Safeguard: nothing leaves until the commit
         self._held_term, journal.unsaved, self._committing = journal.term, [], True
 
     def _act(self) -> None:

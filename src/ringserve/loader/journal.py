@@ -27,6 +27,7 @@ class Journal:
         moved: dict[int, list[str]] = {}
         retired = set()
         for ring in rings:
+            # Safeguard: a ring's state only rises (loader journal)
             if ring.state >= state:
                 continue
             if state == RingState.RETIRED or state > RingState.SERVING > ring.state:
@@ -43,6 +44,7 @@ class Journal:
         resting = {"host": set(state.resting_hosts), "ring": set(state.resting_rings)}
         for order in orders:
             held = state.rest_orders.get((order.kind, order.name))
+            # Safeguard: the later of a drain and an undrain holds
             if held is None or order.at > held.at:
                 later.append(order)
                 names = resting[order.kind]

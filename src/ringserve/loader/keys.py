@@ -72,6 +72,7 @@ class Keys:
             known = {request for request, *_ in database.execute(find, requests)}
             database.execute(
                 f"INSERT INTO keys VALUES {', '.join(['(?, ?, ?, ?)'] * len(keys))}"
+                # Safeguard: a key's first binding wins
                 " ON CONFLICT DO NOTHING",
                 [v for key in keys for v in (key.request, key.input_hash, key.generation, key.at)],
             )
@@ -88,7 +89,9 @@ class Keys:
             self._clock = SureClock(now, self._open(unix_time))
         sure = self._clock.read(now, unix_time)
         # This write also makes the commit wait for a replica, which may lack a key that is found.
+        # Safeguard: a key that is found also waits for the replica
         database.execute("UPDATE keys_clock SET sure = ?", (sure,))
+        # Safeguard: a key is kept for a day
         return sure - RETENTION_S
 
     def _open(self, unix_time: float) -> float:

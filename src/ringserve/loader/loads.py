@@ -44,6 +44,7 @@ def save(review: Review, request: operator.Save) -> Saved | Progress:
     state = review.state
     ids = {live.load.load_id: generation for generation, live in state.live.items()}
     ids |= {past.load_id: generation for generation, past in state.past.items()}
+    # Safeguard: a repeated save makes one load
     if request.load_id in ids:
         return Saved(ids[request.load_id])
     guard(state, request)
@@ -71,6 +72,7 @@ def save(review: Review, request: operator.Save) -> Saved | Progress:
     unheard = [name for role, name in state.nodes() if (role, name) not in review.fleet.heard]
     if unheard and review.now - review.started_at < LATECOMERS_S:
         return Progress(f"the loader has just started, and waits for {listed('node', unheard)}")
+    # Safeguard: numbers do not outrun the clock
     if 0 < state.next_generation - review.journal.unix_time < CLOCK_LEAD_S:
         # After a lost journal, numbers start at the time. Ahead of it, a second loss repeats them.
         return Progress("")
@@ -91,12 +93,16 @@ def _number(review: Review, at_least: int, *, all_heard: bool) -> int:
     """Choose a generation that no node can have seen, even if this journal is an old copy."""
     state, heard = review.state, review.fleet.heard
     generation = max(state.next_generation, at_least)
+    # Safeguard: numbers jump when a node is missing
     if not review.numbered and not all_heard:
         generation = max(generation, state.highest_generation + MARGIN)
     amnesia = state.highest_generation > 0 and state.agents and not any(heard.values())
+    # Safeguard: numbers jump after a lost journal
+    # Safeguard: numbers jump when every node has forgotten
     if state.lost or (amnesia and not review.numbered):
         generation = max(generation + MARGIN, int(review.journal.unix_time))
     for first, last in state.tombstones.generations:
+        # Safeguard: a retired number is skipped
         if first <= generation <= last:
             generation = last + 1
     if generation > LARGEST:
@@ -152,8 +158,10 @@ def amend(review: Review, request: operator.Amend) -> Saved:
     fixed = (
         ("model name", plan.name, old.plan.name),
         ("back end's settings", plan.settings, old.plan.settings),
+        # Safeguard: an amendment keeps the weights
         ("weights", request.pin, old.pin),
         # An answer may run to the end of the context, and a resend must end at the same place.
+        # Safeguard: an amendment keeps the context
         ("context_tokens", plan.limits.context_tokens, old.plan.limits.context_tokens),
         ("cache_rows of running stages", plan.limits.cache_rows, old.plan.limits.cache_rows),
     )
@@ -171,6 +179,7 @@ def amend(review: Review, request: operator.Amend) -> Saved:
                 f"ring {ring.name} was removed from generation {live.generation} for good; "
                 "add it under another name"
             )
+        # Safeguard: an amendment keeps a ring's stages
         if kept and kept.ring != ring:
             raise RingserveError(
                 f"an amendment cannot change the stages of ring {ring.name}; "
@@ -264,7 +273,9 @@ def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
 
 def _unloaded(review: Review, generation: int) -> Unloaded | Progress:
     state, fleet = review.state, review.fleet
+    # Safeguard: unload names hosts that may know better
     unconfirmed = state.agents.keys() - fleet.caught_up
+    # Safeguard: unload names hosts with leftovers
     unconfirmed.update(host for host, left in state.leftovers.items() if generation in left)
     for (retired, _), kept in state.unsilenced.items():
         if retired == generation:  # The machine that a name has left can confirm nothing.

@@ -39,9 +39,13 @@ def well_formed(known: Assignment) -> bool:
 def _ahead(journal: Journal, known: Assignment, term_is_ours: bool) -> bool:
     state = journal.state
     return (
+        # Safeguard: a node with a later term raises the numbers
         known.term > journal.term
+        # Safeguard: a node with another journal's term raises the numbers
         or (known.term == journal.term and not term_is_ours)
+        # Safeguard: a node with a later sequence raises the numbers
         or known.sequence > state.sequence
+        # Safeguard: a node with a later generation raises the numbers
         or known.highest_generation > state.highest_generation
     )
 
@@ -56,13 +60,19 @@ def merge(journal: Journal, known: Assignment, *, term_is_ours: bool) -> None:
     """`term_is_ours` says that this loader has sent the node an assignment in its current term."""
     state = journal.state
     if _ahead(journal, known, term_is_ours):
+        # Safeguard: the term jumps
         journal.term = max(journal.term, known.term) + MARGIN
         highest = max(known.highest_generation, state.highest_generation)
+        # Safeguard: the generation jumps
         raised = records.NumbersRaised(highest, highest + MARGIN)
+        # Safeguard: the sequence jumps
         journal.write(raised, after=known.sequence + MARGIN)
+    # Safeguard: a node's tombstones are merged
     journal.retire(known.tombstones)
+    # Safeguard: drains and undrains come back from the nodes
     journal.rest(known.rest_orders)
     for assigned in known.loads:
+        # Safeguard: a retired load is not learnt again
         if not state.tombstones.covers_generation(assigned.load.generation):
             _merge_load(journal, assigned)
 
@@ -70,14 +80,17 @@ def merge(journal: Journal, known: Assignment, *, term_is_ours: bool) -> None:
 def _merge_load(journal: Journal, assigned: AssignedLoad) -> None:
     load, state = assigned.load, journal.state
     live = state.live.get(load.generation)
+    # Safeguard: a memory's load id
     if live and live.load.load_id != load.load_id:
         return  # A reused number: the node's assignment will replace its load with ours.
+    # Safeguard: a revision only rises
     if not live or load.revision > live.load.revision:
         journal.write(records.LoadSaved(load, assigned.ring_names))
     elif rings := tuple(ring for ring in load.plan.rings if ring.name not in live.rings):
         more = replace(live.load, plan=replace(live.load.plan, rings=rings))
         journal.write(records.LoadSaved(more, live.ring_names))
     live = state.live[load.generation]
+    # Safeguard: a load's completion comes back from the nodes
     if assigned.completion:
         _merge_completion(journal, live, assigned.completion)
     for step in (RingState.PLACING, RingState.SERVING, RingState.DRAINING, RingState.RETIRED):

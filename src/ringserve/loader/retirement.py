@@ -62,9 +62,13 @@ def witnesses(ring: LiveRing) -> list[str]:
 
 
 def _silenced(review: Review, ring: LiveRing) -> bool:
+    # Safeguard: silence needs every gateway
     if not unfenced_gateways(review, ring.sequence):
         return True
     agents = review.fleet.agents
+    # Safeguard: or else one of the ring's own agents
+    # Safeguard: a name that has moved silences nothing
     if any(host in agents and agents[host].has(ring.sequence) for host in witnesses(ring)):
+        # Safeguard: and then the lease, twice over
         return review.waited("fenced", ring.id) >= LEASE_SLACK * ring.lease_s
     return False

@@ -105,6 +105,7 @@ class _Rollout:
         self.journal.move([r for r in removed if r.state < RingState.SERVING], RingState.RETIRED)
         needed = self._needed()
         moving = self._moving(needed)
+        # Safeguard: only a healthy ring serves
         ready = [ring for ring in moving if ring.state == RingState.PLACING and self._ready(ring)]
         self._place([ring for ring in moving if ring.state == RingState.WAITING])
         self._serve(moving, ready)
@@ -216,6 +217,7 @@ class _Rollout:
 
     def _place(self, waiting: list[LiveRing]) -> None:
         if self.swap:
+            # Safeguard: a swap verifies weights first
             verified = [ring for ring in waiting if self._occupants(ring) and self._verified(ring)]
             if not self.error and not self.only_drained:
                 occupants = [old for ring in verified for old in self._occupants(ring)]
@@ -320,8 +322,10 @@ class _Rollout:
         if self.waits:
             return
         # Whatever an absent node remembers from before this load must not come back with it.
+        # Safeguard: a complete load retires all before it
         self.journal.retire_generations(1, generation - 1)
         for (older, _), ring in self.state.unsilenced.items():
+            # Safeguard: a load completes once older rings are silenced
             if older < generation:
                 gateways = listed("gateway", unfenced_gateways(self.review, ring.sequence))
                 why = f"{ring.id} is retired but may still answer: it needs word from {gateways}"

@@ -105,6 +105,7 @@ class Leadership:
     async def _commit(self, store: Store, worker: Worker) -> NoReturn:
         while True:
             commit = await self._commits.get()
+            # Safeguard: the core hears of a commit after the store
             await worker.call(partial(store.commit, commit))
             self.term = commit.term
             if commit.entries:

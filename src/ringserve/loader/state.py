@@ -172,6 +172,7 @@ class State(Struct):
                 live = self.live[record.generation]
                 live.outcome, live.failed = record.outcome, record.failed
             case records.Retired():
+                # Safeguard: tombstones only grow
                 self.tombstones = self.tombstones.merge(record.tombstones)
                 self.retired_at = self.sequence
                 self._retire()
@@ -185,6 +186,7 @@ class State(Struct):
                         del self.leftovers[host]
             case records.NodeJoined():
                 if record.role == "agent" and record.name in self.agents:
+                    # Safeguard: a name that moves is noted
                     self._note_move(record.name)
                 self.roster(record.role)[record.name] = record.address
             case records.NodeLeft():
@@ -227,6 +229,7 @@ class State(Struct):
             if ring.name not in live.rings:
                 live.rings[ring.name] = LiveRing(load.ring_id(ring.name), ring, ring.hosts)
         for kept in live.rings.values():
+            # Safeguard: the longest lease is remembered
             kept.lease_s = max(kept.lease_s, load.plan.lease_s(kept.ring))
         live.sequence, live.ring_names = self.sequence, record.ring_names
         planned = tuple(kept.ring for kept in live.planned())

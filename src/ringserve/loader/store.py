@@ -82,6 +82,7 @@ class Store:
                 f"the journal in {where} has format {version}, and this release reads "
                 f"up to {FORMAT}; upgrade ringserve"
             )
+        # Safeguard: the journal's cluster
         if cluster_id != self._cluster_id:
             raise RingserveError(f"the journal in {where} belongs to another cluster")
         # Whoever has a SQLite file open holds its lock, so its last leader is gone.
@@ -94,6 +95,7 @@ class Store:
                 "UPDATE leader SET term = term + 1, holder = ? WHERE term = ? AND beat = ?",
                 (name, seen.term, seen.beat),
             )
+        # Safeguard: a claim is a compare-and-set
         if not won:
             raise DeposedError("another loader has the lead")
         return seen.term + 1
@@ -138,10 +140,12 @@ class Store:
                 )
             if database.path and not rows:  # No standby watches a file, so spare the disk.
                 held = len(
+                    # Safeguard: the term check, with none
                     database.execute("SELECT 1 FROM leader WHERE term = ?", (commit.held_term,))
                 )
             else:
                 held = database.change(
+                    # Safeguard: the term check, with entries
                     "UPDATE leader SET term = ?, beat = beat + 1 WHERE term = ?",
                     (term, commit.held_term),
                 )

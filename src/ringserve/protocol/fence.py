@@ -25,6 +25,10 @@ class RingId(Struct, frozen=True, order=True, array_like=True, cache_hash=True):
 
 def admits(held: RingId, offered: RingId) -> bool:
     """Whether something that belongs to `held` may act on something marked `offered`."""
+    # Safeguard: equality of the generation
+    # Safeguard: equality of the load id
+    # Safeguard: equality of the ring's name
+    # Safeguard: equality, and not just no older
     return held == offered
 
 
@@ -47,7 +51,9 @@ class Tombstones(Struct, frozen=True):
         return whole or (notice.first, notice.ring) in self.rings
 
     def merge(self, other: "Tombstones") -> "Tombstones":
+        # Safeguard: a merge keeps retired generations
         whole = Tombstones(_join(self.generations + other.generations))
+        # Safeguard: a merge keeps retired rings
         rings = (ring for ring in self.rings | other.rings if not whole.covers_generation(ring[0]))
         return Tombstones(whole.generations, frozenset(rings))
 

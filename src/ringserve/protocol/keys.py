@@ -29,6 +29,7 @@ COPIES = 2
 def copy_to(gateway: str, linked: Collection[str]) -> list[str]:
     """Who else logs this gateway's keys: the next by name, so that all get as many."""
     others = sorted(set(linked) - {gateway}, key=lambda name: (name < gateway, name))
+    # Safeguard: other gateways get a copy of a key
     return others[:COPIES]
 
 
@@ -57,12 +58,15 @@ class Offer:
         return self._page()
 
     def restored(self, answer: Restored) -> Restore:
+        # Safeguard: an offer goes on while keys are missing
         if self._conclusive and not answer.missing:
             self._rest = iter(())
         return self._page()
 
     def _page(self) -> Restore:
         keys = tuple(islice(self._rest, PAGE))
+        # Safeguard: an offer goes past an interrupted one
+        # Safeguard: resent keys end no offer
         self._conclusive = self._sent >= self._doubtful and any(key.new for key in keys)
         self._sent += len(keys)
         self._reach = max(self._reach, self._sent + self._since) if keys else 0
@@ -91,6 +95,7 @@ class Hold:
 
     def holds(self, now: float) -> bool:
         self._began_at = min(self._began_at, now)
+        # Safeguard: keys wait for the gateways
         hold_s = self._least_s if self._done.issuperset(self._gateways()) else MAX_HOLD_S
         offering = any(now - at < SILENT_S for at in self._offering.values())
         return now < self._began_at + hold_s or offering
@@ -113,4 +118,5 @@ class SureClock:
         self._offset, self._lowest = min(self._offset, offset), min(self._lowest, offset)
         if now - self._day_began_at > RETENTION_S:
             self._offset, self._day_began_at, self._lowest = self._lowest, now, offset
+        # Safeguard: a clock that is set forward expires no key
         return now + self._offset

@@ -53,12 +53,14 @@ class Signer:
         if self.believes_unsigned:
             return known
         signers, seal = self.signers, known.seal
+        # Safeguard: a seal is checked
         if not seal or not _signed(signers, seal.signature, SEAL + seal.body):
             return None
         sealed = _SEALED.decode(seal.body)
         tombstones = sealed.tombstones
         for notice in known.notices:
             if not tombstones.includes(notice):
+                # Safeguard: a remembered notice is checked
                 if not _genuine(signers, notice):
                     break  # Or a long list of forgeries would hold the loader up.
                 tombstones = tombstones.merge(notice.tombstones)
@@ -67,7 +69,9 @@ class Signer:
 
 def refusal(known: Assignment | None, ring: RingId) -> Refused:
     """What a node answers to a message about a ring that it does not hold."""
+    # Safeguard: a refusal carries news of retirement (protocol signing)
     if not known or not known.tombstones.covers(ring):
+        # Safeguard: a refusal condemns no ring that is only unknown
         return Refused(ring, retired=False)
     return Refused(ring, True, next((each for each in known.notices if each.covers(ring)), None))
 
@@ -75,6 +79,7 @@ def refusal(known: Assignment | None, ring: RingId) -> Refused:
 def convinced(known: Assignment, refused: Refused) -> Assignment | None:
     """What a node knows after a refusal, if that proves the ring retired."""
     notice = refused.notice
+    # Safeguard: only a signed notice stops a ring
     if notice and notice.covers(refused.ring) and _genuine(known.signers, notice):
         tombstones = known.tombstones.merge(notice.tombstones)
         return replace(known, tombstones=tombstones, notices=(*known.notices, notice))
@@ -87,6 +92,7 @@ def following(known: Assignment | None, assignment: Assignment) -> Assignment:
         return assignment
     kept = (notice for notice in known.notices if not assignment.tombstones.includes(notice))
     tombstones = assignment.tombstones.merge(known.tombstones)
+    # Safeguard: a notice outlives the next assignment
     return replace(assignment, tombstones=tombstones, notices=(*assignment.notices, *kept))
 
 

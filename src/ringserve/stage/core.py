@@ -34,17 +34,22 @@ class StageCore:
         self, turn: Turn, batches: Sequence[tuple[Table, Rows]], lease_until: float, now: float
     ) -> list[list[Token]] | None:
         """Run and record the turn. Without a lease, do nothing and return None."""
+        # Safeguard: equality
         if not admits(self._ring, turn.ring):
             raise TurnError(f"a stage of {self._ring} was handed a batch of {turn.ring}")
+        # Safeguard: a turn's epoch
         if turn.epoch < self._epoch:
             raise TurnError("a stage was handed a batch of an earlier epoch")
+        # Safeguard: the lease, before a turn
         if not leased(lease_until, now):
             return None
         self._epoch = turn.epoch
         for table, _ in batches:
+            # Safeguard: each row's position
             self._advance(table)
         tokens = self._layers.run(batches)
         for table, _ in batches:
+            # Safeguard: rows are recorded before they leave
             self._record(table)
         return tokens
 

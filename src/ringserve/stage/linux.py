@@ -44,7 +44,9 @@ def _syscall(*arguments: int) -> int:
 
 def die_with(parent: int) -> None:
     """Be killed, even while stopped, when the thread that forked this process ends."""
+    # Safeguard: the parent-death signal
     _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    # Safeguard: a parent that died before the call
     if os.getppid() != parent:  # It died before the call, so no signal will come.
         os._exit(1)
 

@@ -46,6 +46,7 @@ def main(channel_descriptor: int, job_descriptor: int, *shared: int) -> None:
         else:
             traceback.print_exc()
             text = f"{type(error).__name__}: {error}"
+        # Safeguard: wrong weights are named as such
         channel.sendall(frame(Failed(text[:MAX_ERROR_CHARS], isinstance(error, ModelError))))
 
 
@@ -56,6 +57,7 @@ def _inspect(job: Inspect) -> None:
 
 
 def _serve(job: Launch, channel: socket.socket, arena: Arena, gates: Gates) -> None:
+    # Safeguard: the place's lock
     _lock_place(job)
     setproctitle(f"ringserve stage {job.ring.generation} {job.ring.ring} {job.index}")
     wake_on_time()
@@ -80,6 +82,7 @@ def _take_turns(
         while prefix := incoming.read(LENGTH.size):
             started = clock.now()
             turn = _TURN.decode(incoming.read(*LENGTH.unpack(prefix)))
+            # Safeguard: a turn waits at its gates
             if lost_place or not all(map(gates.wait, turn.after)):
                 lost_place = False
                 channel.sendall(frame(NotStarted()))
@@ -87,6 +90,7 @@ def _take_turns(
             if turn.after:
                 started = clock.now()
             batches = [(arena.table(*batch), arena.rows(*batch)) for batch in turn.batches]
+            # Safeguard: the lease is read from shared memory
             lease_until, now = arena.lease_until, clock.now()
             try:
                 if turn.gate and leased(lease_until, now):
@@ -99,11 +103,15 @@ def _take_turns(
                 layers.wait(started, sum(rows for _, rows in turn.batches), turn.slowdown)
             finally:
                 herald.cancel()
+            # Safeguard: a gate opens only under a lease
             finished = clock.now()
+            # Safeguard: the lease, before output leaves
             if not leased(arena.lease_until, clock.now()):
                 # Another generation may now get the place, which a waiting turn was promised.
+                # Safeguard: a stage that was held gives its place up
                 lost_place = bool(turn.gate)
                 channel.sendall(frame(Held()))
+                # Safeguard: held output waits for the lease
                 while not leased(arena.lease_until, clock.now()):
                     time.sleep(POLL_S)
             if turn.gate:

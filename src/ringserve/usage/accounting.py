@@ -78,6 +78,7 @@ class Request(Struct, array_like=True, gc=False):
 
     def attempt(self, session: int) -> Attempt | None:
         for attempt in self.attempts:
+            # Safeguard: the usage key has the session
             if attempt.session == session:
                 return attempt
         return None
@@ -166,11 +167,13 @@ def _credit(attempts: list[Attempt]) -> list[tuple[Attempt, int, int, int]]:
         (only,) = attempts
         return [(only, layer, end - start, 0) for layer, start, end in only.stretches()]
     stretches = [(attempt, *stretch) for attempt in attempts for stretch in attempt.stretches()]
+    # Safeguard: the furthest attempt has the credit
     stretches.sort(key=lambda each: (-each[1], each[0].began, each[0].session))
     credits = []
     taken: list[tuple[int, int]] = []
     for attempt, layer, start, end in stretches:
         met = [(low, high) for low, high in taken if low <= end and high >= start]
+        # Safeguard: another attempt's rows are repeats
         repeated = sum(min(high, end) - max(low, start) for low, high in met)
         credits.append((attempt, layer, end - start - repeated, repeated))
         lows, highs = zip((start, end), *met, strict=True)

@@ -96,11 +96,14 @@ class Booking:
         refused = {
             part.ring
             for part in report.parts
+            # Safeguard: a report comes from the stage's host
             if (arrival.node, part.layer) not in self._places_of(part.ring)
         }
         for part in report.parts:
+            # Safeguard: a refused part is not booked
             if part.ring not in refused:
                 self._take_part(arrival, part)
+                # Safeguard: dropped sessions make a gap
                 if part.dropped:
                     span = caught_up_at - RETENTION_S, arrival.at
                     gaps.add(self._db, arrival.node, losses.DROPPED, [part.ring.generation], *span)
@@ -114,6 +117,7 @@ class Booking:
                 "SELECT load_id, stages FROM usage_rings WHERE generation = ? AND ring = ?",
                 (ring_id.generation, ring_id.ring),
             ):
+                # Safeguard: equality, for a report
                 if admits(RingId(ring_id.generation, load_id, ring_id.ring), ring_id):
                     ring = decode_ring(stages)
                     places.update((stage.host, stage.last_layer) for stage in ring.stages)
@@ -144,6 +148,7 @@ class Booking:
         held = {(ring.generation, ring.ring) for ring in report.held}
         for generation, ring, retired_at in debts:
             current = host.incarnations[0] == arrival.incarnation
+            # Safeguard: a host owes what it still holds
             if retired_at is not None and current and (generation, ring) not in held:
                 db.execute(
                     "DELETE FROM usage_debts WHERE host = ? AND generation = ? AND ring = ?",
@@ -152,10 +157,12 @@ class Booking:
         return caught_up_at
 
     def _take_part(self, arrival: Arrival, part: Part) -> None:
+        # Safeguard: the usage key has the generation
         generation, ring = part.ring.generation, part.ring.ring
         for request, session, tenant, began, start, end in RANGES(part.ranges):
             began = arrival.corrected(began)
             key, each = (request, generation), (session, ring, part.layer, start, end, began)
+            # Safeguard: a report that is older than its details is not booked
             if began <= self._oldest:
                 self._aged.append((arrival, key, each))
             elif start < end:
@@ -195,6 +202,7 @@ class Booking:
         self._take_aged(known)
         changed = []
         for key, news in self._news.items():
+            # Safeguard: a request's details are read back
             request = known.get(key) or Request(news.tenant, news.began, news.began)
             if self._apply(key, request, news):
                 changed.append((*key, request.first, encode(request)))
@@ -240,11 +248,13 @@ class Booking:
 
     def _apply(self, key: Key, request: Request, news: _News) -> bool:
         """Return whether the request has changed."""
+        # Safeguard: repeats that were set aside are recalled
         if request.shed:
             self._recall(key, request, news)
         fresh = [each for each in news.ranges if not request.knows(*each)]
         if not fresh and not news.outcomes:
             return False
+        # Safeguard: a request's earlier count is taken back
         self._count(key, request, -1)
         for each in fresh:
             request.learn(*each)

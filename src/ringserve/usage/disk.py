@@ -59,6 +59,8 @@ class Disk:
             _, known, self.number, self.confirmed, anchored, synced, boot = STATE.unpack(
                 self._path.read_bytes()
             )
+            # Safeguard: a power loss is noticed
+            # Safeguard: a copied folder is noticed
             if anchored == self._anchor and (synced or boot == self._boot):
                 self.id = known
         if not self.id:
@@ -66,6 +68,7 @@ class Disk:
         elif not self._link.is_symlink():
             self._drop_anchor()
         if self._path.exists():  # In place, which needs no room on a full disk.
+            # Safeguard: a start takes back the mark of a clean stop
             self.save(sync=True)
         else:
             write_durably(self._path, self._pack(False))

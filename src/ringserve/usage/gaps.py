@@ -37,6 +37,7 @@ def hear_gateway(db: Database, name: str, incarnation: int, confirmed: int, now:
     key, where = (name, incarnation & LARGEST), "WHERE gateway = ? AND incarnation = ?"
     known = db.execute(f"SELECT heard, heard_at FROM usage_gateways {where}", key)
     heard, heard_at = known[0] if known else (0, 0)
+    # Safeguard: a gateway reveals a ledger that forgot
     if confirmed > heard:
         add(db, name, LOST_OUTCOMES, (0, LARGEST), heard_at - RETENTION_S, now)
     db.execute(

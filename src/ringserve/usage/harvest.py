@@ -89,6 +89,7 @@ class Harvest:
         return Sheaf(self, part, slots, marks, dropped)
 
     def confirm(self, sheaf: Sheaf) -> None:
+        # Safeguard: only what was reported is confirmed
         self.mapping.confirmed[sheaf.slots] = sheaf.marks
         if sheaf.part.dropped:
             self.mapping.header[DROPPED_CONFIRMED] = sheaf.dropped

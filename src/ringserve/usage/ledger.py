@@ -38,6 +38,7 @@ class Ledger:
         with db.transaction():
             if not db.has_table("usage_ledger"):
                 tables.create(db)
+                # Safeguard: a ledger that is missing is noticed
                 gaps.add(db, "", losses.NEW_LEDGER, (0, LARGEST), 0, now)
 
     def learn(self, loads: Iterable[JournaledLoad], now: float) -> None:

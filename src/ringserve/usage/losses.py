@@ -49,6 +49,7 @@ class Host(Struct):
             )  # It was started by mistake, and has run nothing.
             return []
         known = self.others.pop(report.disk, None)
+        # Safeguard: a ledger that forgot is noticed
         losses = [LOST_LEDGER] if report.confirmed > (known or self.number) else []
         if same_disk and self.incarnations[:1] == [incarnation]:
             self.number = max(self.number, report.number)
@@ -67,7 +68,10 @@ class Host(Struct):
 
     def _has_lost(self, report: Report, now: float) -> bool:
         if self.disk is None:  # A disk that is younger than its ring's service is not the first.
+            # Safeguard: a disk that is younger than its ring is noticed
             return 0 < self.owes_since < now - (report.clock - report.born)
+        # Safeguard: another disk is noticed
+        # Safeguard: an old disk is noticed
         return report.disk != self.disk or report.number <= self.number
 
     def _note(self, disk: int, number: int) -> None:

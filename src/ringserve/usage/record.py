@@ -134,6 +134,7 @@ class Record:
 
     def add(self, table: Table) -> None:
         """Record a batch that has been computed, before its output can leave."""
+        # Safeguard: probes count for nothing
         if table["flags"][0] & PROBE:
             return
         seats = table["seat"].astype(np.intp)
@@ -152,6 +153,7 @@ class Record:
         if len(self._spare) < count and time.monotonic() >= self._full_until:
             self._find_spare(count)
         if len(self._spare) < count:
+            # Safeguard: a dropped session is counted
             self._map.header[DROPPED] += count
             slots = np.full(count, NOWHERE)
         else:
@@ -172,6 +174,7 @@ class Record:
         """Take the lowest free entries: more when more are busy, so that searches stay rare."""
         mapping = self._map
         used = max(mapping.header[USED], 1)
+        # Safeguard: an owed entry is not reused
         busy = mapping.marks[:used] != mapping.confirmed[:used]
         busy[self._slots[: self._seats_seen]] = busy[NOWHERE] = True
         wanted = max(needed, MIN_SPARE, int(np.count_nonzero(busy)) // 16)

@@ -109,6 +109,7 @@ class Reporter:
         if self._disk:
             with suppress(OSError):
                 for harvest in self._records.values():
+                    # Safeguard: a clean stop syncs the records
                     harvest.mapping.sync()
                 sync_folder(self._folder)
                 self._disk.save(sync=True, all_synced=True)
@@ -122,6 +123,7 @@ class Reporter:
                     self._inherited.add(path)
                 except (ValueError, TypeError, msgspec.DecodeError) as error:
                     log.warning("the usage record %s is damaged: %s", path, error)
+                    # Safeguard: a damaged record is a loss
                     disk.renew()
                     disk.save(sync=True)
                     path.unlink()
@@ -197,6 +199,7 @@ class Reporter:
         disk.confirmed = disk.number
         await asyncio.to_thread(_save, disk)
         for sheaf in sheaves:
+            # Safeguard: a refused report stays owed
             if sheaf.part.ring not in reply.refused:
                 sheaf.harvest.confirm(sheaf)
 

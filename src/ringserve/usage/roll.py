@@ -46,6 +46,7 @@ class Roll:
 
     def absent(self, hosts: Iterable[str]) -> list[str]:
         doubled = {host for host, _ in self.strangers()}
+        # Safeguard: the agent in use is the one that must report
         return [host for host in hosts if ("agent", host) not in self._told_at or host in doubled]
 
     def only_uses(
@@ -56,6 +57,9 @@ class Roll:
         One that has no link at present may yet dial the earlier machine, so it shows nothing.
         """
         witnesses = [*self._gateways, *(("agent", name) for name in neighbours)]
+        # Safeguard: a replaced machine's gap stays open while it is used
         return self._used.get(host, set()) <= {incarnation} and all(
-            self._told_at.get(name, since) > since for name in witnesses
+            # Safeguard: only later witnesses end that gap
+            self._told_at.get(name, since) > since
+            for name in witnesses
         )

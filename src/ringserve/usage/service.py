@@ -76,8 +76,10 @@ class _Node:
         self.lately_refused.update(reply.refused)
         for part in report.parts:
             if part.ring in reply.refused:
+                # Safeguard: an agent that stops at a refusal may hold newer usage
                 newest = arrival.newest(part) if report.persists else arrival.at
                 self.refused[part.ring] = max(newest, self.refused.get(part.ring, 0))
+            # Safeguard: a refusal lasts for the rest of its backlog
             elif part.ring not in self.lately_refused:
                 self.refused.pop(part.ring, None)
         if not report.more:
@@ -286,6 +288,7 @@ class LedgerService:
             hosts = await self._call(partial(search.debtors, roll))
         gaps = [f"host {host} did not report" for host in roll.absent(hosts)]
         search.unbooked = [  # A host that has not reported everything may hold newer usage.
+            # Safeguard: an agent that has not reported everything may hold newer usage
             (node.caller.name, ring, time.time() if roll.absent([node.caller.name]) else newest)
             for node in self._linked()
             for ring, newest in sorted(node.refused.items())

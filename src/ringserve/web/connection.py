@@ -153,6 +153,7 @@ class Connection(asyncio.Protocol):
     def _reset_on_close(self, reset: bool) -> None:
         if not self.transport.is_closing():
             sock = self.transport.get_extra_info("socket")
+            # Safeguard: a killed gateway resets a stream that has no chunks
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
 
     def _finish(self) -> None:

@@ -136,6 +136,7 @@ class Llama:
 
 def _open(folder: Path, pin: Pin) -> Checkpoint:
     checkpoint = Checkpoint(folder, pin)
+    # Safeguard: the arithmetic check (backends llama backend)
     files.check_arithmetic(pin, arithmetic(checkpoint.config))
     return checkpoint
 

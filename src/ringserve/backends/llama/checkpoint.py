@@ -135,6 +135,7 @@ class Checkpoint:
 
     def _account(self, path: Path, name: str, digest: str) -> None:
         if self._pin:
+            # Safeguard: the digest check (backends llama checkpoint)
             files.check_digest(self._pin, path, name, digest)
         self.digests[name] = digest
 
