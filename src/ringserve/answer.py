@@ -5,8 +5,10 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from ringserve.attachments import MAX_SAMPLER_BYTES
 
-class Options(Struct, frozen=True):
+
+class Options(Struct, frozen=True, omit_defaults=True):
     max_tokens: int
     min_tokens: int = 0
     ignore_eos: bool = False
@@ -16,6 +18,10 @@ class Options(Struct, frozen=True):
     """Below 2**64."""
     temperature: Annotated[float, Meta(ge=0, le=2)] = 1.0
     top_p: Annotated[float, Meta(ge=0, le=1)] = 1.0
+    cache_salt: bytes = b""
+    """Sessions share cached prefixes only if their tenants and their salts are equal."""
+    sampler: Annotated[bytes, Meta(max_length=MAX_SAMPLER_BYTES)] = b""
+    """Further sampling options, which only the back end reads. See `attachments`."""
 
 
 class Finish(IntEnum):

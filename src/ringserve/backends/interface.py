@@ -57,6 +57,9 @@ class Tokenizer(Protocol):
 class Slice(Protocol):
     """Contiguous layers with their cache."""
 
+    def attach(self, data: bytes) -> None:
+        """Take the attachment of a batch that is about to run. See `ringserve.attachments`."""
+
     def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
         """Run the batches together, in order, as one pass through the layers.
 
@@ -78,6 +81,9 @@ class Backend(Protocol):
 
     def pin(self, folder: Path, settings: Mapping[str, Any]) -> Pin:
         """Digest a whole model folder. Raise `ModelError` if it or a setting is wrong."""
+
+    def check_device(self, device: str) -> None:
+        """Raise `ModelError` if `load` would refuse this device on this host."""
 
     def verify(self, folder: Path, pin: Pin, layers: range) -> None:
         """Raise `ModelError` unless `load` would find the pinned bytes and arithmetic."""

@@ -2,6 +2,7 @@
 
 import math
 import mmap
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -27,5 +28,6 @@ def untouched_memory(size: int) -> mmap.mmap:
         raise ModelError(
             f"no room for a cache of {size:,} bytes; lower cache_rows in the plan's [limits]"
         ) from error
-    memory.madvise(mmap.MADV_NOHUGEPAGE)
+    with suppress(OSError):  # A kernel without huge pages does not know this advice.
+        memory.madvise(mmap.MADV_NOHUGEPAGE)
     return memory

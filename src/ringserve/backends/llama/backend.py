@@ -46,6 +46,9 @@ class LlamaSlice:
             config, map(checkpoint.layer, layers), head, self._cache, rotary_table(config), threads
         )
 
+    def attach(self, data: bytes) -> None:
+        pass
+
     def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
         # Joined batches share one pass over the weights, which is most of a small batch's cost.
         table = np.concatenate([table for table, _ in batches])
@@ -108,6 +111,10 @@ class Llama:
             cache_rows=DEFAULT_CACHE_BYTES // (config.num_hidden_layers * 2 * 4 * config.key_size),
         )
 
+    def check_device(self, device: str) -> None:
+        if device not in ("", "cpu"):
+            raise ModelError(f"the llama back end runs on the CPU, not on the device {device!r}")
+
     def verify(self, folder: Path, pin: Pin, layers: range) -> None:
         _read_all(_open(folder, pin), layers)
 
@@ -121,8 +128,7 @@ class Llama:
         device: str,
         settings: Mapping[str, Any],
     ) -> LlamaSlice:
-        if device not in ("", "cpu"):
-            raise ModelError(f"the llama back end runs on the CPU, not on the device {device!r}")
+        self.check_device(device)
         cores = len(os.sched_getaffinity(0))
         threads = self._settings(settings).threads or min(cores, DEFAULT_MAX_THREADS)
         return LlamaSlice(_open(folder, pin), layers, blocks, threads)

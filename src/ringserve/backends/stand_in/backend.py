@@ -55,6 +55,9 @@ class StandInSlice:
         self._row_s = count * delay.row_us / 1e6
         self._oversleep_s = 0.0
 
+    def attach(self, data: bytes) -> None:
+        pass
+
     def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
         tokens = []
         for table, rows in batches:
@@ -92,6 +95,9 @@ class StandIn:
             load_s=delay.load_s,
             can_slow=True,
         )
+
+    def check_device(self, device: str) -> None:
+        pass
 
     def verify(self, folder: Path, pin: Pin, layers: range) -> None:
         _read_pinned(folder, pin, layers)
