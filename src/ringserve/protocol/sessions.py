@@ -1,7 +1,9 @@
 """Messages between a gateway and the head of a ring.
 
-A gateway keeps one link to each head's host. When that link closes, the head cancels the gateway's
-sessions and the gateway treats them as lost.
+- A gateway keeps one link to each head's host. When that link closes, the head ends the gateway's
+  sessions, so that no row runs for a client that has gone. Their rows stay in the prefix cache, so
+  a replay on the same ring computes at most a block again.
+- A session outlives a broken link within the ring, and a full cache. The gateway sees only a pause.
 """
 
 from typing import Annotated, Literal
@@ -10,6 +12,17 @@ from msgspec import Meta, Struct
 
 from ringserve.answer import Options
 from ringserve.protocol.fence import Refused, RingId
+
+
+class Share(Struct, frozen=True, array_like=True):
+    """A tenant's claim on each ring. A limit of 0 is no limit."""
+
+    weight: Annotated[float, Meta(ge=0.001, le=1000)] = 1.0
+    """Tenants that compete get prefill, streams, sessions and cache in these proportions."""
+    sessions: Annotated[int, Meta(ge=0)] = 0
+    """The most sessions, running and waiting."""
+    cache_rows: Annotated[int, Meta(ge=0)] = 0
+    """No new prompt is accepted while the tenant's sessions have this many tokens in all."""
 
 
 class Open(Struct, frozen=True, tag=True):
@@ -27,6 +40,11 @@ class Open(Struct, frozen=True, tag=True):
     generated: int = 0
     text: bytes = b""
     """The end of the generated text: at least as much as the longest stop string."""
+    share: Share = Share()
+    conversation: Annotated[int, Meta(ge=0)] = 0
+    """The conversation's key, below 2**64, for `RingReport.conversations`. 0 is none."""
+    probe: bool = False
+    """The cluster's own test of the ring. Its rows count in no usage."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
@@ -63,6 +81,17 @@ class Ended(Struct, frozen=True, tag=True):
     retry_after_s: float = 0
 
 
+class Progress(Struct, frozen=True, tag=True):
+    """These sessions have no token to show, but the ring is working its way towards them.
+
+    They are reading a long prompt, or waiting behind others or for room in the cache. It is sent
+    about once a second, and only while the ring completes rows.
+    """
+
+    ring: RingId
+    sessions: list[int]
+
+
 class RingReport(Struct, frozen=True, tag=True):
     """A ring as its head sees it. Gateways get one every tick or two, and at once with news."""
 
@@ -84,6 +113,18 @@ class RingReport(Struct, frozen=True, tag=True):
     cache_used: float = 0
     """The share of the cache that running sessions hold, or have set aside for their answers."""
     slow_stages: tuple[int, ...] = ()
+    conversations: tuple[tuple[int, int], ...] = ()
+    """The key and cached rows of each conversation whose turn has begun or ended since the last
+    report. A gateway's first report on a link has all the recent ones."""
+    refused: int = 0
+    """Sessions refused as overloaded, since this head started. The next three count likewise."""
+    finished: int = 0
+    late: int = 0
+    """Finished answers that missed the target for the first token or for the mean gap."""
+    preempted: int = 0
+    """Times that a full cache made a running answer pause."""
+    decode_tokens: int = 0
+    prefill_rows: int = 0
 
 
 GatewayToHead = Open | Cancel | Confirm | Refused
