@@ -43,8 +43,13 @@ class Open(Struct, frozen=True, tag=True):
     share: Share = Share()
     conversation: Annotated[int, Meta(ge=0)] = 0
     """The conversation's key, below 2**64, for `RingReport.conversations`. 0 is none."""
-    probe: bool = False
-    """The cluster's own test of the ring. Its rows count in no usage."""
+    purpose: Literal["client", "trial", "warm"] = "client"
+    """A `trial` proves a load. `warm` fills the prefix cache in time that nobody else wants. The
+    rows of both are flagged as probes, so they count in no tenant's usage."""
+    resumed: bool = False
+    """The request was accepted before, and lost its session. It is not refused for load."""
+    waited_s: Annotated[float, Meta(ge=0)] = 0
+    """How much of the time to the first token has gone already."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
@@ -124,7 +129,10 @@ class RingReport(Struct, frozen=True, tag=True):
     preempted: int = 0
     """Times that a full cache made a running answer pause."""
     decode_tokens: int = 0
-    prefill_rows: int = 0
+    rows_done: int = 0
+    """All sessions' rows that have returned."""
+    recovering: bool = False
+    """The ring is not healthy, but all its hosts answer, so it is on its way back."""
 
 
 GatewayToHead = Open | Cancel | Confirm | Refused
