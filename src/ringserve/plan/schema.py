@@ -24,6 +24,8 @@ class Stage(Struct, frozen=True):
 class Ring(Struct, frozen=True):
     name: str
     stages: tuple[Stage, ...]
+    standby: tuple[str, ...] = ()
+    """The hosts that may take a lost host's stages, in order. One that is in use is passed over."""
 
     @property
     def head(self) -> str:

@@ -11,13 +11,15 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from ringserve.backends.interface import Pin
-from ringserve.plan.schema import Plan
+from ringserve.plan.schema import Plan, Ring
 from ringserve.protocol.fence import Notice, RingId, Tombstones
 from ringserve.protocol.sessions import RingReport
 
 STATUS_S = 1.0
 SILENT_S = 3.0
 """A link to or from the loader that carries nothing for this long is given up."""
+OWN_TENANT = "(ringserve)"
+"""The tenant of the cluster's own requests, such as a load's trials. No key can have this name."""
 
 
 class RingState(IntEnum):
@@ -47,9 +49,11 @@ class Load(Struct, frozen=True):
     """Unix time."""
     by: str = ""
     reason: str = ""
+    placements: dict[str, int] = {}
+    """The placement number of each ring that has moved. `plan` has the hosts that are in force."""
 
     def ring_id(self, ring: str) -> RingId:
-        return RingId(self.generation, self.load_id, ring)
+        return RingId(self.generation, self.load_id, ring, self.placements.get(ring, 0))
 
 
 class Completion(Struct, frozen=True):
@@ -72,6 +76,11 @@ class AssignedLoad(Struct, frozen=True):
     """For a gateway: the rings that are drained for maintenance, and take no new request."""
     completion: Completion | None = None
     """Only to be remembered for a loader with an old journal."""
+    incoming: dict[str, Ring] = {}
+    """For an agent: the next placement of each ring that is about to move. A host loads the stages
+    that it would gain, and reports them under the next placement number. They run nothing yet."""
+    on_trial: frozenset[str] = frozenset()
+    """For a gateway: the rings through which it is to send a chat of its own. See `Trial`."""
 
 
 class RestOrder(Struct, frozen=True):
@@ -134,6 +143,27 @@ class StageStatus(Struct, frozen=True):
     """The failure was a `ModelError`."""
 
 
+class Unreachable(Struct, frozen=True):
+    """A node has dialled a host's agent, and failed."""
+
+    host: str
+    address: str
+    cause: str
+
+
+class Trial(Struct, frozen=True):
+    """How one fixed, greedy chat went on a ring that is `on_trial`. With no verdict, none is sent.
+
+    A gateway keeps a success for as long as the ring is on trial, and tries a failure again.
+    """
+
+    ring: RingId
+    answer: str = ""
+    """A digest of the prompt's and the answer's tokens. All gateways and rings must agree."""
+    error: str = ""
+    """Why there is no sound answer. A lost or refused attempt is only tried again."""
+
+
 class AgentStatus(Struct, frozen=True, tag=True):
     asked_at: float
     sequence: int
@@ -143,6 +173,8 @@ class AgentStatus(Struct, frozen=True, tag=True):
     """The rings whose head this is."""
     problem: str = ""
     """Something wrong with the host itself, such as a full disk."""
+    unreachable: tuple[Unreachable, ...] = ()
+    """The peers whose last dial failed."""
 
 
 class GatewayStatus(Struct, frozen=True, tag=True):
@@ -154,6 +186,9 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     unready: dict[int, str] = {}
     """Generations whose tokenizer is still loading (empty text) or failed to load (the error)."""
     requests: int = 0
+    trials: tuple[Trial, ...] = ()
+    unreachable: tuple[Unreachable, ...] = ()
+    """The heads whose last dial failed."""
 
 
 class Leave(Struct, frozen=True, tag=True):
@@ -164,19 +199,32 @@ class Current(Struct, frozen=True, tag=True):
     """Every assignment that was due when the status arrived has been sent before this."""
 
     asked_at: float
+    recovering: tuple[RingId, ...] = ()
+    """For a gateway: broken rings whose stages are starting again, or moving to another host."""
 
 
 class Verify(Struct, frozen=True, tag=True):
-    """Check that the host has the pinned bytes for its stages in this plan. Start nothing."""
+    """Check all that a load of this plan would need of the node, and start nothing.
+
+    An agent checks the bytes, device and settings of its stages. A gateway checks that it can load
+    the tokenizer and make a trial's prompt.
+    """
 
     question: int
     plan: Plan
     pin: Pin
+    dial: dict[str, str] = {}
+    """Hosts and their addresses. The node dials each once, and hangs up after the handshake."""
 
 
 class Verified(Struct, frozen=True, tag=True):
     question: int
     error: str = ""
+    unreachable: tuple[Unreachable, ...] = ()
+    needs_bytes: int = 0
+    """The memory that the host's stages in the plan would take, with full caches. 0 if unknown."""
+    available_bytes: int = 0
+    """The memory that the host has to spare now. 0 if unknown."""
 
 
 class Bind(Struct, frozen=True, tag=True):
@@ -217,5 +265,5 @@ class Restored(Struct, frozen=True, tag=True):
 
 AgentToLoader = Join | AgentStatus | Verified
 LoaderToAgent = Assignment | Current | Verify
-GatewayToLoader = Join | GatewayStatus | Bind | Restore | Leave
+GatewayToLoader = Join | GatewayStatus | Verified | Bind | Restore | Leave
 LoaderToGateway = Assignment | Current | Bound

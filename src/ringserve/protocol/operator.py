@@ -203,6 +203,10 @@ class RingRow(Struct, frozen=True):
     wait_s: float = 0
     lap_s: float = 0
     cache_used: float = 0
+    placement: int = 0
+    """How many times stages of the ring have moved to another host in this generation."""
+    standby: tuple[str, ...] = ()
+    """The standby hosts that are not in use."""
 
 
 class StageRow(Struct, frozen=True):

@@ -19,7 +19,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from msgspec.structs import replace
 
 from ringserve.protocol.control import Assignment, Seal
-from ringserve.protocol.fence import Notice, Refused, RingId
+from ringserve.protocol.fence import Move, Notice, Refused, RingId
 
 # The key also signs TLS handshakes, whose texts begin with 64 spaces.
 SEAL, NOTICE = b"ringserve assignment\0", b"ringserve tombstone\0"
@@ -45,6 +45,8 @@ class Signer:
         tombstones = assignment.tombstones
         notices = [_notice(self, first, last, None) for first, last in tombstones.generations]
         notices += (_notice(self, at, at, ring) for at, ring in sorted(tombstones.rings))
+        for move in sorted(tombstones.moves):
+            notices.append(_notice(self, move.generation, move.generation, move.ring, move))
         seal = Seal(body, self.key.sign(SEAL + body))
         return replace(assignment, signers=self.signers, notices=tuple(notices), seal=seal)
 
@@ -97,16 +99,20 @@ def following(known: Assignment | None, assignment: Assignment) -> Assignment:
 
 
 @lru_cache(NOTICES_CACHED)
-def _notice(signer: Signer, first: int, last: int, ring: str | None) -> Notice:
-    return Notice(first, last, ring, signer.key.sign(_wording(first, last, ring)))
+def _notice(
+    signer: Signer, first: int, last: int, ring: str | None, move: Move | None = None
+) -> Notice:
+    unsigned = Notice(first, last, ring, b"", move)
+    return replace(unsigned, signature=signer.key.sign(_wording(unsigned)))
 
 
 def _genuine(signers: tuple[bytes, ...], notice: Notice) -> bool:
-    return _signed(signers, notice.signature, _wording(notice.first, notice.last, notice.ring))
+    return _signed(signers, notice.signature, _wording(notice))
 
 
-def _wording(first: int, last: int, ring: str | None) -> bytes:
-    return NOTICE + msgspec.msgpack.encode((first, last, ring))
+def _wording(notice: Notice) -> bytes:
+    move = (notice.move,) if notice.move else ()
+    return NOTICE + msgspec.msgpack.encode((notice.first, notice.last, notice.ring, *move))
 
 
 def _signed(signers: tuple[bytes, ...], signature: bytes, text: bytes) -> bool:
