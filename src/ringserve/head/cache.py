@@ -128,7 +128,6 @@ class Cache:
 
 def _key(session: Session, index: int, parent: int) -> bytes:
     tokens = session.tokens[index * BLOCK_ROWS : (index + 1) * BLOCK_ROWS].tobytes()
-    # Safeguard: a block's key has its tenant
     # Safeguard: a block's key has its parent
     # Safeguard: a block's key has all its tokens
-    return tokens + (b"b%d" % parent if index else b"t" + session.tenant.encode())
+    return tokens + (b"b%d" % parent if index else session.cache_root)
