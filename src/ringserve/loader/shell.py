@@ -144,10 +144,6 @@ class LoaderNode:
 
     async def run(self, listener: socket.socket, stop: asyncio.Event) -> None:
         links = serve(self._identity, listener, self._converse, objection=self._objection)
-        if self._signer.believes_unsigned:
-            log.warning(
-                "a host could still report false news, until `ringserve credentials rotate`"
-            )
         await _until_one_ends(links, self._stand(), self._follow_rotations(), stop.wait())
 
     async def _follow_rotations(self) -> NoReturn:

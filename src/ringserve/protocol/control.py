@@ -152,16 +152,15 @@ class Unreachable(Struct, frozen=True):
 
 
 class Trial(Struct, frozen=True):
-    """How one fixed, greedy chat went on a ring that is `on_trial`. With no verdict, none is sent.
-
-    A gateway keeps a success for as long as the ring is on trial, and tries a failure again.
-    """
+    """One gateway's own chat, fixed and greedy, through a ring that is `on_trial`."""
 
     ring: RingId
-    answer: str = ""
-    """A digest of the prompt's and the answer's tokens. All gateways and rings must agree."""
-    error: str = ""
-    """Why there is no sound answer. A lost or refused attempt is only tried again."""
+    answer: bytes = b""
+    """Once it has passed: a digest of the prompt's and the answer's tokens. All must agree."""
+    problem: str = ""
+    """Why it has not passed."""
+    final: bool = False
+    """Waiting cannot help, so the load fails at once."""
 
 
 class AgentStatus(Struct, frozen=True, tag=True):
@@ -236,6 +235,7 @@ class Bind(Struct, frozen=True, tag=True):
     input_hash: Annotated[bytes, Meta(max_length=16)]
     generation: Annotated[int, Meta(ge=0, le=2**63 - 1)]
     """The limits keep out what the store would refuse, along with the rest of its batch."""
+    load_id: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
 
 
 class Bound(Struct, frozen=True, tag=True):
@@ -250,6 +250,8 @@ class Bound(Struct, frozen=True, tag=True):
     """The Unix time at which it was bound."""
     new: bool = False
     """This question bound it."""
+    load_id: int = 0
+    """0 if the key is bound to the generation's number alone."""
 
 
 class Restore(Struct, frozen=True, tag=True):

@@ -52,8 +52,6 @@ class Signer:
 
     def believed(self, known: Assignment) -> Assignment | None:
         """As much of a node's memory as a loader has signed."""
-        if self.believes_unsigned:
-            return known
         signers, seal = self.signers, known.seal
         # Safeguard: a seal is checked
         if not seal or not _signed(signers, seal.signature, SEAL + seal.body):
