@@ -29,6 +29,10 @@ class Finish(IntEnum):
     END_TOKEN = 1
     STOP_STRING = 2
     LENGTH = 3
+    FAILED = 4
+    """No token: the model cannot go on, and the text says why."""
+    RETRY = 5
+    """No token: the last stage is not ready for this session yet, so the gateway replays it."""
 
 
 class Ending:

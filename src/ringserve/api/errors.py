@@ -21,10 +21,13 @@ STATUS = {
     "request_timeout": 408,
     "generation_retired": 410,
     "body_too_large": 413,
+    "unsupported_media_type": 415,
     "idempotency_key_reused": 422,
     "overloaded": 429,
     "headers_too_large": 431,
     "internal_error": 500,
+    "model_error": 500,
+    "not_implemented": 501,
     "no_ring": 503,
     "stalled": 503,
     "store_unavailable": 503,
@@ -38,7 +41,9 @@ class ApiError(RingserveError):
         self, code: str, message: str, *, param: str | None = None, retry_after_s: float = 1
     ) -> None:
         super().__init__(message)
-        self.code, self.param, self.status = code, param, STATUS[code]
+        self.code = code
+        self.param = param
+        self.status = STATUS[code]
         self.retry_after_s = (
             max(1, math.ceil(min(retry_after_s, 60))) if self.status in (429, 503) else None
         )

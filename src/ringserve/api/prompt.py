@@ -5,6 +5,8 @@ from msgspec import Struct
 from ringserve.answer import Options
 from ringserve.api.errors import ApiError
 from ringserve.api.request import Ask
+from ringserve.api.response import Style
+from ringserve.api.text import AnswerText
 from ringserve.backends.interface import PromptError, Tokenizer
 from ringserve.rows import TokenIds
 
@@ -17,6 +19,10 @@ class Prompt(Struct, frozen=True):
     options: Options
     drawn_seed: int | None = None
     """The seed, if the request left the choice to us. The response reports it."""
+    style: Style = Style()
+
+    def answer_text(self) -> AnswerText:
+        return AnswerText(self.options.stop)
 
 
 def check_size(ask: Ask, context_tokens: int) -> None:

@@ -95,6 +95,12 @@ class Ask(Struct, frozen=True):
     stream: bool = False
     include_usage: bool = False
     continuous_usage: bool = False
+    cache_salt: bytes = b""
+
+    @property
+    def has_grammar(self) -> bool:
+        """Whether preparing it may compile a grammar, which must not hold up any stream."""
+        return False
 
     @property
     def chat(self) -> bool:

@@ -14,6 +14,10 @@ from ringserve.api.ids import CompletionId
 from ringserve.api.request import Ask
 
 
+class Style(Struct, frozen=True):
+    """How an answer is written out, beyond plain text."""
+
+
 class Heading(Struct, frozen=True):
     """What is known about a completion once its first token is."""
 
@@ -22,13 +26,16 @@ class Heading(Struct, frozen=True):
     prompt_tokens: int
     cached_tokens: int
     drawn_seed: int | None
+    style: Style = Style()
 
 
 def finish_reason(finish: int) -> str:
     return "length" if finish == Finish.LENGTH else "stop"
 
 
-def whole(heading: Heading, created: int, text: str, tokens: int, finish: int) -> bytes:
+def whole(
+    heading: Heading, created: int, text: str, tokens: int, finish: int, notes: bytes = b""
+) -> bytes:
     if heading.id.chat:
         kind = "chat.completion"
         content = b'"message":{"role":"assistant","content":%b,"refusal":null}'
@@ -63,7 +70,7 @@ class Events:
             self._before = self._later = choice + b'"text":'
             self._after = b","
 
-    def text(self, text: str, tokens: int, finish: int) -> bytes:
+    def text(self, text: str, tokens: int, finish: int, notes: bytes = b"") -> bytes:
         """The events for more text, with which the answer has `tokens` tokens."""
         before, self._before = self._before, self._later
         if self._ask.continuous_usage:

@@ -32,6 +32,9 @@ class AnswerText:
         self._held = pending[used:]
         return text
 
+    def take_notes(self) -> bytes:
+        return b""
+
     def _stop_at(self, pending: bytes) -> int:
         """Where the earliest stop string that the newest token completes begins."""
         known = len(self._held)

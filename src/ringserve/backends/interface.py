@@ -44,6 +44,8 @@ class Pin(Struct, frozen=True):
 class Tokenizer(Protocol):
     random_seed: bool
     """Whether a request with no seed gets one of its own, instead of 0."""
+    has_chat: bool = True
+    """False for a model that takes only plain completions."""
 
     def chat(self, messages: Sequence[tuple[str, str]]) -> TokenIds:
         """Return the prompt for (role, content) pairs, or raise `PromptError`."""

@@ -43,6 +43,7 @@ class LlamaTokenizer:
             if (token := settings.get(name))
         }
         self._template = _compile(checkpoint, settings.get("chat_template"))
+        self.has_chat = self._template is not None
 
     def chat(self, messages: Sequence[tuple[str, str]]) -> TokenIds:
         """A message that spells a special token stays text, so it cannot forge another's turn."""

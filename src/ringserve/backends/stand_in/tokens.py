@@ -18,6 +18,7 @@ _OPENINGS = [b" " + first + second for second in _SYLLABLES for first in _SYLLAB
 
 class StandInTokenizer:
     random_seed = False
+    has_chat = True
 
     def chat(self, messages: Sequence[tuple[str, str]]) -> TokenIds:
         ids: list[int] = []
