@@ -12,6 +12,7 @@ from typing import Annotated, Literal
 
 import numpy as np
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from ringserve.protocol.fence import RingId
 
@@ -95,11 +96,21 @@ class Pending(Struct, frozen=True, tag=True):
     """The message is waiting its turn. To send it again would only lengthen the queue."""
 
 
-Result = Literal["refused", "failed", "cancelled", "completed"]
+Result = Literal["refused", "unknown", "failed", "cancelled", "completed"]
+"""From worst to best. `unknown`: it is still running, or has started over on another generation."""
+
+OWN_PREFIX = "ringserve:"
+"""No client's tenant may begin with this."""
+PROOF_TENANT = OWN_PREFIX + "proof"
+WARMING_TENANT = OWN_PREFIX + "warming"
+"""The cluster's own requests. Reports leave them out, unless one of these names is asked for."""
 
 
 class Outcome(Struct, frozen=True, array_like=True):
-    """How a request ended, as its gateway saw it."""
+    """How far a request has come in one generation, as its gateway or a head saw it.
+
+    Both write it down, so that the loss of either loses no token and no result.
+    """
 
     request: RequestId
     generation: Number
@@ -111,8 +122,24 @@ class Outcome(Struct, frozen=True, array_like=True):
     cached_tokens: Count = 0
     completion_tokens: Count = 0
     completion_id: str = ""
-    keyed: bool = False
-    """It came with an `Idempotency-Key`, so the request may have begun earlier."""
+    streamed: bool = False
+    exchange: Number = 0
+    """Random. It is the same for every attempt, and new for a resend."""
+    attempts: Count = 1
+    """How many sessions have been opened for this exchange, less those that a head refused."""
+    final: bool = False
+    """The gateway's last word on this exchange in this generation."""
+
+    def advanced(self, result: Result, cached_tokens: int, new_tokens: int) -> "Outcome":
+        """A head's account of the session that was opened with this outcome."""
+        if self.completion_tokens or not new_tokens:
+            cached_tokens = self.cached_tokens  # The client is told only of the first token's.
+        return replace(
+            self,
+            result=result,
+            cached_tokens=min(cached_tokens, self.prompt_tokens),
+            completion_tokens=self.completion_tokens + new_tokens,
+        )
 
 
 class Outcomes(Struct, frozen=True, tag=True):

@@ -18,12 +18,11 @@ from collections.abc import Iterable, Iterator
 from typing import get_args
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from ringserve.protocol.usage import Outcome, Result
 
 ROWS, REPEATED = "rows", "repeated_rows"
-RESULTS = get_args(Result)
+RESULTS = tuple(result for result in get_args(Result) if result != "unknown")
 TOKENS = ("prompt_tokens", "cached_tokens", "completion_tokens")
 
 Measure = tuple[str, int, str]
@@ -104,12 +103,12 @@ class Request(Struct, array_like=True, gc=False):
         """A request that was sent again counts once, with the best of its endings."""
         self.first, self.latest = min(self.first, began), max(self.latest, began)
         known = self.outcome or outcome
-        self.outcome = replace(max(known, outcome, key=_rank), keyed=known.keyed and outcome.keyed)
+        self.outcome = max(known, outcome, key=_rank)
 
     @property
     def dated(self) -> bool:
         """Whether `first` is sure. A resend looks new if all word of its original is lost."""
-        return self.outcome is not None and not self.outcome.keyed
+        return self.outcome is not None and not self.outcome.streamed
 
     def counts(self) -> Counts:
         counts: Counts = defaultdict(int)

@@ -23,7 +23,7 @@ class OutcomeReporter:
         self._confirmed = 0
 
     def add(self, outcome: Outcome) -> None:
-        if len(self._waiting) < MAX_WAITING:
+        if len(self._waiting) < MAX_WAITING and outcome.result != "unknown":
             self._waiting.append(outcome)
 
     async def run(self) -> None:

@@ -21,7 +21,7 @@ from ringserve.files import sync_folder
 from ringserve.plan.schema import Ring
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity
-from ringserve.protocol.usage import MAX_REPORT_RANGES, Report
+from ringserve.protocol.usage import MAX_REPORT_RANGES, Outcome, Report
 from ringserve.usage import record, spares
 from ringserve.usage.disk import Disk
 from ringserve.usage.harvest import WINDOW, Harvest, Label, Sheaf
@@ -65,6 +65,9 @@ class Reporter:
         self._refill()
         self._line.hurry()  # A second machine of this name counts from when it holds a ring.
         return path
+
+    def add(self, outcome: Outcome) -> None:
+        """Take a head's account of a session. The ledger has no use for it yet."""
 
     def close(self, path: Path) -> None:
         """Nothing will write to the record again."""
