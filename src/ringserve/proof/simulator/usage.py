@@ -7,9 +7,9 @@ import numpy as np
 
 from ringserve.plan.schema import Ring
 from ringserve.proof.history import StageUsage, UsageReport
-from ringserve.proof.simulator.world import EPOCH_S, World
+from ringserve.proof.simulator.world import EPOCH_S, Process, World
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.usage import RANGE, Part
+from ringserve.protocol.usage import RANGE, Outcome, Part
 from ringserve.rows import ENTRY, PROBE, Table
 from ringserve.usage.accounting import REPEATED, ROWS, Request, by_stage
 
@@ -26,6 +26,7 @@ class Usage:
         self._runs: defaultdict[tuple[int, range], list[tuple[bytes, int]]] = defaultdict(list)
         self._first: dict[tuple[int, bytes], float] = {}
         self._notarised: set[bytes] = set()
+        self.outcomes: list[Outcome] = []
         self.unreported: dict[str, list[Part]] = {}
         """What each machine's records hold for the ledger."""
 
@@ -49,6 +50,9 @@ class Usage:
             entry = np.array([(request, session, 0, EPOCH_S + began, start, end)], RANGE)
             part = Part(ring_id, stage.last_layer, entry.tobytes())
             self.unreported.setdefault(machine, []).append(part)
+
+    def add(self, node: Process, outcome: Outcome) -> None:
+        self.outcomes.append(outcome)
 
     def returned(self, ring_id: RingId, host: str, tables: Sequence[bytes]) -> None:
         """The head records these just before their tokens leave. The notary must have, by then."""
