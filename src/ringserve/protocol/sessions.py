@@ -12,6 +12,7 @@ from msgspec import Meta, Struct
 
 from ringserve.answer import Options
 from ringserve.protocol.fence import Refused, RingId
+from ringserve.protocol.usage import Outcome
 
 
 class Share(Struct, frozen=True, array_like=True):
@@ -50,6 +51,8 @@ class Open(Struct, frozen=True, tag=True):
     """The request was accepted before, and lost its session. It is not refused for load."""
     waited_s: Annotated[float, Meta(ge=0)] = 0
     """How much of the time to the first token has gone already."""
+    outcome: Outcome | None = None
+    """The request's usage so far, which the head records again as the answer begins and ends."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
@@ -59,6 +62,8 @@ class Open(Struct, frozen=True, tag=True):
 class Cancel(Struct, frozen=True, tag=True):
     ring: RingId
     session: int
+    outcome: Outcome | None = None
+    """How the request ended, for the head to record as a second witness."""
 
 
 class Confirm(Struct, frozen=True, tag=True):
@@ -109,6 +114,7 @@ class RingReport(Struct, frozen=True, tag=True):
     """No stage is known to be down. An intact ring that is not healthy may only be paused."""
     running: int = 0
     waiting: int = 0
+    """Sessions of which no row has been sent yet. All others are `running`."""
     wait_s: float = 0
     """How long a new prompt would wait before it starts."""
     lap_s: float = 0
