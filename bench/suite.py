@@ -54,8 +54,8 @@ PARTS = {
 SHOWN = {
     "chat": "offered_tokens_per_s good_share worst_10_s.good_share sessions mean_gap_ms.p99"
     " first_token_ms.p99 reload.took_s misses failed_by_10_s",
-    "failover": "offered_tokens_per_s good_share kill.interrupted kill.lost"
-    " kill.first_resumed_after_s kill.longest_gap_ms.p99",
+    "failover": "offered_tokens_per_s good_share fault.interrupted fault.lost"
+    " fault.first_resumed_after_s fault.longest_gap_ms.p99",
     "overload": "offered_tokens_per_s rows_per_s possible_share refusal_ms.p50 refusal_ms.p99"
     " refusal_ms.max memory_before_mib.total memory_mib.total",
     "saturate": "tokens_per_s rows_per_s cpu_us_per_row.total cpu_us_per_row",

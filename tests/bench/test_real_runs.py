@@ -42,7 +42,7 @@ def test_saturate_books_cpu_to_every_role(tmp_path):
 
 def test_failover_kills_a_host_and_loses_no_stream(tmp_path):
     figures = bench(tmp_path, "failover", *BRIEF, "--rings", 2)
-    assert (figures["kill"]["host"], figures["kill"]["lost"]) == ("r0h1", 0)
+    assert (figures["fault"]["victims"], figures["fault"]["lost"]) == (["r0h1"], 0)
 
 
 def test_a_slow_stage_lowers_the_ceiling(tmp_path):

@@ -56,14 +56,29 @@ def test_a_bad_spell_and_starved_long_prompts_show():
     assert figures["by_prompt_tokens"][4096]["misses"] == {"first token": 1}
 
 
+FAULT = {"at_s": 110, "kind": "kill-host", "victims": ["h"]}
+
+
+def test_trouble_lasts_until_every_later_five_seconds_are_good():
+    def trouble(*bad):
+        requests = [request(due, wait=9 if due in bad else 1) for due in range(90, 210)]
+        fault = score(record(requests, workload="fault", fault=FAULT))["fault"]
+        return fault["trouble_s"], fault["recovered"]
+
+    assert trouble(100) == (0, True)
+    assert trouble(110, 114) == (5, True)
+    assert trouble(110, 141) == (35, True)
+    assert trouble(209) == (100, False)
+
+
 def test_a_kill_is_judged_by_the_streams_that_it_interrupted():
     stalled = request(108.5, longest_gap_from=110.1, longest_gap_s=7, end=130)
     requests = [stalled, request(108.5), request(108.5, error="broken"), request(150)]
-    figures = score(record(requests, workload="failover", kill={"at_s": 110, "host": "h"}))
-    kill = figures["kill"]
+    figures = score(record(requests, workload="failover", fault=FAULT))
+    kill = figures["fault"]
     assert (kill["streaming"], kill["interrupted"], kill["lost"]) == (3, 1, 1)
     assert kill["first_resumed_after_s"] == pytest.approx(7.1)
-    assert "kill.longest_gap_ms.p99=7000" in summary(figures).splitlines()[-1]
+    assert "fault.longest_gap_ms.p99=7000" in summary(figures).splitlines()[-1]
 
 
 def test_shards_add_up_only_if_they_are_all_of_one_run():

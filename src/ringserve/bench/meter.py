@@ -1,17 +1,40 @@
-"""CPU time and memory of a cluster on this machine, by role."""
+"""CPU time and memory of a cluster on this machine by role, and how busy the machine was."""
 
+import os
 import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
-from typing import Any
 
 import psutil
 
+from ringserve.proof.local import Node
+
+
+class MachineMeter:
+    """How this process's cores are used by everyone, from now until `shares`."""
+
+    def __init__(self) -> None:
+        self._before = self._seconds()
+
+    def shares(self) -> dict[str, float]:
+        """`steal` is the time that a virtual machine's own host withheld."""
+        total, idle, steal = (b - a for a, b in zip(self._before, self._seconds(), strict=True))
+        return {"steal": steal / total, "busy": (total - idle - steal) / total}
+
+    def _seconds(self) -> tuple[float, float, float]:
+        times = psutil.cpu_times(percpu=True)
+        own = [times[core] for core in os.sched_getaffinity(0) if core < len(times)]
+        return (
+            sum(sum(core) - core.guest - core.guest_nice for core in own),
+            sum(core.idle + core.iowait for core in own),
+            sum(core.steal for core in own),
+        )
+
 
 class Meter:
-    def __init__(self, nodes: Sequence[Mapping[str, Any]]) -> None:
-        self._roles: dict[int, str] = {node["pid"]: node["role"] for node in nodes}
+    def __init__(self, nodes: Sequence[Node]) -> None:
+        self._nodes = nodes
 
     def start_cpu(self) -> None:
         self._cpu_before, self._began = self._read(_cpu_s), time.monotonic()
@@ -31,7 +54,7 @@ class Meter:
         children = defaultdict(list)
         for process in psutil.process_iter(["ppid"]):
             children[process.info["ppid"]].append(process.pid)
-        family = [(role, pid) for pid, role in self._roles.items()]
+        family: list[tuple[str, int]] = [(node.role, node.process.pid) for node in self._nodes]
         values = {}
         for role, pid in family:
             family += [("stage" if role == "agent" else role, child) for child in children[pid]]

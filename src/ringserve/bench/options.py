@@ -3,24 +3,32 @@
 import argparse
 import math
 import os
+import re
 import secrets
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
-from ringserve.bench import workloads
+from ringserve.backends.stand_in.weights import MODEL_TYPE
+from ringserve.bench import faults, workloads
+from ringserve.bench.hosts import Links, Speeds
 from ringserve.bench.record import Traffic
 from ringserve.bench.run import Settings
-from ringserve.bench.shape import Shape, even_split, fleet_rings
+from ringserve.bench.shape import Shape, even_split, fleet_splits, place
+from ringserve.bench.target import Setup
 from ringserve.bench.traffic import MIXES
+from ringserve.cli.options import names
 from ringserve.errors import RingserveError
+from ringserve.plan.file import read_file, read_plan
+from ringserve.plan.parse import parse_toml
 
 TOKENS_PER_PROCESS = 5000
 """Tokens a second. One process can take several times as many, so this leaves it mostly idle."""
 SESSIONS_PER_PROCESS = 200
 
+_DELAYS = ("batch_ms", "row_us", "load_s")
 _Number = TypeVar("_Number", int, float)
 
 
@@ -59,6 +67,21 @@ def weights(text: str) -> tuple[int | None, Path]:
     return (int(number), Path(folder)) if folder and number.isdecimal() else (None, Path(text))
 
 
+def speeds(text: str) -> Speeds:
+    found = []
+    for part in text.lower().split(","):
+        match = re.fullmatch(r"\s*(\d+\.?\d*|\.\d+)\s*([gm]?)(?:bit(?:/s)?|bps)?\s*", part)
+        if not match or not float(match[1]) or ("b" in part and not match[2]):
+            raise argparse.ArgumentTypeError(f"{part!r} is not a speed such as 10, 2.5G or 500M")
+        found.append(float(match[1]) * (1e6 if match[2] == "m" else 1e9))
+    return tuple(found)
+
+
+def change(text: str) -> tuple[float, Speeds]:
+    at_s, _, then = text.partition("=")
+    return _amount(at_s), speeds(then)
+
+
 def add_traffic(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("traffic (each workload has its own defaults)").add_argument
     add("--rate", type=_positive, help="output tokens a second, offered by all shards together")
@@ -71,7 +94,7 @@ def add_traffic(parser: argparse.ArgumentParser) -> None:
     add("--tail", type=_amount, help="seconds after the window for its requests to end")
     add("--seed", type=_at_least(0, int), help="default: a fresh one")
     add("--reload", action="store_true", help="load other weights during the window")
-    add("--event-at", type=_amount, help="seconds into the window of the reload or kill")
+    add("--event-at", type=_amount, help="seconds into the window of the reload or fault")
     add("--processes", type=_count, help="client processes (default: by the load)")
     add("--check-idly", action="store_true", help="check answers only on otherwise idle cores")
 
@@ -79,6 +102,7 @@ def add_traffic(parser: argparse.ArgumentParser) -> None:
 def add_own_cluster(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("a cluster started for the run (the default)").add_argument
     add("--command", metavar="PATH", help="another installation's ringserve executable")
+    add("--plan", type=Path, metavar="FILE", help="take the rings and settings of this plan")
     add("--rings", type=_count)
     add("--stages", type=_count, help="in each ring")
     add("--layers", type=_count)
@@ -96,6 +120,35 @@ def add_own_cluster(parser: argparse.ArgumentParser) -> None:
     add("--tenants", type=_count, default=1, help="API keys, with uneven shares of the traffic")
     add("--set", action="append", default=[], metavar="LINE", help="such as limits.queue_s=5")
     add("--keep", type=Path, metavar="DIR", help="a new folder to keep plans, logs and answers in")
+
+
+def add_hosts_and_faults(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("its hosts and faults").add_argument
+    add(
+        "--link",
+        type=speeds,
+        metavar="SPEED[,SPEED...]",
+        help="give each host a network namespace that sends this many Gbit/s, in the plan's order;"
+        " the last speed is also that of all later hosts",
+    )
+    add("--link-delay-ms", type=_amount, default=0, help="added to all that a host sends")
+    add(
+        "--link-change",
+        type=change,
+        action="append",
+        default=[],
+        metavar="S=SPEED[,SPEED...]",
+        help="other speeds, from S seconds into the window; may be repeated",
+    )
+    add("--noisy", action="store_true", help="stop each host for 15 ms, twice a second on average")
+    add("--fault", choices=faults.KINDS, help="what goes wrong during the window")
+    add(
+        "--victim",
+        type=names,
+        metavar="NODE[,NODE]",
+        help="the fault's host, or a reset's two nodes (default: the middle of the first ring)",
+    )
+    add("--connection", type=_count, metavar="N", help="reset only their N-th busiest connection")
 
 
 def add_running_cluster(parser: argparse.ArgumentParser) -> None:
@@ -127,6 +180,8 @@ def settings_from(args: argparse.Namespace) -> Settings:
     defaults["layers"] = max(defaults["layers"], args.stages or defaults["stages"])
     if args.sessions:
         defaults["rate"] = 0
+    if args.plan:
+        defaults |= dict.fromkeys(_DELAYS)
     for name, value in defaults.items():
         if getattr(args, name) is None:
             setattr(args, name, value)
@@ -145,17 +200,20 @@ def settings_from(args: argparse.Namespace) -> Settings:
         running_usage=args.workload == "overload",
     )
     wanted = traffic.rate / TOKENS_PER_PROCESS + traffic.sessions / SESSIONS_PER_PROCESS
+    setup = None if args.url else _setup(args)
     return Settings(
         workload=args.workload,
         traffic=traffic,
-        shape=None if args.url else _shape(args),
+        setup=setup,
         processes=args.processes
         or min(math.ceil(wanted / args.shard[1]), len(os.sched_getaffinity(0))),
         shard=args.shard[0],
         shard_count=args.shard[1],
         start_at=args.start_at,
         reload=args.reload or bool(args.reload_plan),
+        fault=faults.aim(args.fault, args.victim, args.connection, setup) if args.fault else None,
         event_s=min(20, args.window / 3) if args.event_at is None else args.event_at,
+        noisy=args.noisy,
         slowdown=args.slow,
         idle_s=args.idle,
         check_idly=args.check_idly,
@@ -164,16 +222,23 @@ def settings_from(args: argparse.Namespace) -> Settings:
 
 def _check(args: argparse.Namespace) -> None:
     sharded = args.shard[1] > 1
-    shaping = ("rings", "stages", "layers", "split", "batch_ms", "row_us", "load_s", "gateways")
-    shaped = any(vars(args)[name] is not None for name in shaping)
-    shaped = shaped or args.set or args.tenants > 1 or args.encrypt_rows
+    placed = args.rings or args.stages or args.layers or args.split or args.stages_per_host
+    shaped = any(vars(args)[name] is not None for name in (*_DELAYS, "gateways", "plan", "link"))
+    shaped = shaped or placed or args.set or args.tenants > 1 or args.encrypt_rows or args.noisy
+    linked = args.link or args.workload == "fault"
     for wrong, message in (
         (args.rate and args.sessions, "give --rate or --sessions, not both"),
         (args.deep and args.workload != "fleet", "--deep belongs to the fleet workload"),
+        (args.plan and placed, "--plan places the stages; drop the other options that do"),
+        (
+            (args.link_delay_ms or args.link_change) and not linked,
+            "--link-delay-ms and --link-change need --link",
+        ),
         (args.url and not args.weights, "--url needs --weights, to check the answers"),
         (args.url and shaped, "the cluster at --url has its own plan and keys; drop those options"),
         (
-            args.url and (args.workload in ("failover", "fleet") or args.slow != 1),
+            args.url
+            and (args.workload in ("failover", "fault", "fleet") or args.fault or args.slow != 1),
             "only a cluster started for the run is killed, slowed or unloaded; drop --url",
         ),
         (args.url and args.reload and not args.reload_plan, "--url reloads with --reload-plan"),
@@ -191,9 +256,32 @@ def _check(args: argparse.Namespace) -> None:
             raise RingserveError(message)
 
 
+def _setup(args: argparse.Namespace) -> Setup:
+    links = args.link and Links(args.link, args.link_delay_ms / 1000, args.link_change)
+    return Setup(_shape(args), links, args.gateways, args.tenants, args.encrypt_rows)
+
+
 def _shape(args: argparse.Namespace) -> Shape:
-    if args.workload == "fleet":
-        rings = fleet_rings(args.total_stages, args.stages, args.layers)
+    documents: list[dict[str, Any]] = [{"stand_in": dict.fromkeys(_DELAYS, 0)}]
+    if args.plan:
+        plan, pin = read_plan(args.plan)
+        if pin.backend != MODEL_TYPE:
+            raise RingserveError(f"{args.plan} must name a stand-in model, whose tokens are known")
+        rings = plan.rings
+        documents.append(parse_toml(read_file(args.plan)))
+    elif args.workload == "fleet":
+        rings = place(
+            fleet_splits(args.total_stages, args.stages, args.layers), args.stages_per_host
+        )
     else:
-        rings = (args.split or even_split(args.layers, args.stages),) * args.rings
-    return Shape(rings, args.stages_per_host, args.batch_ms, args.row_us, args.load_s, args.set)
+        splits = [args.split or even_split(args.layers, args.stages)] * args.rings
+        rings = place(splits, args.stages_per_host)
+    delays = {name: vars(args)[name] for name in _DELAYS if vars(args)[name] is not None}
+    tables: dict[str, dict[str, Any]] = {}
+    for document in (*documents, {"stand_in": delays}, parse_toml("\n".join(args.set))):
+        for name, table in document.items():
+            if isinstance(table, dict):
+                tables.setdefault(name, {}).update(table)
+            elif name not in ("name", "model", "rings", "version"):
+                raise RingserveError(f"--set needs a table too, as in limits.{name}")
+    return Shape(rings, tables)

@@ -83,7 +83,7 @@ class Record(Struct):
     wrong: list[str] = []
     cluster: dict[str, Any] = {}
     """What was measured of, or done to, the cluster itself."""
-    version: int = 1
+    version: int = 2
 
 
 def add_counts(counts: Sequence[dict[int, int]]) -> Counter[int]:
@@ -95,9 +95,12 @@ def add_counts(counts: Sequence[dict[int, int]]) -> Counter[int]:
 
 def read_record(path: Path) -> Record:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=Record)
+        record = msgspec.json.decode(path.read_bytes(), type=Record)
     except (OSError, msgspec.DecodeError) as error:
         raise RingserveError(f"{path} is not a record saved by `bench --save`: {error}") from error
+    if kill := record.cluster.pop("kill", None):  # Version 1 knew one kind of fault.
+        record.cluster["fault"] = kill | {"kind": "kill-host", "victims": [kill["host"]]}
+    return record
 
 
 def merge(records: Sequence[Record]) -> Record:

@@ -8,14 +8,19 @@ from ringserve.bench.score import Figures
 BUSY_SHARE = 0.8
 LAG_MS = 50
 """Past either of these, the client may have limited the run."""
+STEAL_SHARE = 0.05
+"""Past this, a run says more about the machine than about the product."""
 
+_ALWAYS = ("failed", "checked", "wrong", "machine.steal", "traffic.seed")
 _CHAT = ("offered_tokens_per_s", "good_share", "tokens_per_s")
+_FAULT = ("fault.longest_gap_ms.p99", "fault.refused", "fault.lost", "fault.trouble_s")
 _HEADLINES = {
     "chat": (*_CHAT, "worst_10_s.good_share", "reload.took_s"),
     "saturate": ("tokens_per_s", "rows_per_s", "cpu_us_per_row.total"),
     "streams": ("tokens_per_s", "rows_per_s", "gap_ms.p50"),
     "single": ("mean_gap_ms.p50", "gap_ms.p99"),
-    "failover": (*_CHAT, "kill.lost", "kill.first_resumed_after_s", "kill.longest_gap_ms.p99"),
+    "failover": (*_CHAT, *_FAULT, "fault.first_resumed_after_s"),
+    "fault": (*_CHAT, *_FAULT),
     "overload": ("rows_per_s", "possible_share", "refusal_ms.p99", "memory_mib.total"),
     "fleet": (
         *("stages", "start_s", "idle.memory_mib.total", "idle.cores.total", "status_s", "unload_s"),
@@ -31,7 +36,7 @@ def summary(figures: Figures) -> str:
 
 def headline(figures: Figures) -> str:
     pairs = []
-    for path in (*_HEADLINES[figures["workload"]], "failed", "checked", "wrong", "traffic.seed"):
+    for path in (*_HEADLINES[figures["workload"]], *_ALWAYS):
         value: Any = figures
         for name in path.split("."):
             value = value and value.get(name)
@@ -89,14 +94,17 @@ def _events(figures: Figures) -> Iterator[tuple[str, str]]:
     if reload := figures.get("reload"):
         answers = _listed({f"generation {g}:": n for g, n in figures["by_generation"].items()})
         yield "reload", f"at {reload['at_s']:.0f} s, took {reload['took_s']:.1f} s; {answers}"
-    if kill := figures.get("kill"):
+    if fault := figures.get("fault"):
         yield (
-            "kill",
-            f"{kill['host']} at {kill['at_s']:.0f} s: of {kill['streaming']:,} streams,"
-            f" {kill['interrupted']:,} interrupted and {kill['lost']:,} lost",
+            "fault",
+            f"{fault['kind']} of {' and '.join(fault['victims'])} at {fault['at_s']:.0f} s:"
+            f" of {fault['streaming']:,} streams, {fault['interrupted']:,} interrupted and"
+            f" {fault['lost']:,} lost; {fault['refused']:,} requests refused",
         )
-        if kill["interrupted"]:
-            yield "  their gap", f"{_listed(kill['longest_gap_ms'])} ms"
+        yield "  longest gap", f"{_listed(fault['longest_gap_ms'] or {})} ms"
+        length = f"{fault['trouble_s']} s" if fault["recovered"] else "until the window's end"
+        shares = " ".join(f"{share:.0%}" for share in fault["good_shares"])
+        yield "  trouble", f"{length}; good in each 5 s: {shares}"
     if "start_s" in figures:
         size = _listed({name: figures[name] for name in ("rings", "stages", "hosts")})
         yield "cluster", f"{size}; serving after {figures['start_s']:.1f} s"
@@ -115,6 +123,13 @@ def _costs(figures: Figures) -> Iterator[tuple[str, str]]:
     ):
         if key in figures:
             yield name, _listed(figures[key], form)
+    if links := figures.get("links"):
+        sent = _listed(links["sent_gbit_per_s"], ".2f")
+        yield "Gbit/s sent", f"{sent}; {links['dropped_packets']:,} packets dropped"
+    if machine := figures.get("machine"):
+        yield "machine", f"{machine['busy']:.0%} busy, {machine['steal']:.1%} stolen"
+        if machine["steal"] > STEAL_SHARE:
+            yield "warning", "this virtual machine's host withheld much CPU time; take another run"
     client = figures["client"]
     lag_ms = client["lag_ms"]["p99"] if client["lag_ms"] else 0
     yield (

@@ -6,37 +6,39 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
-import psutil
-
-from ringserve.bench import players
-from ringserve.bench.meter import Meter
+from ringserve.bench import faults, hosts, players
+from ringserve.bench.meter import MachineMeter, Meter
 from ringserve.bench.player import Part
 from ringserve.bench.progress import say
 from ringserve.bench.record import Load, Record, Traffic
 from ringserve.bench.shape import Shape
-from ringserve.bench.target import Target
+from ringserve.bench.target import Setup, Target
 from ringserve.bench.verify import verify
 from ringserve.errors import RingserveError
 
 IDLE_SETTLE_S = 2
+COMMAND_LIMIT_S = 3600
 
 
 @dataclass(frozen=True)
 class Settings:
     workload: str
     traffic: Traffic
-    shape: Shape | None
+    setup: Setup | None
     """`None` for a cluster that the benchmark did not start."""
     processes: int
     shard: int
     shard_count: int
     start_at: float | None
     reload: bool
+    fault: faults.Fault | None
     event_s: float
-    """How far into the window a reload or a kill comes."""
+    """How far into the window a reload or a fault comes."""
+    noisy: bool
     slowdown: float
     idle_s: float
     check_idly: bool
@@ -46,14 +48,15 @@ class Run:
     def __init__(self, settings: Settings, target: Target, work: Path) -> None:
         self._settings, self._target = settings, target
         self._spools = [work / f"answers-{n}.jsonl" for n in range(settings.processes)]
-        self._nodes = target.nodes()
+        self._nodes = target.cluster.nodes
+        self._hosts = [node.name for node in target.cluster.role("agent")]
         self._cluster: dict[str, Any] = {}
         self._abandoned = threading.Event()
 
     def measure(self) -> None:
-        settings, shape = self._settings, self._settings.shape
-        if shape:
-            self._prepare(shape)
+        settings = self._settings
+        if settings.setup:
+            self._prepare(settings.setup.shape)
         if settings.workload == "fleet":
             self._measure_idle()
         self._loads = self._play()
@@ -83,16 +86,16 @@ class Run:
         slowdown = self._settings.slowdown
         self._cluster |= {
             "rings": len(shape.rings),
-            "stages": sum(map(len, shape.rings)),
-            "hosts": sum(node["role"] == "agent" for node in self._nodes),
-            "load_s": shape.load_s,
+            "stages": sum(len(ring.stages) for ring in shape.rings),
+            "hosts": len(self._hosts),
+            "load_s": shape.tables["stand_in"]["load_s"],
             "start_s": self._target.start_s,
         }
-        if shape.row_us:
+        if shape.tables["stand_in"]["row_us"]:
             self._cluster["possible_rows_per_s"] = shape.possible_rows_per_s(slowdown)
         if slowdown != 1:
-            place = ["--ring", shape.ring_name(0), "--stage", str(shape.middle)]
-            self._target.ask("slow", *place, "--factor", str(slowdown))
+            place = ["--ring", shape.rings[0].name, "--stage", str(shape.middle)]
+            self._target.cluster.run("slow", *place, "--factor", slowdown)
             self._cluster["slowdown"] = slowdown
 
     def _measure_idle(self) -> None:
@@ -106,7 +109,7 @@ class Run:
 
     def _timed(self, *arguments: str) -> tuple[float, Any]:
         began = time.monotonic()
-        output = self._target.ask(*arguments, "--json")
+        output = self._target.cluster.run(*arguments, "--json", within_s=COMMAND_LIMIT_S).stdout
         return time.monotonic() - began, json.loads(output)
 
     def _play(self) -> list[Load]:
@@ -122,8 +125,12 @@ class Run:
             if self._start_at < time.time():
                 raise RingserveError("--start-at had passed by the time the clients were ready")
             self._origin = time.monotonic() + self._start_at - time.time()
-            threads = ThreadPoolExecutor()
-            events = [threads.submit(event) for event in self._events()]
+            planned = self._events()
+            noisy = target.cluster.role("agent") if settings.noisy else []
+            threads = ThreadPoolExecutor(len(planned) + len(noisy))
+            events = [threads.submit(event) for event in planned]
+            for agent in noisy:
+                threads.submit(hosts.make_noise, agent, traffic.seed, self._abandoned)
             try:
                 return players.conduct(
                     pipes,
@@ -137,12 +144,15 @@ class Run:
                 threads.shutdown(wait=False)
 
     def _events(self) -> list[Callable[[], None]]:
-        wanted = {
-            self._meter_window: bool(self._nodes),
-            self._reload: self._settings.reload,
-            self._kill: self._settings.workload == "failover",
-        }
-        return [event for event, is_wanted in wanted.items() if is_wanted]
+        settings = self._settings
+        events: list[Callable[[], None]] = [self._meter_window]
+        if settings.reload:
+            events.append(self._reload)
+        if settings.fault:
+            events.append(partial(self._strike, settings.fault))
+        if settings.setup and settings.setup.links:
+            events += [partial(self._reshape, *change) for change in settings.setup.links.changes]
+        return events
 
     def _wait_for(self, into_window_s: float) -> float:
         at = self._settings.traffic.warm_s + into_window_s
@@ -152,13 +162,26 @@ class Run:
 
     def _meter_window(self) -> None:
         meter = Meter(self._nodes)
+        network = self._target.cluster.machines
         self._wait_for(0)
         meter.start_cpu()
-        if self._settings.workload == "overload":
+        machine = MachineMeter()
+        links = hosts.LinkMeter(network, self._hosts) if network else None
+        if self._nodes and self._settings.workload == "overload":
             self._cluster["memory_before_mib"] = meter.memory_mib()
         self._wait_for(self._settings.traffic.window_s)
-        self._cluster["cores"] = meter.cores()
-        self._cluster["memory_mib"] = meter.memory_mib()
+        self._cluster["machine"] = machine.shares()
+        if links:
+            self._cluster["links"] = links.figures()
+        if self._nodes:
+            self._cluster["cores"] = meter.cores()
+            self._cluster["memory_mib"] = meter.memory_mib()
+
+    def _reshape(self, at_s: float, speeds: hosts.Speeds) -> None:
+        assert self._target.cluster.machines
+        self._wait_for(at_s)
+        hosts.shape(self._target.cluster.machines, self._hosts, speeds)
+        say("changed the links' speeds")
 
     def _reload(self) -> None:
         at = self._wait_for(self._settings.event_s)
@@ -167,13 +190,12 @@ class Run:
         say(f"reloaded in {took_s:.1f} s")
         self._cluster["reload"] = {"at_s": at, "took_s": took_s, "generation": output["generation"]}
 
-    def _kill(self) -> None:
-        shape = self._settings.shape
-        assert shape, "only a cluster that the benchmark started has a host killed"
-        host = shape.host(0, shape.middle)
-        [pid] = [n["pid"] for n in self._nodes if (n["role"], n["name"]) == ("agent", host)]
-        agent = psutil.Process(pid)  # It refuses to signal another process that has its pid.
+    def _strike(self, fault: faults.Fault) -> None:
         at = self._wait_for(self._settings.event_s)
-        agent.kill()
-        say(f"killed host {host}")
-        self._cluster["kill"] = {"at_s": at, "host": host}
+        say(f"{fault.kind}: {' and '.join(fault.victims)}")
+        figures = faults.strike(self._target.cluster, fault)
+        self._cluster["fault"] = {
+            "at_s": at,
+            "kind": fault.kind,
+            "victims": fault.victims,
+        } | figures

@@ -20,9 +20,11 @@ FIRST_TOKEN_S, FIRST_TOKEN_ROW_S = 2, 0.25e-3
 MEAN_GAP_S = 0.2
 LONGEST_GAP_S = 2
 WORST_SPAN_S = 10
+TROUBLE_SPAN_S = 5
+RECOVERED_SHARE = 0.95
 PROMPT_SIZES = (0, 256, 1024, 4096, 16384)
 INTERRUPTED_S = 0.5
-"""A stream that is silent from a kill until this long after it counts as interrupted."""
+"""A stream that is silent from a fault until this long after it counts as interrupted."""
 _PERCENTILES = {"p50": 50, "p90": 90, "p99": 99, "max": 100}
 
 Figures = dict[str, Any]
@@ -98,7 +100,11 @@ def score(record: Record) -> Figures:
             "lag_ms": _bucket_spread(add_counts([load.lags for load in loads])),
         },
     }
-    return figures | _of_cluster(record.cluster, requests, figures["rows_per_s"])
+    figures |= _of_cluster(record.cluster, requests, figures["rows_per_s"])
+    if fault := record.cluster.get("fault"):
+        at = fault["at_s"]
+        figures["fault"] = fault | _of_fault(requests, at) | _trouble(scored, at, traffic.end_s)
+    return figures
 
 
 def _of_cluster(cluster: Figures, requests: Sequence[Request], rows_per_s: float) -> Figures:
@@ -113,12 +119,24 @@ def _of_cluster(cluster: Figures, requests: Sequence[Request], rows_per_s: float
         firsts = (r.first for r in requests if r.tokens and r.generation == reload["generation"])
         first = min(firsts, default=None)
         figures["reload"] = reload | {"first_token_after_s": first and first - reload["at_s"]}
-    if kill := cluster.get("kill"):
-        figures["kill"] = kill | _of_kill(requests, kill["at_s"])
     return figures
 
 
-def _of_kill(requests: Sequence[Request], at: float) -> Figures:
+def _trouble(scored: Sequence[Request], at: float, end: float) -> Figures:
+    """How long after `at` new requests are good again, in every later span of the window."""
+    later = [request for request in scored if request.due >= at]
+    spans = _judge_by(later, lambda request: int((request.due - at) // TROUBLE_SPAN_S))
+    troubled = [number for number, span in spans.items() if span["good_share"] < RECOVERED_SHARE]
+    trouble_s = (max(troubled, default=-1) + 1) * TROUBLE_SPAN_S
+    return {
+        "trouble_s": trouble_s,
+        "recovered": at + trouble_s < end,
+        "refused": sum(miss(request) == "refused" for request in scored if request.end >= at),
+        "good_shares": [span["good_share"] for span in spans.values()],
+    }
+
+
+def _of_fault(requests: Sequence[Request], at: float) -> Figures:
     streaming = [r for r in requests if r.tokens and r.first <= at < r.end]
     interrupted = [
         r
@@ -132,7 +150,8 @@ def _of_kill(requests: Sequence[Request], at: float) -> Figures:
         "interrupted": len(interrupted),
         "lost": sum(request.error not in (None, UNFINISHED) for request in streaming),
         "first_resumed_after_s": min(resumed, default=None),
-        "longest_gap_ms": _spread(request.longest_gap_s for request in interrupted),
+        "longest_gap_ms": _spread(request.longest_gap_s for request in streaming),
+        "interrupted_gap_ms": _spread(request.longest_gap_s for request in interrupted),
     }
 
 

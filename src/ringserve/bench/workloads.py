@@ -42,7 +42,13 @@ WORKLOADS: dict[str, tuple[str, dict[str, Any]]] = {
     ),
     "failover": (
         "chat on 4 rings, with one host killed at the peak",
-        _CHAT | {"rings": 4, "rate": 10_000, "gateways": 2, "window": 60},
+        _CHAT | {"rings": 4, "rate": 10_000, "gateways": 2, "window": 60, "fault": "kill-host"},
+    ),
+    "fault": (
+        "chat on one ring of shaped hosts, with one --fault",
+        _CHAT
+        | {"rate": 3000, "link": (10e9,), "fault": "reset"}
+        | {"warm": 70, "window": 95, "event_at": 5},
     ),
     "overload": (
         "chat at three times the capacity, also with --slow 5",

@@ -2,13 +2,14 @@
 
 import argparse
 import json
-import sys
+import shutil
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
+import psutil
 
 from ringserve.backends.reference import Reference
 from ringserve.bench import options, report
@@ -20,6 +21,7 @@ from ringserve.bench.target import Target, served_model, throwaway
 from ringserve.bench.workloads import WORKLOADS
 from ringserve.cli.options import add_cluster, add_json
 from ringserve.errors import RingserveError
+from ringserve.proof.local import RINGSERVE, LocalCluster
 
 WRONG_SHOWN = 5
 
@@ -33,6 +35,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         workload.add_argument("--save", type=Path, metavar="FILE", help="keep the raw record")
         options.add_traffic(workload)
         options.add_own_cluster(workload)
+        options.add_hosts_and_faults(workload)
         options.add_running_cluster(workload)
     joined = choices.add_parser("merge", help="score the saved records of one run's shards")
     joined.add_argument("records", type=Path, nargs="+", metavar="FILE")
@@ -83,16 +86,32 @@ def _work_folder(keep: Path | None) -> Iterator[Path]:
 
 @contextmanager
 def _target(args: argparse.Namespace, settings: Settings, work: Path) -> Iterator[Target]:
-    command = [args.command] if args.command else [sys.executable, "-m", "ringserve"]
-    if settings.shape:
-        say("starting a cluster")
-        up = ["--gateways", str(args.gateways), *(["--encrypt-rows"] if args.encrypt_rows else [])]
-        seed = settings.traffic.seed
-        with throwaway(command, work, settings.shape, up, seed=seed, tenants=args.tenants) as own:
-            yield own
-        return
-    weights, urls, keys = dict(args.weights), tuple(args.url), tuple(args.api_key)
+    command: tuple[str, ...] = RINGSERVE
+    if args.command:
+        if not (program := shutil.which(args.command)):
+            raise RingserveError(f"cannot run {args.command}")
+        command = (str(Path(program).absolute()),)
+    cluster = LocalCluster(work, command)
+    try:
+        if settings.setup:
+            say("starting a cluster")
+            with throwaway(cluster, settings.setup, settings.traffic.seed) as own:
+                yield own
+        else:
+            yield _running(args, cluster)
+    finally:
+        cluster.down()
+
+
+def _running(args: argparse.Namespace, cluster: LocalCluster) -> Target:
+    weights = dict(args.weights)
     for folder in weights.values():
-        Reference(folder)  # So must a bad model folder.
-    model = served_model(urls[0], keys)
-    yield Target(command, args.cluster, urls, model, keys, weights, args.reload_plan)
+        Reference(folder)  # A bad model folder must fail before the run too.
+    cluster.folder = args.cluster.resolve()
+    with suppress(OSError, psutil.Error):
+        cluster.adopt()
+    if args.url[0] not in cluster.gateways:
+        cluster.nodes = []
+    model = served_model(args.url[0], args.api_key)
+    plan = args.reload_plan and str(args.reload_plan.resolve())
+    return Target(cluster, tuple(args.url), model, tuple(args.api_key), weights, plan)

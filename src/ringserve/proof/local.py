@@ -26,6 +26,7 @@ from ringserve.proof.history import (
     UnloadCommand,
     now,
 )
+from ringserve.proof.machines import BRIDGE_ADDRESS, Network
 from ringserve.proof.plans import PlanFile, write_plan
 from ringserve.proof.processes import Family, alive, send_signal, title
 from ringserve.proof.relay import Relay
@@ -33,6 +34,7 @@ from ringserve.proof.relay import Relay
 HANG_S = 120.0
 """How long anything may take before it counts as hung. It is no aim for speed."""
 RINGSERVE = (sys.executable, "-m", "ringserve")
+Role = Literal["loader", "agent", "gateway"]
 T = TypeVar("T")
 
 
@@ -48,7 +50,7 @@ def wait_for(condition: Callable[[], T | None], what: str, within_s: float = HAN
 
 @dataclass(eq=False)
 class Node:
-    role: Literal["loader", "agent", "gateway"]
+    role: Role
     name: str
     address: str
     state_dir: Path
@@ -77,8 +79,12 @@ class Node:
 class LocalCluster:
     """Commands and faults are noted in `history`. A node is given as a `Node` or by name."""
 
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, command: Sequence[str] = RINGSERVE) -> None:
+        """`command` may be that of another installation."""
         self.root = root.resolve()
+        self.command = command
+        self.machines: Network | None = None
+        """The hosts of a cluster from `deploy`."""
         self.folder = self.root / "cluster"
         self.history: list[Event] = []
         self.nodes: list[Node] = []
@@ -107,6 +113,11 @@ class LocalCluster:
         path = self.root / f"plan-{next(self._numbers)}.toml"
         return write_plan(path, name, model, rings, tables)
 
+    def write_api_keys(self, keys: Mapping[str, str]) -> Path:
+        path = self.root / "api-keys.toml"
+        path.write_text("".join(f"{tenant} = {json.dumps(key)}\n" for tenant, key in keys.items()))
+        return path
+
     def spawn(self, argv: Sequence[object], log: IO[bytes] | None = None) -> subprocess.Popen[str]:
         """Start any program as a member of this cluster."""
         process = subprocess.Popen(
@@ -123,7 +134,7 @@ class LocalCluster:
         return process
 
     def argv(self, *words: object) -> list[object]:
-        return ["env", f"RINGSERVE_CLUSTER={self.folder}", *RINGSERVE, *words]
+        return ["env", f"RINGSERVE_CLUSTER={self.folder}", *self.command, *words]
 
     def run(
         self, *words: object, check: bool = True, within_s: float = HANG_S
@@ -152,11 +163,55 @@ class LocalCluster:
         wait_for(lambda: listing.exists() or launcher.poll() is not None, "`up`", within_s)
         if not listing.exists():
             raise RingserveError(f"`up` failed: {(self.root / 'up.log').read_text()}")
-        described = json.loads(listing.read_bytes())
-        self.gateways = described["gateways"]
-        self.nodes = [Node.described(node) for node in described["nodes"]]
+        self.adopt()
         generation = self.json("status")["loads"][-1]["generation"]
         self.history.append(LoadCommand(at, now(), str(plan.model), plan.rings, generation, True))
+
+    def adopt(self) -> None:
+        """Take the nodes that `up` has listed in the cluster folder."""
+        described = json.loads((self.folder / "nodes.json").read_bytes())
+        self.gateways = described["gateways"]
+        self.nodes = [Node.described(node) for node in described["nodes"]]
+
+    def deploy(
+        self, network: Network, hosts: Sequence[str], gateways: int, options: Sequence[object] = ()
+    ) -> None:
+        """Start each node by its own command, and each agent on a machine of its own.
+
+        The loader and the gateways, which get `options`, are on the bridge. Nothing is loaded.
+        """
+        self.machines = network
+        loader = f"{BRIDGE_ADDRESS}:7400"
+        self.run("init", "--loaders", loader)
+        self._start("loader", "loader", loader)
+        for host in hosts:
+            self._start("agent", host, f"{network.add(host)}:7401")
+        for number in range(gateways):
+            gateway = self._start(
+                "gateway", f"gw{number + 1}", f"127.0.0.1:{8000 + number}", *options
+            )
+            self.gateways.append(f"http://{gateway.address}")
+        wait_for(self._all_joined, "every node to join")
+
+    def _start(self, role: Role, name: str, address: str, *options: object) -> Node:
+        state_dir = self.folder / f"{role}-{name}"
+        argv = [*self.command, role, "--name", name, "--listen", address, *map(str, options)]
+        argv += ["--cluster", str(self.folder), "--state-dir", str(state_dir)]
+        node = Node(role, name, address, state_dir, argv, self._run_node(role, name, argv))
+        self.nodes.append(node)
+        return node
+
+    def _run_node(self, role: Role, name: str, argv: Sequence[str]) -> psutil.Process:
+        machine = self.machines.on(name) if self.machines else nullcontext()
+        with machine, (self.root / f"{role}-{name}.log").open("ab") as log:
+            return psutil.Process(self.spawn(argv, log).pid)
+
+    def _all_joined(self) -> bool:
+        if not all(alive(node.process) for node in self.nodes):
+            raise RingserveError(f"a node did not start:\n{self.logs(5)}")
+        status = json.loads(self.run("status", "--json", check=False).stdout or "{}")
+        joined = {node["name"] for node in status.get("nodes", ()) if node["connected"]}
+        return all(node.name in joined for node in self.nodes if node.role != "loader")
 
     def load(
         self, plan: PlanFile, *options: object, check: bool = True, within_s: float = HANG_S
@@ -228,8 +283,7 @@ class LocalCluster:
         """Run a node's `argv` again, after killing it if it lives. This does not wait for it."""
         node = self.node(which)
         self.kill(node)
-        with (self.root / f"{node.role}-{node.name}.restarted.log").open("ab") as log:
-            node.process = psutil.Process(self.spawn(node.argv, log).pid)
+        node.process = self._run_node(node.role, node.name, node.argv)
         self._healed(node)
 
     def copy_disk(self, which: Node | str) -> Path:

@@ -18,6 +18,10 @@ class PlanFile:
     model: Path
     rings: tuple[Ring, ...]
 
+    @property
+    def hosts(self) -> list[str]:
+        return list(dict.fromkeys(host for ring in self.rings for host in ring.hosts))
+
     def __str__(self) -> str:
         return str(self.path)
 

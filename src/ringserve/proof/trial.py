@@ -1,6 +1,5 @@
 """A throw-away cluster under watch and under recorded traffic, from its start to its verdict."""
 
-import json
 import math
 from collections.abc import Sequence
 from random import Random
@@ -32,9 +31,7 @@ class Trial:
         self._random = Random(seed)
         self.api_keys = {tenant: f"sk-{tenant}-{Random().getrandbits(128):x}" for tenant in tenants}
         if tenants:
-            path = cluster.root / "api-keys.toml"
-            path.write_text("".join(f"{t} = {json.dumps(k)}\n" for t, k in self.api_keys.items()))
-            options = (*options, "--api-keys", path)
+            options = (*options, "--api-keys", cluster.write_api_keys(self.api_keys))
         cluster.up(plan, *options)
         self._watch = Watch(cluster.stages, cluster.history)
         self.traffic = Traffic(

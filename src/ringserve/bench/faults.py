@@ -1,0 +1,90 @@
+"""The one fault of a run. Each acts from outside, as a network, a crash or an operator would."""
+
+import re
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from ringserve.bench.target import Setup
+from ringserve.errors import RingserveError
+from ringserve.proof.local import LocalCluster, Node
+from ringserve.proof.machines import Network, tool
+
+KINDS = ("reset", "kill-stage", "kill-agent", "kill-host")
+RESTART_S = 1
+"""The deployment guide's `RestartSec`."""
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str
+    victims: tuple[str, ...]
+    connection: int | None
+    """A reset takes only the victims' connection of this rank by bytes, from 1."""
+
+
+def aim(
+    kind: str, victims: Sequence[str] | None, connection: int | None, setup: Setup | None
+) -> Fault:
+    """By default a fault hits the first ring's middle host, and a reset its link to the next."""
+    assert setup, "only a cluster that is started for the run has faults"
+    shape = setup.shape
+    hosts = shape.rings[0].hosts
+    middle = hosts.index(shape.rings[0].stages[shape.middle].host)
+    known = [host for ring in shape.rings for host in ring.hosts]
+    usual = [hosts[middle]]
+    if kind == "reset":
+        if not setup.links:
+            raise RingserveError("--fault reset needs --link")
+        known += ["loader", *(f"gw{number + 1}" for number in range(setup.gateways))]
+        usual.append(hosts[(middle + 1) % len(hosts)])
+    victims = victims or usual
+    if len(victims) != len(usual) or len(set(victims) & set(known)) != len(usual):
+        raise RingserveError(f"--victim needs {len(usual)} of {', '.join(known)}")
+    return Fault(kind, tuple(victims), connection)
+
+
+def strike(cluster: LocalCluster, fault: Fault) -> dict[str, Any]:
+    """Do it, and return what the report should say of it."""
+    victim = fault.victims[0]
+    if fault.kind == "reset":
+        return _reset(cluster, fault)
+    if fault.kind == "kill-stage":
+        cluster.signal_stage(next(stage for stage in cluster.stages() if stage.host == victim))
+    elif fault.kind == "kill-agent":
+        cluster.kill(victim)
+        time.sleep(RESTART_S)
+        cluster.restart(victim)
+    else:
+        cluster.kill(victim, whole_host=True)
+    return {}
+
+
+def _reset(cluster: LocalCluster, fault: Fault) -> dict[str, Any]:
+    """Abort connections at the first victim's end, which sends the other a TCP reset."""
+    network = cluster.machines
+    assert network
+    near, far = (_connections(network, cluster.node(name)) for name in fault.victims)
+    shared = sorted((ends for ends in near if ends[::-1] in far), key=near.__getitem__)[::-1]
+    chosen = shared[fault.connection - 1 : fault.connection] if fault.connection else shared
+    if not chosen:
+        raise RingserveError(f"{' and '.join(fault.victims)} have {len(shared)} connections")
+    wanted = " or ".join(f"( src {local} and dst {peer} )" for local, peer in chosen)
+    with network.on(fault.victims[0]):
+        tool("ss", "--kill", "--tcp", "--numeric", *wanted.split())
+    if _connections(network, cluster.node(fault.victims[0])).keys() & set(chosen):
+        raise RingserveError("this kernel cannot abort a connection (CONFIG_INET_DIAG_DESTROY)")
+    return {"connections": len(shared), "reset_bytes": [near[ends] for ends in chosen]}
+
+
+def _connections(network: Network, node: Node) -> dict[tuple[str, str], int]:
+    """The bytes that each of a node's connections has carried, by its own and its peer's end."""
+    with network.on(node.name):
+        listing = tool("ss", "-HOtinp", "state", "established")
+    found = {}
+    for line in listing.splitlines():
+        if f"pid={node.process.pid}," in line:
+            _, _, local, peer, *_ = line.split()
+            found[local, peer] = sum(map(int, re.findall(r"bytes_(?:acked|received):(\d+)", line)))
+    return found

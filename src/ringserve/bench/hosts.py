@@ -1,0 +1,60 @@
+"""Shaped hosts: how fast each sends, how late its packets come, and how often it is held up."""
+
+import os
+import signal
+import threading
+import time
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from random import Random
+from typing import Any
+
+from ringserve.proof.local import Node
+from ringserve.proof.machines import Network
+
+NOISE_S = 0.015
+NOISES_PER_S = 2
+
+Speeds = tuple[float, ...]
+"""Bits a second, for the hosts in the plan's order. The last stands for all later hosts too."""
+
+
+@dataclass(frozen=True)
+class Links:
+    speeds: Speeds
+    delay_s: float
+    changes: Sequence[tuple[float, Speeds]]
+    """Seconds into the window, and the speeds from then on."""
+
+
+def shape(network: Network, hosts: Sequence[str], speeds: Speeds) -> None:
+    for number, host in enumerate(hosts):
+        network.shape(host, speeds[min(number, len(speeds) - 1)])
+
+
+class LinkMeter:
+    """What each host sends, from now until `figures`."""
+
+    def __init__(self, network: Network, hosts: Sequence[str]) -> None:
+        self._network = network
+        self._before = {host: (time.monotonic(), *network.sent(host)) for host in hosts}
+
+    def figures(self) -> Mapping[str, Any]:
+        speeds, dropped = {}, 0
+        for host, (since, bytes_before, drops_before) in self._before.items():
+            sent, drops = self._network.sent(host)
+            speeds[host] = (sent - bytes_before) * 8e-9 / (time.monotonic() - since)
+            dropped += drops - drops_before
+        return {"sent_gbit_per_s": speeds, "dropped_packets": dropped}
+
+
+def make_noise(agent: Node, seed: int, stop: threading.Event) -> None:
+    """Stop all of a host's processes at random, as a busy hypervisor does."""
+    random = Random(f"{seed}/noise/{agent.name}")
+    while not stop.wait(random.expovariate(1 / (1 / NOISES_PER_S - NOISE_S))):
+        group = agent.process.pid  # Each node leads a process group, which holds its stages.
+        with suppress(ProcessLookupError):
+            os.killpg(group, signal.SIGSTOP)
+            time.sleep(NOISE_S)
+            os.killpg(group, signal.SIGCONT)

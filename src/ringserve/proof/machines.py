@@ -1,0 +1,165 @@
+"""Machines as network namespaces, each joined to one bridge by a veth pair with an MTU of 1,500.
+
+- The namespaces have no names and no link to the real network, so that any number of runs can
+  share a computer, and nothing is left when their last process ends.
+- The thread that makes a `Network` moves onto its bridge, and so does all that it starts later.
+- Without root, the process first enters a user namespace, which Linux allows only while it has one
+  thread.
+"""
+
+import ctypes
+import json
+import os
+import shutil
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from ipaddress import IPv4Network
+from pathlib import Path
+
+from ringserve.errors import RingserveError
+
+SUBNET = IPv4Network("198.18.0.0/16")
+"""From the range that RFC 2544 sets aside for benchmarks."""
+BRIDGE_ADDRESS = str(SUBNET[1])
+_CLONE_NEWNET = 0x40000000
+_CLONE_NEWUSER = 0x10000000
+_TOOL_PATH = f"{os.environ.get('PATH', '')}:/usr/sbin:/sbin"
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def _current() -> int:
+    return os.open("/proc/thread-self/ns/net", os.O_RDONLY)
+
+
+def _checked(result: int) -> None:
+    if result:
+        raise RingserveError(
+            "shaped hosts need root, or a system that allows user namespaces:"
+            f" {os.strerror(ctypes.get_errno())}"
+        )
+
+
+def _leave_the_real_network() -> None:
+    if _libc.unshare(_CLONE_NEWNET) == 0:
+        return
+    user, group = os.geteuid(), os.getegid()
+    _checked(_libc.unshare(_CLONE_NEWUSER | _CLONE_NEWNET))
+    Path("/proc/self/setgroups").write_text("deny")
+    Path("/proc/self/uid_map").write_text(f"0 {user} 1")
+    Path("/proc/self/gid_map").write_text(f"0 {group} 1")
+
+
+def tool(name: str, *words: str, commands: str = "") -> str:
+    """Run one of iproute2's programs on this thread's machine."""
+    program = shutil.which(name, path=_TOOL_PATH)
+    if not program:
+        raise RingserveError(f"shaped hosts need `{name}`; install the package iproute2")
+    done = subprocess.run([program, *words], input=commands, capture_output=True, text=True)
+    if done.returncode:
+        raise RingserveError(f"`{name} {' '.join(words)}` failed: {done.stderr.strip()}")
+    return done.stdout
+
+
+def _batch(name: str, *commands: str) -> None:
+    tool(name, "-batch", "-", commands="\n".join(commands))
+
+
+class Network:
+    def __init__(self) -> None:
+        _leave_the_real_network()
+        self._bridge = _current()
+        self._namespaces: dict[str, int] = {}
+        self._numbers: dict[str, int] = {}
+        self._delay_lines: list[subprocess.Popen[bytes]] = []
+        _batch(
+            "ip",
+            "link set lo up",
+            # A bridge with no address of its own takes a port's, which changes as ports are added.
+            "link add bridge address 02:00:00:00:00:01 type bridge",
+            f"address add {BRIDGE_ADDRESS}/{SUBNET.prefixlen} dev bridge",
+            "link set bridge up",
+        )
+
+    def add(self, machine: str) -> str:
+        """Make a machine, and return its IP address."""
+        number = self._numbers[machine] = len(self._numbers) + 2
+        port = self._port(machine)
+        _checked(_libc.unshare(_CLONE_NEWNET))
+        try:
+            self._namespaces[machine] = _current()
+            _batch(
+                "ip",
+                f"link add eth0 address {self._mac(machine)} mtu 1500 type veth"
+                f" peer name {port} netns /proc/{os.getpid()}/fd/{self._bridge}",
+                f"address add {SUBNET[number]}/{SUBNET.prefixlen} dev eth0",
+                "link set lo up",
+                "link set eth0 up",
+            )
+        finally:
+            _checked(_libc.setns(self._bridge, _CLONE_NEWNET))
+        _batch("ip", f"link set {port} master bridge up")
+        return str(SUBNET[number])
+
+    def _port(self, machine: str) -> str:
+        return f"port{self._numbers[machine]}"
+
+    def _mac(self, machine: str) -> str:
+        return f"02:00:00:00:{self._numbers[machine].to_bytes(2).hex(':')}"
+
+    @contextmanager
+    def on(self, machine: str) -> Iterator[None]:
+        """What the block starts runs on that machine. Any other name means the bridge."""
+        _checked(_libc.setns(self._namespaces.get(machine, self._bridge), _CLONE_NEWNET))
+        try:
+            yield
+        finally:
+            _checked(_libc.setns(self._bridge, _CLONE_NEWNET))
+
+    def shape(self, machine: str, bits_per_s: float) -> None:
+        """Limit what the machine sends."""
+        limit = f"tbf rate {bits_per_s:.0f}bit burst 256k latency 20ms"
+        with self.on(machine):
+            _batch("tc", f"qdisc replace dev eth0 root {limit}")
+
+    def sent(self, machine: str) -> tuple[int, int]:
+        """The bytes that a shaped machine has sent, and the packets that its limit has dropped."""
+        with self.on(machine):
+            [queue] = json.loads(tool("tc", "-s", "-j", "qdisc", "show", "dev", "eth0"))
+        return queue["bytes"], queue["drops"]
+
+    def delay(self, machine: str, seconds: float) -> None:
+        """Send the machine's packets to the bridge through a `delay_line`."""
+        port = self._port(machine)
+        tap = f"delay-{port}"
+        _batch(
+            "ip",
+            f"tuntap add {tap} mode tap",
+            f"link set {tap} master bridge txqueuelen 20000 up",
+            f"link set {tap} type bridge_slave learning off flood off",
+        )
+        # The bridge now hears this machine only on the tap, so it must be told where to answer.
+        _batch("bridge", f"fdb replace {self._mac(machine)} dev {port} master static sticky")
+        argv = [sys.executable, "-m", "ringserve.proof.delay_line", tap, str(seconds)]
+        line = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self._delay_lines.append(line)
+        assert line.stdout
+        if not line.stdout.readline():
+            raise RingserveError("a link delay needs access to /dev/net/tun")
+        _batch(
+            "tc",
+            f"qdisc add dev {port} ingress",
+            f"filter add dev {port} ingress protocol ip u32 match u32 0 0"
+            f" action mirred egress redirect dev {tap}",
+        )
+
+    def unplug(self, machine: str) -> None:
+        """Nobody is told: no reset or end of file leaves the machine any more."""
+        _batch("ip", f"link set {self._port(machine)} down")
+
+    def close(self) -> None:
+        for line in self._delay_lines:
+            line.communicate()
+        for namespace in (self._bridge, *self._namespaces.values()):
+            os.close(namespace)
