@@ -21,7 +21,7 @@ SAMPLE = 1
 MAY_END = 2
 """Flag: that token may end the answer. It is clear under `ignore_eos` and below `min_tokens`."""
 PROBE = 4
-"""Flag: the row is the head's own test of the ring, and counts in no usage."""
+"""Flag: the row is the cluster's own, such as a test of the ring, and counts in no usage."""
 HAS_SAMPLER = 8
 """Flag: the token must be picked by the sampler that came in the session's attachment."""
 

@@ -8,7 +8,7 @@ from msgspec import msgpack
 from ringserve.answer import Ending
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open
-from ringserve.rows import tenant_id
+from ringserve.rows import PROBE, tenant_id
 
 _CONSTANT = struct.Struct("<16sQQQffI")
 """The leading fields of `rows.ENTRY`, which are the same for all of a session's rows."""
@@ -22,6 +22,8 @@ class Session:
         self.options = request.options
         # Safeguard: a block's key has its tenant
         self.cache_root = b"t" + msgpack.encode((request.tenant, request.options.cache_salt))
+        self.flags = 0 if request.purpose == "client" else PROBE
+        """Those of every row."""
         self.replay = request.generated > 0
         self.opened_at = now
         self.ending = Ending(request.options, request.generated, request.text)

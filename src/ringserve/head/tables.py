@@ -42,9 +42,9 @@ def table_of(spans: Sequence[Span]) -> bytes:
     parts: list[bytes] = []
     pack = _VARYING.pack
     for session, start, end in spans:
-        flags = 0
+        flags = session.flags
         if end == len(session.tokens):
-            flags = SAMPLE | MAY_END if session.ending.may_end else SAMPLE
+            flags |= SAMPLE | MAY_END if session.ending.may_end else SAMPLE
         index, offset = divmod(start, BLOCK_ROWS)
         slot = session.blocks[index] * BLOCK_ROWS + offset
         previous = slot - 1 if offset else (session.blocks[index - 1] + 1) * BLOCK_ROWS - 1
@@ -66,6 +66,7 @@ def _run_of_rows(session: Session, start: int, end: int, previous: int, flags: i
     table["slot"] = slots
     table["previous"][0] = previous
     table["previous"][1:] = slots[:-1]
+    table["flags"] = session.flags
     table["flags"][-1] = flags
     return table.tobytes()
 
