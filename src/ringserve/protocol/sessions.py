@@ -139,6 +139,14 @@ class RingReport(Struct, frozen=True, tag=True):
     """All sessions' rows that have returned."""
     recovering: bool = False
     """The ring is not healthy, but all its hosts answer, so it is on its way back."""
+    tokens_per_s: float = 0
+    """Over the last few seconds."""
+    capacity_used: float = 0
+    """The share of the `bottleneck` that is in use. At 1, the targets begin to be missed."""
+    bottleneck: tuple[Literal["stage", "link", "cache", "sessions"], int] | None = None
+    """With a stage's index, or for a link that of the stage which it leaves."""
+    link_bytes_per_s: tuple[tuple[int, float], ...] = ()
+    """Each link's measured speed, by the stage that it leaves."""
 
 
 GatewayToHead = Open | Cancel | Confirm | Refused
