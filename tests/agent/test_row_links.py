@@ -15,9 +15,9 @@ from ringserve.agent import row_links
 from ringserve.agent.link_cost import FRAMES
 from ringserve.agent.row_links import SOCKETS, Offer, Receiver, Sender
 from ringserve.cluster import Cluster, Settings
+from ringserve.net.tcp import DEAD_PEER_S
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity, LinkError
-from ringserve.protocol.link import DEAD_PEER_S
 from ringserve.protocol.ring import NEVER, Batch, Lane, Route
 from ringserve.protocol.trust import UNTRUSTED_CHECKS
 from ringserve.stage.arena import BUFFERS

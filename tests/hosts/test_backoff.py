@@ -7,7 +7,7 @@ from contextlib import closing
 
 import pytest
 
-from ringserve.protocol.link import RETRANSMIT_S, TCP_RTO_MAX_MS, tune
+from ringserve.net.tcp import RETRANSMIT_S, TCP_RTO_MAX_MS, tune
 from tests.hosts.network import Network
 
 CUT_S = 4 * RETRANSMIT_S

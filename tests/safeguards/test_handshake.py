@@ -1,20 +1,17 @@
 """Each check of the handshake, alone."""
 
-import asyncio
 import queue
 import socket
 from contextlib import closing
 from types import SimpleNamespace
-from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from ringserve import credentials
-from ringserve.agent import peers
 from ringserve.agent.row_links import Receiver, Sender
 from ringserve.cluster import Cluster, Settings
-from ringserve.protocol.handshake import Identity, LinkError, RejectedError
+from ringserve.protocol.handshake import Identity, RejectedError
 from ringserve.protocol.ring import Lane, Route
 from tests.agent.legs import new_leg
 from tests.safeguards.rig import RING
@@ -66,20 +63,3 @@ def test_no_rows_go_to_another_host_that_has_taken_the_address(tmp_path):
         sock.recv(1)
         Receiver(Identity(cluster, "agent", "h3"), events, sock)
         assert news.get(timeout=60) == "ended"
-
-
-def test_no_lap_goes_to_another_host_that_has_taken_the_address(monkeypatch):
-    async def dial(*_):
-        return link
-
-    async def connect():
-        link.abort.side_effect = (aborted := asyncio.Event()).set
-        tasks = SimpleNamespace(create_task=asyncio.create_task)
-        peers.Peers(AGENT, core, lambda: None, tasks).connect(frozenset({"h2"}), {"h2": "there"})
-        await aborted.wait()
-
-    core, link = Mock(), Mock(peer=replace(AGENT.hello("ring"), name="h3"))
-    link.receive.side_effect = LinkError("the other end closed it")
-    monkeypatch.setattr(peers, "dial", dial)
-    asyncio.run(connect())
-    assert not core.peer_changed.called

@@ -71,7 +71,7 @@ class Peers:
         reason = ""
         while True:
             try:
-                link = await dial(self._identity, address, "ring")
+                link = await dial(self._identity, address, "ring", host)
             except RingserveError as error:
                 if reason != (reason := str(error)):
                     log.info("waiting for agent %s: %s", host, reason)
@@ -80,10 +80,6 @@ class Peers:
             await asyncio.sleep(REDIAL_S)
 
     async def _use(self, host: str, link: Link) -> None:
-        # Safeguard: messages go to the host that is meant
-        if link.peer.name != host:
-            link.abort()
-            return
         self._outgoing[host] = link
         self._core.peer_changed(host, True, clock.now())
         try:

@@ -29,6 +29,7 @@ from ringserve.agent.leg import Leg
 from ringserve.agent.wires import KEY_BYTES, Sealed, Stream, Wire, fill
 from ringserve.cluster import Standing
 from ringserve.errors import RingserveError
+from ringserve.net.tcp import tune
 from ringserve.protocol.fence import Refused
 from ringserve.protocol.handshake import (
     GREETING,
@@ -41,7 +42,7 @@ from ringserve.protocol.handshake import (
     frame,
     split_address,
 )
-from ringserve.protocol.link import REDIAL_S, tune
+from ringserve.protocol.link import REDIAL_S
 from ringserve.protocol.ring import Batch, Route
 from ringserve.protocol.trust import Trust
 

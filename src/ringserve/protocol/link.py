@@ -1,9 +1,12 @@
 """Authenticated, encrypted links that carry messages, for asyncio shells.
 
-A link outlives a rotation, and loses no message in it. When the dialler's credentials change, it
-makes a new connection under them. Each end then writes `MOVED` as its last word on the old one, and
-reads the new one only after the other's. A link that stays under an untrusted authority is cut.
-A link that has carried much moves in the same way, since `ssl` cannot ask TLS for a new key.
+- A link outlives a rotation, and loses no message in it. When the dialler's credentials change, it
+  makes a new connection under them. Each end then writes `MOVED` as its last word on the old one,
+  and reads the new one only after the other's. A link that has carried much moves in the same way,
+  since `ssl` cannot ask TLS for a new key.
+- A link that stays under an untrusted authority is cut.
+- A dialler gives up a stalled link as soon as the same name answers by another path. Otherwise a
+  host that has changed its address would be gone until TCP gives up.
 """
 
 import asyncio
@@ -21,6 +24,10 @@ from msgspec.structs import replace
 
 from ringserve.cluster import Standing
 from ringserve.errors import RingserveError
+from ringserve.net import tcp
+from ringserve.net.tcp import UnreachableError
+from ringserve.net.tcp import keep_alive as keep_alive
+from ringserve.protocol.control import Unreachable
 from ringserve.protocol.handshake import (
     GREETING,
     HANDSHAKE_S,
@@ -44,14 +51,8 @@ MAX_UNSENT_BYTES = 64 << 20
 """A peer that lets this much pile up loses its link."""
 MAX_HANDSHAKES = 1024
 REDIAL_S = 0.2
-DEAD_PEER_S = 60
-"""TCP gives up on a machine that acknowledges nothing for this long. A pause can be shorter."""
-KEEPALIVE_S = DEAD_PEER_S // 4
-RETRANSMIT_S = 2
-"""The longest pause between TCP's tries. Left to double, it makes a cut last up to twice as long,
-and four times after one more lost packet. Linux gives up after 15 unanswered probes of a closed
-window, so a shorter one would break links in short cuts."""
-TCP_RTO_MAX_MS = 44
+CONNECT_S = 3.0
+"""A dial that has no connection by then fails, and its name is looked up afresh by the next."""
 CHECK_S = 2.0
 """How often a node looks whether its credentials have changed."""
 MAX_CONNECTIONS = 8
@@ -59,6 +60,7 @@ MAX_CONNECTIONS = 8
 REKEY_BYTES = 64 << 30
 """TLS 1.3 allows one AES-GCM key 362 GiB (RFC 8446, section 5.5)."""
 MOVED = LENGTH.pack(0)
+_SILENT = "it took the connection, and then said nothing"
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -75,6 +77,15 @@ class Link:
         self._renewal: asyncio.Task[None] | None = None
         self._renewing = asyncio.Lock()
         self._carried = 0
+        self._dialled = ""
+        """The address, at the end that dialled it."""
+        self._path_check: asyncio.Task[None] | None = None
+
+    @property
+    def socket(self) -> socket.socket:
+        """The newest connection's, to be looked at and not used."""
+        sock: socket.socket = self._writer.get_extra_info("socket")
+        return sock
 
     def send(self, message: object) -> None:
         """Queue a message. On a link that has ended, this does nothing: `receive` reports it."""
@@ -144,7 +155,19 @@ class Link:
                 raise LinkError("the link was lost while it moved to new credentials")
             self._unread.popleft()[1].close()
 
+    def _is_stalled(self) -> bool:
+        return not self._writer.is_closing() and tcp.is_stalled(self.socket)
+
+    async def _check_path(self) -> None:
+        with suppress(OSError, LinkError), await tcp.connect(self._dialled, CHECK_S) as fresh:
+            if self._is_stalled() and tcp.hosts_of(fresh) != tcp.hosts_of(self.socket):
+                log.info("%s now answers by another path", self._dialled)
+                self.abort()
+
     def _check(self, standing: Standing) -> None:
+        checking = self._path_check and not self._path_check.done()
+        if self._dialled and not checking and self._is_stalled():
+            self._path_check = asyncio.create_task(self._check_path())
         if self._renewal and not self._renewal.done():
             return
         if self._trust.is_lost(standing):
@@ -186,39 +209,53 @@ def _watch(identity: Identity, link: Link) -> None:
     _watched[identity][0].add(link)
 
 
-def keep_alive(sock: socket.socket, keepalive_s: int = KEEPALIVE_S) -> None:
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, keepalive_s)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, keepalive_s)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAD_PEER_S * 1000)
-
-
-def tune(sock: socket.socket, keepalive_s: int = KEEPALIVE_S) -> None:
-    """For a link between nodes, whose round trip is far shorter than `RETRANSMIT_S`."""
-    keep_alive(sock, keepalive_s)
-    with suppress(OSError):  # Linux has it from 6.15.
-        sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, RETRANSMIT_S * 1000)
-
-
-async def dial(identity: Identity, address: str, purpose: Purpose) -> Link:
-    """Make a link, or raise `LinkError`."""
+async def dial(identity: Identity, address: str, purpose: Purpose, name: str = "") -> Link:
+    """Make a link, to the node of that name if one is given, or raise `LinkError`."""
     hello = replace(identity.hello(purpose), link=1 + secrets.randbits(62))
     link = await _connect(identity, address, hello)
+    # Safeguard: a link goes to the node that is meant
+    if name and link.peer.name != name:
+        link.abort()
+        raise UnreachableError(address, f"it is {link.peer.role} {link.peer.name}, not {name}")
+    link._dialled = address
     link._redial = partial(_connect, identity, address, replace(hello, renews=True))
     _watch(identity, link)
     return link
 
 
+def cause_of(error: Exception) -> str:
+    """Why a dial failed, without the address."""
+    return error.cause if isinstance(error, UnreachableError) else str(error)
+
+
+async def try_dials(identity: Identity, agents: dict[str, str]) -> tuple[Unreachable, ...]:
+    """Dial each agent at its address, as this node would in order to serve. Return the failures."""
+    purpose: Purpose = "sessions" if identity.role == "gateway" else "rows"
+
+    async def attempt(name: str, address: str) -> Unreachable | None:
+        try:
+            async with asyncio.timeout(CONNECT_S + 1):
+                link = await dial(identity, address, purpose, name)
+        except TimeoutError:
+            return Unreachable(name, address, _SILENT)
+        except RingserveError as error:
+            return Unreachable(name, address, cause_of(error))
+        link.close()
+        return None
+
+    failures = await asyncio.gather(*(attempt(*agent) for agent in sorted(agents.items())))
+    return tuple(failure for failure in failures if failure)
+
+
 async def _connect(identity: Identity, address: str, hello: Hello) -> Link:
     tls = identity.cluster.tls(identity.role, server=False)
-    host, port = split_address(address)
+    sock = await tcp.connect(address, CONNECT_S)
     try:
         async with asyncio.timeout(HANDSHAKE_S):
-            reader, writer = await asyncio.open_connection(host, port)
+            reader, writer = await asyncio.open_connection(sock=sock)
             link = Link(reader, writer)
             try:
-                tune(writer.get_extra_info("socket"))
+                tcp.tune(link.socket)
                 writer.write(MESSAGES)
                 await writer.start_tls(tls)
                 link.send(hello)
@@ -226,8 +263,11 @@ async def _connect(identity: Identity, address: str, hello: Hello) -> Link:
             except BaseException:
                 link.abort()
                 raise
+    except TimeoutError as error:
+        raise UnreachableError(address, _SILENT) from error
     except OSError as error:
-        raise LinkError(f"cannot reach {address}: {str(error) or 'no answer'}") from error
+        cause = str(error) or "the other end closed it"
+        raise UnreachableError(address, f"the TLS handshake failed: {cause}") from error
     return link
 
 
@@ -283,11 +323,13 @@ async def stay_with_loader(
 
 
 def bind(address: str) -> socket.socket:
-    """Return a listening socket."""
+    """Return a listening socket. `[::]` means every address, those of IPv4 too."""
     host, port = split_address(address)
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
-        return socket.create_server((host, port), family=family, backlog=4096)
+        families = {found[0] for found in socket.getaddrinfo(host, port)}
+        family = socket.AF_INET if socket.AF_INET in families else socket.AF_INET6
+        both = host == "::" and socket.has_dualstack_ipv6()
+        return socket.create_server((host, port), family=family, backlog=4096, dualstack_ipv6=both)
     except OSError as error:
         raise RingserveError(f"cannot listen on {address}: {error}") from error
 
@@ -353,7 +395,7 @@ async def serve(
     links: dict[Hello, Link] = {}
 
     async def secure(sock: socket.socket) -> Link | None:
-        tune(sock)
+        tcp.tune(sock)
         kind = await loop.sock_recv(sock, 1)
         if kind == MESSAGES:
             return await _accept(identity, sock, objection, links)

@@ -1,0 +1,1 @@
+"""TCP connections between nodes, and the transport that carries rows over them."""

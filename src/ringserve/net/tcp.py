@@ -1,0 +1,117 @@
+"""Making TCP connections on ordinary networks.
+
+- A name may have several addresses, of which some drop packets. All are tried, a moment apart
+  (RFC 8305), so a dead one cannot use up the dialler's time.
+- A failure names each address and what it did, since an operator has to mend it.
+"""
+
+import asyncio
+import errno
+import os
+import socket
+from contextlib import suppress
+
+from ringserve.protocol.handshake import LinkError, split_address
+
+NEXT_ADDRESS_S = 0.25
+"""How long one of a name's addresses has to itself before the next is tried too."""
+DEAD_PEER_S = 60
+"""TCP gives up on a machine that acknowledges nothing for this long. A pause can be shorter."""
+KEEPALIVE_S = DEAD_PEER_S // 4
+RETRANSMIT_S = 2
+"""The longest pause between TCP's tries. Left to double, it makes a cut last up to twice as long,
+and four times after one more lost packet. Linux gives up after 15 unanswered probes of a closed
+window, so a shorter one would break links in short cuts."""
+TCP_RTO_MAX_MS = 44
+_CAUSES = {
+    errno.ECONNREFUSED: "refused the connection",
+    errno.EHOSTUNREACH: "has no route from here",
+    errno.ENETUNREACH: "has no route from here",
+}
+
+
+def keep_alive(sock: socket.socket, keepalive_s: int = KEEPALIVE_S) -> None:
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, keepalive_s)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, keepalive_s)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAD_PEER_S * 1000)
+
+
+def tune(sock: socket.socket, keepalive_s: int = KEEPALIVE_S) -> None:
+    """For a link between nodes, whose round trip is far shorter than `RETRANSMIT_S`."""
+    keep_alive(sock, keepalive_s)
+    with suppress(OSError):  # Linux has it from 6.15.
+        sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, RETRANSMIT_S * 1000)
+
+
+def is_stalled(sock: socket.socket) -> bool:
+    """Whether TCP's last two retransmissions or probes have gone unanswered."""
+    _, _, retransmissions, probes = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)
+    return max(retransmissions, probes) >= 2
+
+
+def hosts_of(sock: socket.socket) -> tuple[str, str]:
+    """The IP addresses of this end and of the other."""
+    return sock.getsockname()[0], sock.getpeername()[0]
+
+
+async def connect(address: str, within_s: float) -> socket.socket:
+    """Return a connection to the first address that takes one, or raise `LinkError`."""
+    host, port = split_address(address)
+    loop = asyncio.get_running_loop()
+    causes = {host: "could not be looked up in time"}
+    tries: list[asyncio.Task[None]] = []
+    connected: list[socket.socket] = []
+
+    async def attempt(family: int, target: tuple[str, int]) -> None:
+        causes[target[0]] = "gave no answer"
+        try:
+            connected.append(await open_socket(family, target))
+        except OSError as error:
+            number = error.errno or 0
+            causes[target[0]] = _CAUSES.get(number, f"failed ({os.strerror(number)})")
+
+    try:
+        async with asyncio.timeout(within_s):
+            found = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+            causes.clear()
+            untried = list({target: family for family, _, _, _, target in found}.items())
+            while not connected and (untried or not all(each.done() for each in tries)):
+                if untried:
+                    target, family = untried.pop(0)
+                    tries.append(asyncio.create_task(attempt(family, target)))  # type: ignore[arg-type]
+                await asyncio.wait(
+                    [each for each in tries if not each.done()],
+                    timeout=NEXT_ADDRESS_S if untried else None,
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
+            if connected:
+                return connected.pop(0)
+    except TimeoutError:
+        pass
+    except OSError as error:
+        causes[host] = f"could not be looked up ({error.strerror})"
+    finally:
+        for each in tries:
+            each.cancel()
+        for spare in connected:
+            spare.close()
+    raise UnreachableError(address, "; ".join(f"{ip} {cause}" for ip, cause in causes.items()))
+
+
+async def open_socket(family: int, target: tuple[str, int] | str) -> socket.socket:
+    sock = socket.socket(family)
+    try:
+        sock.setblocking(False)
+        await asyncio.get_running_loop().sock_connect(sock, target)
+    except BaseException:
+        sock.close()
+        raise
+    return sock
+
+
+class UnreachableError(LinkError):
+    def __init__(self, address: str, cause: str) -> None:
+        super().__init__(f"cannot reach {address}: {cause}")
+        self.cause = cause

@@ -1,0 +1,84 @@
+"""Dials on ordinary networks: they succeed where a plain client would, or say why not."""
+
+import asyncio
+import socket
+from contextlib import ExitStack, contextmanager
+
+import pytest
+import uvloop
+
+from ringserve import credentials
+from ringserve.cluster import Cluster, Settings
+from ringserve.net import tcp
+from ringserve.protocol import link
+from ringserve.protocol.control import Unreachable
+from ringserve.protocol.handshake import Identity, LinkError
+
+
+@contextmanager
+def silent(host, port):
+    """A listener whose queue is full, so that it drops every further SYN."""
+    with ExitStack() as held:
+        listener = held.enter_context(socket.create_server((host, port), backlog=0))
+        held.enter_context(socket.create_connection(listener.getsockname()))
+        yield listener
+
+
+def connect(port, hosts, within_s):
+    async def look_up(host, port, **_):
+        return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (each, port)) for each in hosts]
+
+    async def run():
+        asyncio.get_running_loop().getaddrinfo = look_up
+        return await tcp.connect(f"h2:{port}", within_s)
+
+    return asyncio.run(run())
+
+
+def test_a_name_is_reached_on_its_last_address_though_others_drop_or_refuse():
+    with silent("127.0.0.2", 0) as dead:
+        port = dead.getsockname()[1]
+        with (
+            socket.create_server(("127.0.0.4", port)),
+            connect(port, ["127.0.0.2", "127.0.0.3", "127.0.0.4"], 60) as sock,
+        ):
+            assert sock.getpeername() == ("127.0.0.4", port)
+
+
+def test_a_failure_names_what_each_address_did():
+    with silent("127.0.0.2", 0) as dead, pytest.raises(LinkError) as failure:
+        connect(port := dead.getsockname()[1], ["127.0.0.3", "127.0.0.2"], 2)
+    causes = "127.0.0.3 refused the connection; 127.0.0.2 gave no answer"
+    assert str(failure.value) == f"cannot reach h2:{port}: {causes}"
+
+
+@pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="this machine has no IPv6")
+def test_listening_on_every_ipv6_address_takes_ipv4_too():
+    with link.bind("[::]:0") as listener:
+        port = listener.getsockname()[1]
+        with socket.create_connection(("127.0.0.1", port)) as sock:
+            assert sock.getpeername() == ("127.0.0.1", port)
+
+
+def test_trial_dials_report_a_refusal_and_another_host_at_the_address(tmp_path):
+    async def hang_up(_):
+        pass
+
+    async def run():
+        serving = asyncio.create_task(link.serve(Identity(cluster, "agent", "h2"), there, hang_up))
+        agents = {"h2": taken, "h3": taken, "h4": nobody}
+        failures = await link.try_dials(Identity(cluster, "agent", "h1"), agents)
+        serving.cancel()
+        return failures
+
+    credentials.issue(tmp_path)
+    Settings("c", ("localhost:7400",)).write(tmp_path)
+    cluster = Cluster(tmp_path)
+    with link.bind("127.0.0.1:0") as there, socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        taken = link.advertised(there, None)
+        nobody = link.advertised(deaf, None)
+        assert uvloop.run(run()) == (
+            Unreachable("h3", taken, "it is agent h2, not h3"),
+            Unreachable("h4", nobody, "127.0.0.1 refused the connection"),
+        )
