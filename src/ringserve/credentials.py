@@ -37,8 +37,6 @@ ROLES: tuple[Role, ...] = get_args(Role)
 TRUSTED, AUTHORITY, LOADER = "trusted.pem", "authority.pem", "loader.pem"
 SECRETS = (*(f"{role}.pem" for role in ROLES), AUTHORITY)
 NAMED_ROLES = ("agent", "gateway")
-SIGNS = x509.NameAttribute(NameOID.TITLE, "signer")
-"""Marks a loader's certificate as later than release 0.1.0, whose nodes stored no signatures."""
 PUBLIC_KEY = re.compile(rb"-----BEGIN PUBLIC KEY-----.*?-----END PUBLIC KEY-----", re.DOTALL)
 
 Step = Literal["prepare", "switch", "finish"]
@@ -62,8 +60,7 @@ def _signer(path: Path, _stamp: object) -> Signer:
     data = path.read_bytes()
     keys = map(serialization.load_pem_public_key, PUBLIC_KEY.findall(data))
     believed = tuple(key.public_bytes_raw() for key in keys if isinstance(key, Ed25519PublicKey))
-    old = SIGNS not in x509.load_pem_x509_certificate(data).subject
-    return Signer(_private(data), believed, believes_unsigned=old)
+    return Signer(_private(data), believed)
 
 
 def export(
@@ -159,10 +156,8 @@ def _write_new(folder: Path, former: bytes) -> None:
     issuer = _subject(f"ringserve authority {x509.random_serial_number():x}")
     for role in ROLES:
         key = Ed25519PrivateKey.generate()
-        subject, believed = (
-            (_subject(role, SIGNS), former) if role == "loader" else (_subject(role), b"")
-        )
-        certificate = _certify(subject, key, issuer, authority)
+        believed = former if role == "loader" else b""
+        certificate = _certify(_subject(role), key, issuer, authority)
         _write(folder / f"{role}.pem", _secret(key) + certificate + believed)
     certificate = _certify(issuer, authority, issuer, authority)
     _write(folder / AUTHORITY, _secret(authority) + certificate)

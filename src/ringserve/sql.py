@@ -24,6 +24,11 @@ DEAD_SERVER_MS = 5000
 CHECKPOINT_PAGES = 256
 MAX_IDLE_WAL_BYTES = 2 << 20
 """SQLite would otherwise keep a write-ahead log at the size of its largest transaction."""
+NO_FSYNC = "fsync is off, so a power cut would lose or damage what was committed; set fsync = on"
+NOT_SYNCHRONOUS = (
+    "synchronous_standby_names is empty, so a commit waits for no replica, and a failover could "
+    "lose it; name the replica there"
+)
 
 
 class StoreError(RingserveError):
@@ -35,6 +40,8 @@ class Database:
         """`location` is a PostgreSQL URL, or the folder for the SQLite file `name`.sqlite."""
         self._url = location if isinstance(location, str) else None
         self.path = location / f"{name}.sqlite" if isinstance(location, Path) else None
+        self.fails_over = False
+        """Once connected: whether the URL names several servers."""
         self._connection: Any = None
         self._lock: int | None = None
         self._warnings: list[str] = []
@@ -75,6 +82,20 @@ class Database:
         if self.path:
             return bool(self.execute("SELECT 1 FROM sqlite_master WHERE name = ?", (name,)))
         return bool(self.execute("SELECT 1 WHERE to_regclass(?) IS NOT NULL", (name,)))
+
+    def weakness(self) -> str:
+        """Inside `transaction`: why a commit is less safe than the set-up suggests, if it is."""
+        if self.path:
+            return ""
+        [(fsync, synchronous, replicas)] = self.execute(
+            "SELECT current_setting('fsync'), current_setting('synchronous_standby_names'),"
+            " (SELECT COUNT(*) FROM pg_stat_replication)"
+        )
+        if fsync == "off":
+            return NO_FSYNC
+        if (replicas or self.fails_over) and not synchronous.strip():
+            return NOT_SYNCHRONOUS
+        return ""
 
     def close(self) -> None:
         if self._connection is not None:
@@ -120,9 +141,10 @@ class Database:
             raise RingserveError("for PostgreSQL, install ringserve's postgres extra") from error
         self._errors = (psycopg.Error, OSError)
         try:
-            psycopg.conninfo.conninfo_to_dict(self._url or "")
+            options = psycopg.conninfo.conninfo_to_dict(self._url or "")
         except psycopg.Error:  # Its text would repeat the URL, and so any password.
             raise RingserveError("the store is not a valid PostgreSQL URL") from None
+        self.fails_over = "," in f"{options.get('host')}{options.get('hostaddr')}"
         self._connection = connection = psycopg.connect(
             self._url or "",
             autocommit=True,
@@ -137,9 +159,13 @@ class Database:
         connection.execute("SET client_min_messages = warning")
         connection.execute("SET extra_float_digits = 3")  # Or times may come back rounded.
         connection.execute(f"SET idle_in_transaction_session_timeout = {STALLED_MS}")
-        connection.execute(
-            # Safeguard: PostgreSQL syncs every commit
-            "SELECT set_config('synchronous_commit', 'on', false) "
-            "WHERE current_setting('synchronous_commit') IN ('off', 'local', 'remote_write')"
-        )
+        # Binding a key relies on seeing what another transaction has just committed.
+        connection.execute("SET default_transaction_isolation = 'read committed'")
+        # A session's own setting also outlasts a later change of the server's.
+        stricter = connection.execute("SHOW synchronous_commit").fetchone() == ("remote_apply",)
+        # Safeguard: PostgreSQL syncs every commit
+        connection.execute(f"SET synchronous_commit = {'remote_apply' if stricter else 'on'}")
+        # Safeguard: PostgreSQL must sync its files
+        if connection.execute("SHOW fsync").fetchone() == ("off",):
+            raise StoreError(f"PostgreSQL: {NO_FSYNC}")
         return connection

@@ -1,10 +1,7 @@
 """A loader believes only what a loader has signed, on the core alone."""
 
-from pathlib import Path
-
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.x509 import NameAttribute, NameOID
 from msgspec.structs import replace
 
 from ringserve import credentials
@@ -12,12 +9,10 @@ from ringserve.cluster import Cluster, Settings
 from ringserve.protocol import signing
 from ringserve.protocol.control import RestOrder, RingState
 from ringserve.protocol.fence import RingId, Tombstones
-from ringserve.protocol.operator import Settled, Unload
-from ringserve.state_file import StateFile
+from ringserve.protocol.operator import Unload
 from tests.loader.world import World, placement, plan
 
 THIEF = signing.Signer(Ed25519PrivateKey.generate())
-RELEASED = Path(__file__).with_name("release-0.1.0")
 
 
 def with_load(known, states=None, **changes):
@@ -122,23 +117,3 @@ def test_after_two_rotations_a_key_signs_nothing_but_its_old_memories_do_no_harm
     world.restart()
     assert world.states() == {1: "serving"}
     assert world["h1"].known.term > old.term
-
-
-def test_what_release_0_1_0_stored_rebuilds_a_lost_journal_and_is_then_signed(cluster, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(credentials, "SIGNS", NameAttribute(NameOID.TITLE, "no mark"))
-        credentials.issue(cluster.folder)
-    (cluster.folder / "credentials" / credentials.AUTHORITY).unlink()
-    world = World(hosts="h1 h2", signer=credentials.signer(cluster))
-    for name, node in world.nodes.items():
-        node.known = StateFile(RELEASED / name, cluster.id).read()
-    placed = world.placed()
-    assert placed == {(2, "east", "h1"), (2, "east", "h2")}
-    for _ in range(2):
-        world.lose_journal()
-        assert world.states() == {2: "serving"}
-        assert world.placed() == placed
-        world.signer = rotate(cluster)
-    world["g1"].known = replace(LIES["retirement"](world["g1"].known), seal=None)
-    world.restart()
-    assert isinstance(world.load(plan("b", {"east": "h1 h2"})), Settled)

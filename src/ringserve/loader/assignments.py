@@ -65,7 +65,11 @@ class Assignments:
             if own := [ring for ring in rings if ring.id.generation == generation]:
                 resting = (ring.id.ring for ring in own if not agent and state.rests(ring))
                 assigned = _assigned(live, own, frozenset(resting))
-                loads.append(replace(assigned, completion=self._completion(live, agent)))
+                assigned = replace(assigned, completion=self._completion(live, agent))
+                if not agent:
+                    on_trial = frozenset(ring.id.ring for ring in own if live.on_trial(ring))
+                    assigned = replace(assigned, on_trial=on_trial)
+                loads.append(assigned)
         addresses = {host: at for host in hosts if (at := state.agents.get(host))}
         numbers = self._term, state.sequence, state.highest_generation
         return Assignment(*numbers, tuple(loads), tombstones, addresses, signers=self._signers)

@@ -97,8 +97,8 @@ class Loader:
         self._name, self._signer, self._held_term = name, signer, term
         self._unix_offset = unix_time - now
         self._journal = Journal(state, term, unix_time)
-        self._fleet = Fleet()
-        self._review = Review(self._journal, self._fleet, now)
+        self.fleet = Fleet()
+        self._review = Review(self._journal, self.fleet, now)
         self._nodes: dict[int, Node] = {}
         self._requests: dict[int, _Request] = {}
         self._outlooks: dict[int, rollout.Outlook] = {}
@@ -115,13 +115,13 @@ class Loader:
         """A node's new incarnation replaces the old one only once that is silent."""
         if hello.purpose != "control" or hello.role not in ("agent", "gateway"):
             return None
-        node = self._fleet.nodes[hello.role].get(hello.name)
-        doubted_at = self._fleet.doubted.get((hello.role, hello.name))
+        node = self.fleet.nodes[hello.role].get(hello.name)
+        doubted_at = self.fleet.doubted.get((hello.role, hello.name))
         if not node and doubted_at is not None and now - doubted_at < DOUBT_S / 2:
             return f"{hello.role} {hello.name} {UNSIGNED}"
         # Safeguard: one process has a node's name
         if node and node.hello.incarnation != hello.incarnation and now - node.heard_at < SILENT_S:
-            self._fleet.rivals[hello.role, hello.name] = now
+            self.fleet.rivals[hello.role, hello.name] = now
             return f"another {hello.role} named {hello.name} is running"
         return None
 
@@ -131,8 +131,8 @@ class Loader:
     def disconnected(self, now: float, link: int) -> None:
         self._requests.pop(link, None)
         if (node := self._nodes.pop(link, None)) and node.joined:
-            del self._fleet.nodes[node.role][node.hello.name]
-            self._fleet.rivals.pop((node.role, node.hello.name), None)
+            del self.fleet.nodes[node.role][node.hello.name]
+            self.fleet.rivals.pop((node.role, node.hello.name), None)
             self._news = True
 
     def node_said(self, now: float, link: int, message: FromNode) -> None:
@@ -157,7 +157,7 @@ class Loader:
         else:
             self._news |= node.hear(message)
             if node.role == "agent" and node.has(0):
-                self._fleet.caught_up.add(node.hello.name)
+                self.fleet.caught_up.add(node.hello.name)
 
     def operator_asked(self, now: float, link: int, request: OperatorToLoader) -> None:
         self._requests[link] = _Request(request, now)
@@ -190,7 +190,7 @@ class Loader:
 
     def _join(self, now: float, node: Node, join: control.Join) -> None:
         journal, key = self._journal, (node.role, node.hello.name)
-        earlier = self._fleet.nodes[node.role].get(node.hello.name)
+        earlier = self.fleet.nodes[node.role].get(node.hello.name)
         if earlier is not node and self.objection(now, node.hello):
             return self._close(now, node.link)
         # Safeguard: only signed news is merged
@@ -204,15 +204,15 @@ class Loader:
         ours = self._told_term.get(key) == journal.term
         # Safeguard: a node with unsigned news is turned away
         if join.known and has_news(journal, join.known, term_is_ours=ours):
-            self._fleet.doubted[key] = now
+            self.fleet.doubted[key] = now
             return self._close(now, node.link)
         if earlier and earlier is not node:
             self._close(now, earlier.link)
         node.joined = self._news = True
-        self._fleet.nodes[node.role][node.hello.name] = node
-        if key not in self._fleet.heard:
+        self.fleet.nodes[node.role][node.hello.name] = node
+        if key not in self.fleet.heard:
             self._listen_until = max(self._listen_until, now + QUIET_S)
-        self._fleet.heard[key] = self._fleet.heard.get(key, False) or known is not None
+        self.fleet.heard[key] = self.fleet.heard.get(key, False) or known is not None
         if journal.state.roster(node.role).get(node.hello.name) != join.address:
             journal.write(records.NodeJoined(*key, join.address))
         return None
@@ -230,11 +230,11 @@ class Loader:
         stalled = now - self._review.now > SILENT_S / 2 and not self._listening
         for link in [link for link, node in self._nodes.items() if now - node.heard_at > SILENT_S]:
             self._close(now, link)
-        self._fleet.doubted = {k: at for k, at in self._fleet.doubted.items() if now - at < DOUBT_S}
+        self.fleet.doubted = {k: at for k, at in self.fleet.doubted.items() if now - at < DOUBT_S}
         if stalled:
             self._listen(now)
         elif self._listening:
-            present = all(name in self._fleet.nodes[role] for role, name in self._expected)
+            present = all(name in self.fleet.nodes[role] for role, name in self._expected)
             over = now >= min(self._listen_until, self._listen_limit)
             self._listening = not (over or (present and self._expected))
         journal, review = self._journal, self._review
@@ -268,7 +268,7 @@ class Loader:
                 reply = Failure(str(error))
             request.begun = True
             self._tell(link, request, reply)
-        nodes = self._fleet.joined()
+        nodes = self.fleet.joined()
         fresh = review.state.sequence != self._assigned
         if due := [node for node in nodes if fresh or node.sent is None]:
             self._assign(due)
@@ -331,6 +331,8 @@ class Loader:
                 return maintenance.undrain(review, request, begun)
             case operator.Forget():
                 return maintenance.forget(review, request)
+            case operator.AcceptGap():
+                return maintenance.accept_gap(review, request)
             case operator.Slow():
                 return maintenance.slow(review, request, begun)
             case operator.CheckHosts():
@@ -358,7 +360,7 @@ class Loader:
                 return Failure(f"generation {generation} was superseded by generation {min(newer)}")
             return Progress("")
         hosts = [host for host, left in state.leftovers.items() if generation in left]
-        stopping = any(host in self._fleet.agents for host in hosts)
+        stopping = any(host in self.fleet.agents for host in hosts)
         if stopping and self._review.waited("failed", generation) < loads.UNLOAD_WAIT_S:
             return Progress("stopping its stages")
         return Failure(loads.ending(state, generation))

@@ -5,7 +5,14 @@ from dataclasses import dataclass, field
 
 from ringserve.loader.records import NodeRole
 from ringserve.loader.state import LiveRing
-from ringserve.protocol.control import AgentStatus, Assignment, GatewayStatus, StageStatus
+from ringserve.protocol.control import (
+    AgentStatus,
+    Assignment,
+    GatewayStatus,
+    StageStatus,
+    Trial,
+    Unreachable,
+)
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Hello
 from ringserve.protocol.sessions import RingReport
@@ -37,6 +44,8 @@ class Node:
     drained: frozenset[RingId] = frozenset()
     unready: dict[int, str] = field(default_factory=dict)
     requests: int = 0
+    trials: dict[RingId, Trial] = field(default_factory=dict)
+    unreachable: tuple[Unreachable, ...] = ()
     questions: dict[Hashable, int] = field(default_factory=dict)
     verdicts: dict[int, str] = field(default_factory=dict)
     refused_at: dict[int, float] = field(default_factory=dict)
@@ -62,12 +71,14 @@ class Node:
         else:
             self.drained, self.unready = frozenset(status.drained), status.unready
             self.requests = status.requests
+            self.trials = {trial.ring: trial for trial in status.trials}
+        self.unreachable = status.unreachable
         return self._news() != before
 
     def _news(self) -> object:
         states = [stage.state for stage in self.stages.values()]
         health = [report.healthy for report in self.reports.values()]
-        return self.sequence, states, health, self.drained, self.unready
+        return self.sequence, states, health, self.drained, self.unready, self.trials
 
 
 class Fleet:
@@ -82,6 +93,8 @@ class Fleet:
         """When a second process last asked for a name that is in use."""
         self.doubted: dict[tuple[NodeRole, str], float] = {}
         """When a node was lately turned away for news that no loader had signed."""
+        self.store_weakness = ""
+        """Why the store could lose a commit, as the shell last found."""
 
     def joined(self) -> list[Node]:
         return [*self.agents.values(), *self.gateways.values()]

@@ -6,7 +6,7 @@ from typing import Literal
 from ringserve.errors import RingserveError
 from ringserve.loader import records
 from ringserve.loader.assignments import runs_place
-from ringserve.loader.loads import guard, note
+from ringserve.loader.loads import MAX_NOTE_CHARACTERS, guard, note
 from ringserve.loader.review import Review, listed, placement_s
 from ringserve.plan.schema import Ring
 from ringserve.protocol import operator
@@ -115,6 +115,14 @@ def forget(review: Review, request: operator.Forget) -> Done:
     if role == "agent" and name in state.resting_hosts:
         _order(review, operator.Undrain((name,)))
     note(review, request, "forget", None, f"{role} {name}")
+    return Done()
+
+
+def accept_gap(review: Review, request: operator.AcceptGap) -> Done:
+    guard(review.state, request)
+    detail = f"usage gap {request.gap}: {request.text}"[:MAX_NOTE_CHARACTERS]
+    if not any(event.detail == detail for event in review.state.events):
+        note(review, request, "accept", None, detail)
     return Done()
 
 

@@ -20,7 +20,7 @@ class TermBegan(Struct, frozen=True, tag=True):
 
 
 class JournalLost(Struct, frozen=True, tag=True):
-    """Written by `recover`: the cluster has a past that this journal has not seen."""
+    """After `recover` or a restore: the cluster has a past that this journal has not seen."""
 
 
 class NumbersRaised(Struct, frozen=True, tag=True):

@@ -34,6 +34,7 @@ from ringserve.usage.service import LedgerService
 RESIGN_S = 1.0
 REPLAY_S = 600.0
 REREAD_S = 0.5
+INSPECT_STORE_S = 5.0
 FROM_NODE: dict[str, msgspec.msgpack.Decoder[Any]] = {
     "agent": msgspec.msgpack.Decoder(AgentToLoader),
     "gateway": msgspec.msgpack.Decoder(GatewayToLoader),
@@ -103,7 +104,11 @@ class Leadership:
             await asyncio.sleep(TICK_S)
 
     async def _commit(self, store: Store, worker: Worker) -> NoReturn:
+        inspect_at = clock.now()
         while True:
+            if clock.now() >= inspect_at:
+                inspect_at = clock.now() + INSPECT_STORE_S
+                self._note_weakness(await worker.call(store.weakness))
             commit = await self._commits.get()
             # Safeguard: the core hears of a commit after the store
             await worker.call(partial(store.commit, commit))
@@ -114,6 +119,12 @@ class Leadership:
             self._obey()
             for entry in commit.entries:
                 _log(entry.record)
+
+    def _note_weakness(self, weakness: str) -> None:
+        """The loader goes on, since a promoted replica has none of its own at first."""
+        if weakness and weakness != self.core.fleet.store_weakness:
+            log.warning("PostgreSQL: %s", weakness)
+        self.core.fleet.store_weakness = weakness
 
     def _publish_loads(self) -> None:
         """Show the ledger the loads while the state is durable. Ended ones change no more."""

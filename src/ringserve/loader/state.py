@@ -60,6 +60,11 @@ class LiveLoad(Struct):
     def planned(self) -> list[LiveRing]:
         return [self.rings[name] for name in self.ring_names if name in self.rings]
 
+    def on_trial(self, ring: LiveRing) -> bool:
+        """Whether the gateways must show that the ring can answer them."""
+        taking_over = ring.state == RingState.SERVING and not self.complete and not self.outcome
+        return ring.state == RingState.PLACING or taking_over
+
     def within(self, first: RingState, last: RingState | None = None) -> list[LiveRing]:
         return [ring for ring in self.rings.values() if first <= ring.state <= (last or first)]
 

@@ -6,6 +6,7 @@ paused part way holds no lock that its successor needs, except between that upda
 where the server ends its session (`sql.STALLED_MS`).
 """
 
+import logging
 import time
 from contextlib import closing, suppress
 from pathlib import Path
@@ -16,12 +17,14 @@ from ringserve.errors import RingserveError
 from ringserve.files import make_folder
 from ringserve.loader.core import Commit
 from ringserve.loader.election import Lead
-from ringserve.loader.records import Entry, JournalLost
+from ringserve.loader.records import Entry, JournalLost, Noted
 from ringserve.loader.state import State
+from ringserve.protocol.operator import Event
 from ringserve.sql import Database, StoreError
 
-FORMAT = 1
-SNAPSHOT_FORMAT = 2
+FORMAT = 2
+"""Format 1 has no moves between hosts. A loader reads both, and raises the format when it leads."""
+SNAPSHOT_FORMAT = 3
 """Raise this with any change to `State`. A snapshot in another format is ignored."""
 
 TABLES = (
@@ -34,6 +37,7 @@ TABLES = (
 )
 APPEND = "INSERT INTO journal VALUES (?, ?, ?)"
 ENTRY = msgspec.msgpack.Decoder(Entry)
+log = logging.getLogger(__name__)
 
 
 class DeposedError(StoreError):
@@ -47,6 +51,8 @@ def create(location: str | Path, cluster_id: str, *, lost: bool = False) -> None
     with closing(Database(location, "journal")) as database, database.transaction():
         if database.has_table("leader"):
             raise RingserveError(f"{database.path or 'the database'} already holds a journal")
+        if database.fails_over and not lost and (weakness := database.weakness()):
+            raise RingserveError(f"PostgreSQL: {weakness}")
         for table in TABLES:
             database.execute(table)
         database.execute("INSERT INTO leader VALUES (?, ?, 0, 0, '')", (FORMAT, cluster_id))
@@ -95,10 +101,29 @@ class Store:
                 "UPDATE leader SET term = term + 1, holder = ? WHERE term = ? AND beat = ?",
                 (name, seen.term, seen.beat),
             )
+            if won:
+                self._database.execute("UPDATE leader SET format = ?", (FORMAT,))
+                self._note_restore(seen.term + 1)
         # Safeguard: a claim is a compare-and-set
         if not won:
             raise DeposedError("another loader has the lead")
         return seen.term + 1
+
+    def _note_restore(self, term: int) -> None:
+        """`ringserve backup` marks its copies. One that is put back has missed some of the past."""
+        database = self._database
+        if not database.has_table("backup"):
+            return
+        [(taken_at,)] = database.execute("SELECT MAX(taken_at) FROM backup")
+        [(last,)] = database.execute("SELECT COALESCE(MAX(sequence), 0) FROM journal")
+        taken = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(taken_at))
+        now = time.time()
+        event = Event(now, "restore", detail=f"the store is the backup of {taken}")
+        for sequence, record in ((last + 1, JournalLost()), (last + 2, Noted(event))):
+            entry = msgspec.msgpack.encode(Entry(sequence, now, record))
+            database.execute(APPEND, (sequence, term, entry))
+        database.execute("DROP TABLE backup")
+        log.warning("%s, so the loader catches up from the nodes", event.detail)
 
     def replay(self) -> tuple[State, int]:
         """The state, and the number of entries that it took on top of the snapshot."""
@@ -153,6 +178,10 @@ class Store:
                 raise DeposedError("another loader has taken over")
             if commit.snapshot:
                 database.execute("DELETE FROM snapshots WHERE sequence < ?", (rows[-1][0],))
+
+    def weakness(self) -> str:
+        with self._database.transaction():
+            return self._database.weakness()
 
     def resign(self, term: int) -> None:
         """Let a standby take over at once."""

@@ -125,6 +125,13 @@ class Forget(Change, frozen=True):
     name: str
 
 
+class AcceptGap(Change, frozen=True):
+    """Record in the history that an operator has accepted a gap in the usage: `Done`."""
+
+    gap: str
+    text: str
+
+
 class Slow(Struct, frozen=True, tag=True):
     """Set a place's slowdown: `Done`."""
 
@@ -174,6 +181,8 @@ class Problem(Struct, frozen=True):
     """A stable word for alerts, such as `host_silent` or `stage_failed`."""
     text: str
     """What is wrong and why, for a person."""
+    subject: str = ""
+    """The host that causes it, if one does."""
 
 
 class LoadRow(Struct, frozen=True):
@@ -207,6 +216,24 @@ class RingRow(Struct, frozen=True):
     """How many times stages of the ring have moved to another host in this generation."""
     standby: tuple[str, ...] = ()
     """The standby hosts that are not in use."""
+    tokens_per_s: float = 0
+    capacity_used: float = 0
+    bottleneck: str = ""
+
+
+class TrafficRow(Struct, frozen=True):
+    """How one generation's recent requests ended, over all gateways."""
+
+    generation: int
+    completed: int
+    late: int
+    cancelled: int
+    refused: int
+    cut: int
+    first_token_p50_s: float | None = None
+    first_token_p95_s: float | None = None
+    token_gap_p50_s: float | None = None
+    token_gap_p95_s: float | None = None
 
 
 class StageRow(Struct, frozen=True):
@@ -247,6 +274,7 @@ class Status(Struct, frozen=True, tag=True):
     highest_generation: int
     progress: str = ""
     """What a reload under way is doing."""
+    traffic: tuple[TrafficRow, ...] = ()
 
 
 class GetHistory(Struct, frozen=True, tag=True):
@@ -282,7 +310,7 @@ class Failure(Struct, frozen=True, tag=True):
 
 OperatorToLoader = (
     Save | Amend | Wait | Share | Promote | Abort | Unload | Drain | Undrain | Forget | Slow
-    | CheckHosts | GetLoad | GetStatus | GetHistory
+    | AcceptGap | CheckHosts | GetLoad | GetStatus | GetHistory
 )  # fmt: skip
 Answer = Saved | Settled | Unloaded | Done | HostsChecked | Fetched | Status | History | Failure
 LoaderToOperator = Answer | Progress

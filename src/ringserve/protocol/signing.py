@@ -32,8 +32,6 @@ class Signer:
     key: Ed25519PrivateKey
     others: tuple[bytes, ...] = ()
     """The loader's public keys from before and after a rotation."""
-    believes_unsigned: bool = False
-    """The credential is from release 0.1.0, whose nodes stored no signatures."""
 
     @property
     def signers(self) -> tuple[bytes, ...]:

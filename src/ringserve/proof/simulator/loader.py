@@ -58,6 +58,7 @@ class Store(Process):
 
     def bind(self, bind: Bind) -> Bound:
         new = Bound(0, bind.input_hash, bind.generation, bind.request, self.world.now)
+        new = msgspec.structs.replace(new, load_id=bind.load_id)
         first = self.keys.setdefault(bind.request, new)
         self.world.reached["key bound elsewhere"] += first.generation != bind.generation
         return msgspec.structs.replace(first, question=bind.question, new=first is new)
