@@ -13,7 +13,7 @@ SOURCE = Path(ringserve.__file__).parent
 SHELLS = {
     "agent": "children frames leg peers routes row_links shell stages state_file wires",
     "api": "",
-    "gateway": "chores key_keeper key_log metrics shell site tenants",
+    "gateway": "chores parse_pool key_keeper key_log metrics shell site tenants",
     "head": "",
     "loader": "keys shell store",
     "protocol": "handshake link trust",

@@ -73,6 +73,16 @@ class Agent(Process):
         for key in list(self.stages):
             self.end_stage(key)
 
+    def leak(self) -> str:
+        """What an agent with no request left still holds, if anything."""
+        if any(buffers.held for buffers in self.buffers.values()):
+            return f"{self.name} still holds buffers"
+        for member in self.core.members.values():
+            work = member.head.epoch.work if member.head and member.head.epoch else None
+            if work and (work.sessions or work.seated or work.cache.used or work.decoding):
+                return f"the head of {member.id} still holds sessions or their cache"
+        return ""
+
     def _tick(self) -> None:
         self._loader.give_up_if_silent(control.SILENT_S)
         self._feed(self.core.tick, self.clock)
