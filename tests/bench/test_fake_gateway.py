@@ -45,6 +45,8 @@ class Handler(BaseHTTPRequestHandler):
         events = [{"choices": [{"delta": {"content": text}}]} for text in texts]
         if flaw not in ("cut", "wrong token, then cut"):
             events += [{"choices": [{"delta": {}, "finish_reason": "length"}]}, {"usage": usage}]
+        if flaw == "no usage":
+            events.pop()
         if flaw == "mixed generations":
             events[0]["system_fingerprint"] = "generation-2"
         chunks = (json.dumps({"system_fingerprint": "generation-1"} | event) for event in events)
@@ -53,6 +55,8 @@ class Handler(BaseHTTPRequestHandler):
     def send(self, status, text):
         self.send_response(status)
         self.send_header("Ringserve-Generation", "1")
+        if text.startswith("data:"):
+            self.send_header("Content-Type", "text/event-stream")
         self.send_header("Content-Length", str(len(text)))
         self.end_headers()
         self.wfile.write(text.encode())
@@ -84,12 +88,13 @@ def finish(process):
 @pytest.mark.parametrize(
     ("flaw", "message"),
     [
-        ("wrong token", "is b' wrong!'"),
-        ("wrong token, then cut", "is b' wrong!'"),
-        ("skipped token", "is b''"),
-        ("repeated token", "past max_tokens"),
-        ("mixed generations", "generation-2"),
-        ("wrong usage", "its usage"),
+        ("wrong token", "where the reference has"),
+        ("wrong token, then cut", "where the reference has"),
+        ("skipped token", "came ''"),
+        ("repeated token", "the reference has ''"),
+        ("mixed generations", "generations [1, 2]"),
+        ("wrong usage", "its prompt and completion tokens"),
+        ("no usage", "no usage"),
     ],
 )
 def test_one_wrong_answer_fails_the_run(gateway, flaw, message):

@@ -6,6 +6,9 @@ import sys
 
 import psutil
 
+from ringserve.backends.stand_in import write_model
+from ringserve.proof.plans import ring, write_plan
+
 SMALL = ["--stages", 4, "--layers", 4, "--load-s", 0, "--gateways", 1, "--warm", 1]
 BRIEF = [*SMALL, "--mix", "brief", "--rate", 100, "--window", 5]
 
@@ -56,3 +59,20 @@ def test_a_fleet_is_whole_rings_and_the_rest(tmp_path):
     assert (figures["rings"], figures["stages"], figures["hosts"]) == (3, 10, 3)
     assert figures["idle"]["memory_mib"]["stage"] > 0
     assert figures["unload_s"] > 0
+
+
+def test_a_small_tenant_is_scored_apart_from_the_flood(tmp_path):
+    flood = ["--sessions", 20, "--answer-tokens", 50, "--small-tenant", 2]
+    figures = bench(tmp_path, "tenant", *SMALL, *flood, "--window", 4)
+    assert figures["small_tenant"]["requests"] == 8 < figures["requests"]
+
+
+def test_a_trace_runs_on_the_rings_of_a_plan_file(tmp_path):
+    write_model(tmp_path / "model", layers=3, seed=1)
+    plan = write_plan(tmp_path / "plan.toml", "m", tmp_path / "model", [ring("x", "a b b", 3)], {})
+    entry = {"input_length": 600, "output_length": 5, "hash_ids": [0, 1]}
+    lines = (json.dumps(entry | {"timestamp": 500 * number}) for number in range(20))
+    (trace := tmp_path / "trace.jsonl").write_text("\n".join(lines))
+    figures = bench(tmp_path, "chat", "--plan", plan, "--trace", trace, "--warm", 1, "--window", 3)
+    assert (figures["stages"], figures["hosts"], figures["requests"]) == (3, 2, 6)
+    assert figures["cached_share"] > 0.5

@@ -4,12 +4,20 @@ import re
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 from ringserve.bench.target import Setup
+from ringserve.bench.verify import spooled
 from ringserve.errors import RingserveError
+from ringserve.proof import history
+from ringserve.proof.check import Slack, Verdict
+from ringserve.proof.check import usage as check_usage
+from ringserve.proof.check.facts import Facts
 from ringserve.proof.local import LocalCluster, Node
 from ringserve.proof.machines import Network, tool
+from ringserve.proof.oracle import Oracle
+from ringserve.proof.watch import usage
 
 KINDS = ("reset", "kill-stage", "kill-agent", "kill-host")
 RESTART_S = 1
@@ -61,6 +69,20 @@ def strike(cluster: LocalCluster, fault: Fault) -> dict[str, Any]:
     return {}
 
 
+def judge_usage(cluster: LocalCluster, spools: Sequence[Path]) -> dict[str, Any]:
+    """Have the history checker count the rows again from what the clients got."""
+    report = usage(cluster)
+    events = cluster.events()
+    for spool in spools:
+        with spool.open("rb") as lines:
+            events += spooled(lines)
+    facts = Facts(events, Oracle(), Slack())
+    verdict = Verdict(facts.began_at)
+    check_usage.check(facts, verdict)
+    wrong = [f"{each.rule}: {each.explanation}" for each in verdict.violations]
+    return {"usage_complete": report.complete, "usage_wrong": wrong}
+
+
 def _reset(cluster: LocalCluster, fault: Fault) -> dict[str, Any]:
     """Abort connections at the first victim's end, which sends the other a TCP reset."""
     network = cluster.machines
@@ -70,6 +92,8 @@ def _reset(cluster: LocalCluster, fault: Fault) -> dict[str, Any]:
     chosen = shared[fault.connection - 1 : fault.connection] if fault.connection else shared
     if not chosen:
         raise RingserveError(f"{' and '.join(fault.victims)} have {len(shared)} connections")
+    at = history.now()
+    cluster.history.append(history.Fault(at, at, "reset", "agent", fault.victims[0]))
     wanted = " or ".join(f"( src {local} and dst {peer} )" for local, peer in chosen)
     with network.on(fault.victims[0]):
         tool("ss", "--kill", "--tcp", "--numeric", *wanted.split())

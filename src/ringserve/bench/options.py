@@ -18,6 +18,7 @@ from ringserve.bench.record import Traffic
 from ringserve.bench.run import Settings
 from ringserve.bench.shape import Shape, even_split, fleet_splits, place
 from ringserve.bench.target import Setup
+from ringserve.bench.trace import TraceTraffic
 from ringserve.bench.traffic import MIXES
 from ringserve.cli.options import names
 from ringserve.errors import RingserveError
@@ -86,6 +87,8 @@ def add_traffic(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("traffic (each workload has its own defaults)").add_argument
     add("--rate", type=_positive, help="output tokens a second, offered by all shards together")
     add("--mix", choices=MIXES, default="chat", help="the lengths and arrivals of conversations")
+    add("--trace", type=Path, metavar="FILE", help="replay this, at --rate or at its own speed")
+    add("--small-tenant", type=_amount, metavar="N", help="add one with N small requests a second")
     add("--sessions", type=_count, help="how many closed loops")
     add("--prompt-tokens", type=_count, help="a closed loop's mean prompt")
     add("--answer-tokens", type=_count, help="a closed loop's mean answer")
@@ -178,6 +181,8 @@ def settings_from(args: argparse.Namespace) -> Settings:
     if args.deep:
         defaults |= {"stages": args.total_stages, "stages_per_host": workloads.DEEP_STAGES_PER_HOST}
     defaults["layers"] = max(defaults["layers"], args.stages or defaults["stages"])
+    if args.trace:
+        defaults["rate"] = TraceTraffic(0, args.trace).tokens_per_s
     if args.sessions:
         defaults["rate"] = 0
     if args.plan:
@@ -187,6 +192,9 @@ def settings_from(args: argparse.Namespace) -> Settings:
             setattr(args, name, value)
     if not (args.rate or (args.prompt_tokens and args.answer_tokens)):
         raise RingserveError("--sessions needs --prompt-tokens and --answer-tokens here")
+    if args.url and args.small_tenant and len(args.api_key) < 2:
+        raise RingserveError("a small tenant needs an --api-key of its own, after the others")
+    setup = None if args.url else _setup(args)
     traffic = Traffic(
         seed=secrets.randbelow(10**9) if args.seed is None else args.seed,
         warm_s=args.warm,
@@ -197,10 +205,11 @@ def settings_from(args: argparse.Namespace) -> Settings:
         sessions=0 if args.rate else args.sessions,
         prompt_tokens=args.prompt_tokens,
         answer_tokens=args.answer_tokens,
-        running_usage=args.workload == "overload",
+        running_usage=args.workload in ("overload", "tenant") or bool(setup and setup.shape.model),
+        trace=str(args.trace.resolve()) if args.trace else "",
+        small_per_s=args.small_tenant,
     )
     wanted = traffic.rate / TOKENS_PER_PROCESS + traffic.sessions / SESSIONS_PER_PROCESS
-    setup = None if args.url else _setup(args)
     return Settings(
         workload=args.workload,
         traffic=traffic,
@@ -228,6 +237,7 @@ def _check(args: argparse.Namespace) -> None:
     linked = args.link or args.workload == "fault"
     for wrong, message in (
         (args.rate and args.sessions, "give --rate or --sessions, not both"),
+        (args.trace and args.sessions, "give --trace or --sessions, not both"),
         (args.deep and args.workload != "fleet", "--deep belongs to the fleet workload"),
         (args.plan and placed, "--plan places the stages; drop the other options that do"),
         (
@@ -258,16 +268,17 @@ def _check(args: argparse.Namespace) -> None:
 
 def _setup(args: argparse.Namespace) -> Setup:
     links = args.link and Links(args.link, args.link_delay_ms / 1000, args.link_change)
-    return Setup(_shape(args), links, args.gateways, args.tenants, args.encrypt_rows)
+    tenants = args.tenants + bool(args.small_tenant)
+    return Setup(_shape(args), links, args.gateways, tenants, args.encrypt_rows)
 
 
 def _shape(args: argparse.Namespace) -> Shape:
-    documents: list[dict[str, Any]] = [{"stand_in": dict.fromkeys(_DELAYS, 0)}]
+    documents: list[dict[str, Any]] = []
+    model = None
     if args.plan:
         plan, pin = read_plan(args.plan)
-        if pin.backend != MODEL_TYPE:
-            raise RingserveError(f"{args.plan} must name a stand-in model, whose tokens are known")
         rings = plan.rings
+        model = None if pin.backend == MODEL_TYPE else Path(plan.model)
         documents.append(parse_toml(read_file(args.plan)))
     elif args.workload == "fleet":
         rings = place(
@@ -278,10 +289,14 @@ def _shape(args: argparse.Namespace) -> Shape:
         rings = place(splits, args.stages_per_host)
     delays = {name: vars(args)[name] for name in _DELAYS if vars(args)[name] is not None}
     tables: dict[str, dict[str, Any]] = {}
-    for document in (*documents, {"stand_in": delays}, parse_toml("\n".join(args.set))):
+    for document in (
+        *documents,
+        {"stand_in": delays} if delays else {},
+        parse_toml("\n".join(args.set)),
+    ):
         for name, table in document.items():
             if isinstance(table, dict):
                 tables.setdefault(name, {}).update(table)
             elif name not in ("name", "model", "rings", "version"):
                 raise RingserveError(f"--set needs a table too, as in limits.{name}")
-    return Shape(rings, tables)
+    return Shape(rings, tables, model)

@@ -19,10 +19,18 @@ import numpy.typing as npt
 import uvloop
 
 from ringserve.bench import traffic as generate
-from ringserve.bench.client import Client, Reply
-from ringserve.bench.record import GAP_BUCKETS_PER_E, UNFINISHED, Load, Request, Traffic
-from ringserve.bench.verify import Exchange
+from ringserve.bench.record import (
+    GAP_BUCKETS_PER_E,
+    SMALL_TENANT,
+    UNFINISHED,
+    Load,
+    Request,
+    Traffic,
+)
+from ringserve.bench.trace import TraceTraffic
 from ringserve.node import raise_file_limit
+from ringserve.proof import client
+from ringserve.proof.history import Exchange, now
 
 TICK_S = 0.05
 REPORT_TICKS = 5
@@ -38,6 +46,7 @@ class Part:
     urls: tuple[str, ...]
     model: str
     keys: tuple[str, ...]
+    """The last is the small tenant's, if there is one."""
     first: int
     step: int
     spool: Path
@@ -79,32 +88,32 @@ class _Player:
         self._load, self._progress = Load(), Progress()
         self._seconds: Counter[int] = Counter()
         self._gaps: Counter[int] = Counter()
+        self._client = client.Client(reuse_connections=True)
         self._scored_open = 0
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: set[asyncio.Task[object]] = set()
 
     async def play(self, pipe: Connection) -> Load:
         part = self._part
-        self._clients = [Client(url) for url in part.urls]
         async with asyncio.TaskGroup() as self._group:
             if self._traffic.rate:
                 self._start(self._open_conversations())
+            if self._traffic.small_per_s and part.first == 0:
+                self._start(self._ask_as_small_tenant())
             for number in range(part.first, self._traffic.sessions, part.step):
                 self._start(self._loop(number))
             await self._watch(pipe)
             for task in self._tasks:
                 task.cancel()
-        for client in self._clients:
-            client.close()
         self._load.tokens_by_second, self._load.gaps = dict(self._seconds), dict(self._gaps)
         return self._load
 
-    def _start(self, work: Coroutine[Any, Any, None]) -> None:
+    def _start(self, work: Coroutine[Any, Any, object]) -> None:
         task = self._group.create_task(work)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
     def _now(self) -> float:
-        return time.monotonic() - self._origin
+        return now() - self._origin
 
     def _scored(self, at: float) -> bool:
         return self._traffic.warm_s <= at < self._traffic.end_s
@@ -125,7 +134,12 @@ class _Player:
         self._load.lags = dict(Counter(_buckets(lags)))
 
     async def _open_conversations(self) -> None:
-        chat = generate.ChatTraffic(self._traffic.seed, generate.MIXES[self._traffic.mix])
+        traffic = self._traffic
+        chat: TraceTraffic | generate.ChatTraffic
+        if traffic.trace:
+            chat = TraceTraffic(traffic.seed, Path(traffic.trace))
+        else:
+            chat = generate.ChatTraffic(traffic.seed, generate.MIXES[traffic.mix])
         arrivals = enumerate(chat.arrivals(self._traffic.rate))
         for number, due in itertools.islice(arrivals, self._part.first, None, self._part.step):
             conversation = chat.conversation(number)
@@ -134,13 +148,18 @@ class _Player:
 
     async def _converse(self, conversation: generate.Conversation, due: float) -> None:
         """A refused turn does not end its conversation: refusing must not lighten the load."""
-        history = [{"role": "system", "content": conversation.system}]
+        history = (
+            [{"role": "system", "content": conversation.system}] if conversation.system else []
+        )
+        tenant = self._tenant(conversation.topic)
+        previous_tokens = 0
         for turn in conversation.turns:
             due += turn.pause_s
             await asyncio.sleep(due - self._now())
+            exchange = await self._ask(history, turn, due, tenant, previous_tokens)
             history.append({"role": "user", "content": turn.user})
-            reply = await self._ask(history, turn, due, conversation.topic)
-            history.append({"role": "assistant", "content": reply.text})
+            history.append({"role": "assistant", "content": exchange.text})
+            previous_tokens = exchange.tokens[0] if exchange.tokens else 0
             due = self._now()
 
     async def _loop(self, number: int) -> None:
@@ -149,51 +168,70 @@ class _Player:
         for turn in generate.unique_turns(
             traffic.seed, number, traffic.prompt_tokens, traffic.answer_tokens
         ):
-            messages = [{"role": "user", "content": turn.user}]
-            if (await self._ask(messages, turn, self._now(), number)).error:
+            if _error(await self._ask([], turn, self._now(), self._tenant(number))):
                 await asyncio.sleep(RETRY_S)
 
+    async def _ask_as_small_tenant(self) -> None:
+        for number in itertools.count():
+            due = number / self._traffic.small_per_s
+            await asyncio.sleep(due - self._now())
+            turn = generate.small_turn(self._traffic.seed, number)
+            self._start(self._ask([], turn, due, SMALL_TENANT))
+
+    def _tenant(self, topic: int) -> int:
+        return topic % max(1, len(self._part.keys) - bool(self._traffic.small_per_s))
+
     async def _ask(
-        self, messages: list[generate.Message], turn: generate.Turn, due: float, topic: int
-    ) -> Reply:
-        keys, reply = self._part.keys, Reply()
-        tenant = topic % len(keys) if keys else 0
-        body = generate.request_body(self._part.model, messages, turn.answer_tokens)
+        self,
+        history: list[generate.Message],
+        turn: generate.Turn,
+        due: float,
+        tenant: int,
+        previous_tokens: int = 0,
+    ) -> Exchange:
+        part = self._part
+        messages = [*history, {"role": "user", "content": turn.user}]
+        body = generate.request_body(part.model, messages, turn.answer_tokens)
         if self._traffic.running_usage:
             body["stream_options"]["continuous_usage_stats"] = True
-        headers = {"Authorization": f"Bearer {keys[tenant]}"} if keys else {}
+        api_key = part.keys[tenant] if part.keys else ""
+        call = client.Call(client.Request(self._rng.choice(part.urls), body, api_key=api_key))
         self._progress.open += 1
         self._scored_open += self._scored(due)
         try:
-            await self._rng.choice(self._clients).stream(body, reply, headers)
-        except asyncio.CancelledError:
-            reply.error = reply.error or UNFINISHED
-            raise
+            return await self._client.run(call)
         finally:
+            exchange = call.ended.result()
+            request = Request(
+                due=due,
+                end=self._now(),
+                pause_s=turn.pause_s,
+                tenant=tenant,
+                prompt_tokens=generate.count_tokens(messages),
+                asked_tokens=turn.answer_tokens,
+                status=exchange.status,
+                error=_error(exchange),
+                generation=exchange.generation,
+                previous_tokens=previous_tokens,
+            )
             self._progress.open -= 1
             self._progress.ended += 1
-            self._progress.failed += reply.error is not None
+            self._progress.failed += request.error is not None
             self._scored_open -= self._scored(due)
-            prompt_tokens = generate.count_tokens(messages)
-            self._book(
-                Request(due, self._now(), turn.pause_s, tenant, prompt_tokens, turn.answer_tokens),
-                reply,
-            )
-            if reply.status == 200:
-                self._spool.write(msgspec.json.encode(Exchange.of(body, reply)) + b"\n")
-        return reply
+            self._book(request, exchange)
+            self._spool.write(msgspec.json.encode(exchange) + b"\n")
 
-    def _book(self, request: Request, reply: Reply) -> None:
-        request.status, request.error = reply.status, reply.error
-        request.generation, request.cached_tokens = reply.generation, reply.cached_tokens
+    def _book(self, request: Request, exchange: Exchange) -> None:
         self._load.requests.append(request)
-        if not reply.pieces:
+        if exchange.tokens:
+            request.prompt_tokens, request.cached_tokens, _ = exchange.tokens
+        times = _token_times(exchange) - self._origin
+        if not len(times):
             return
-        # A gateway may put several tokens in a chunk. Each of the stand-in's holds one space.
-        counts = [max(1, piece.count(" ")) for piece in reply.pieces]
-        times = np.repeat(reply.times, counts) - self._origin
         gaps = np.diff(times)
-        request.tokens, request.first, request.last = len(times), float(times[0]), float(times[-1])
+        request.tokens = len(times)
+        request.first = float(times[0])
+        request.last = float(times[-1])
         if len(gaps):
             longest = gaps.argmax()
             request.longest_gap_s = float(gaps[longest])
@@ -205,3 +243,25 @@ class _Player:
         self._load.rows += int(inside[1:].sum())
         if inside[0] and request.cached_tokens is not None:
             self._load.rows += request.prompt_tokens - request.cached_tokens
+
+
+def _error(exchange: Exchange) -> str | None:
+    """The gateway's error code, or else how the exchange fell short."""
+    if exchange.outcome in ("refused", "error"):
+        return exchange.error or "error"
+    if exchange.outcome == "complete":
+        return None if exchange.finish_reason else "cut"
+    if exchange.outcome == "hung_up":
+        return UNFINISHED
+    return exchange.outcome if exchange.status or exchange.outcome == "hung" else "unreachable"
+
+
+def _token_times(exchange: Exchange) -> npt.NDArray[np.float64]:
+    """A chunk may hold several tokens. Running usage tells how many, as do a stand-in's spaces."""
+    chunks = [chunk for chunk in exchange.chunks if chunk.text]
+    totals = [chunk.tokens[2] for chunk in chunks if chunk.tokens]
+    if len(totals) == len(chunks):
+        counts = np.diff([0, *totals])
+    else:
+        counts = np.array([max(1, chunk.text.count(" ")) for chunk in chunks])
+    return np.repeat([chunk.at for chunk in chunks], counts)

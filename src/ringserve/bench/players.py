@@ -1,7 +1,6 @@
 """Runs a machine's client processes together, and shows their progress."""
 
 import multiprocessing
-import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from multiprocessing.connection import Connection, wait
@@ -10,6 +9,7 @@ from ringserve.bench.player import Part, Progress, play
 from ringserve.bench.progress import EVERY_S, say
 from ringserve.bench.record import Load, Traffic
 from ringserve.errors import RingserveError
+from ringserve.proof import history
 
 
 @contextmanager
@@ -47,7 +47,7 @@ def conduct(
     while True:
         ready = wait(pipes)
         latest.update({pipe: pipe.recv() for pipe in pipes if pipe in ready})
-        now, states = time.monotonic() - origin, latest.values()
+        now, states = history.now() - origin, latest.values()
         settled = all(state.settled for state in states) or now > traffic.end_s + traffic.tail_s
         if may_stop() and settled:
             break

@@ -12,6 +12,7 @@ from ringserve.errors import RingserveError
 
 GAP_BUCKETS_PER_E = 200
 """Gaps are counted in buckets that are each 0.5% wider than the last."""
+SMALL_TENANT = -1
 UNFINISHED = "unfinished"
 """The error of a request that the benchmark itself hung up on, at the end of a run."""
 
@@ -30,7 +31,11 @@ class Traffic(Struct, frozen=True):
     prompt_tokens: int = 0
     answer_tokens: int = 0
     running_usage: bool = False
-    """Ask for usage in every chunk, so that the rows of unfinished requests are known."""
+    """Ask for usage in every chunk, so that the tokens of each are known."""
+    trace: str = ""
+    """A file to replay in place of the mix."""
+    small_per_s: float = 0
+    """Requests a second of one more tenant, whose prompts and answers are small."""
 
     @property
     def end_s(self) -> float:
@@ -56,6 +61,8 @@ class Request(Struct, array_like=True, gc=False):
     last: float = 0
     longest_gap_s: float = 0
     longest_gap_from: float = 0
+    previous_tokens: int = 0
+    """The prompt of its conversation's last answered turn, which a ring should have cached."""
 
 
 class Load(Struct):

@@ -22,6 +22,7 @@ _HEADLINES = {
     "failover": (*_CHAT, *_FAULT, "fault.first_resumed_after_s"),
     "fault": (*_CHAT, *_FAULT),
     "overload": ("rows_per_s", "possible_share", "refusal_ms.p99", "memory_mib.total"),
+    "tenant": ("small_tenant.good_share", "small_tenant.misses.refused", "rows_per_s"),
     "fleet": (
         *("stages", "start_s", "idle.memory_mib.total", "idle.cores.total", "status_s", "unload_s"),
         *_CHAT,
@@ -39,7 +40,7 @@ def headline(figures: Figures) -> str:
     for path in (*_HEADLINES[figures["workload"]], *_ALWAYS):
         value: Any = figures
         for name in path.split("."):
-            value = value and value.get(name)
+            value = value.get(name) if value else None
         if value is not None:
             shown = round(value, 4 if value < 1 else 1 if value > 10 else 2)
             pairs.append(f"{path.removeprefix('traffic.')}={shown}")
@@ -62,7 +63,9 @@ def _traffic(figures: Figures) -> Iterator[tuple[str, str]]:
     rows = f"{figures['rows_per_s']:,.0f}"
     if "possible_share" in figures:
         rows += f" ({figures['possible_share']:.0%} of the possible)"
-    yield "rows/s", f"{rows}; prompt tokens cached: {_percent(figures['cached_share'])}"
+    yield "rows/s", rows
+    cached, lost = _percent(figures["cached_share"]), _percent(figures["lost_cache_share"])
+    yield "cache", f"prompt tokens cached: {cached}; later turns that lost theirs: {lost}"
     yield (
         "sessions",
         f"{figures['sessions']:,.0f} open on average, {figures['peak_sessions']:,} at the peak;"
@@ -81,6 +84,9 @@ def _traffic(figures: Figures) -> Iterator[tuple[str, str]]:
             yield f"  from {size:,}", f"{good}; misses: {_listed(group['misses'])}"
         if len(tenants := figures["by_tenant"]) > 1:
             yield "worst tenant", f"{min(t['good_share'] for t in tenants.values()):.1%} good"
+    if (small := figures["small_tenant"])["requests"]:
+        good = f"{small['good_share']:.1%} of {small['requests']:,} good"
+        yield "small tenant", f"{good}; misses: {_listed(small['misses'])}"
     yield "failed", _listed(figures["failed_by_code"])
 
 
@@ -105,6 +111,12 @@ def _events(figures: Figures) -> Iterator[tuple[str, str]]:
         length = f"{fault['trouble_s']} s" if fault["recovered"] else "until the window's end"
         shares = " ".join(f"{share:.0%}" for share in fault["good_shares"])
         yield "  trouble", f"{length}; good in each 5 s: {shares}"
+        if "usage_wrong" in fault:
+            complete = "complete" if fault["usage_complete"] else "INCOMPLETE"
+            yield (
+                "  usage",
+                f"{complete}; {'; '.join(fault['usage_wrong']) or 'agrees with clients'}",
+            )
     if "start_s" in figures:
         size = _listed({name: figures[name] for name in ("rings", "stages", "hosts")})
         yield "cluster", f"{size}; serving after {figures['start_s']:.1f} s"

@@ -19,6 +19,7 @@ from ringserve.bench.shape import Shape
 from ringserve.bench.target import Setup, Target
 from ringserve.bench.verify import verify
 from ringserve.errors import RingserveError
+from ringserve.proof.history import now
 
 IDLE_SETTLE_S = 2
 COMMAND_LIMIT_S = 3600
@@ -60,6 +61,8 @@ class Run:
         if settings.workload == "fleet":
             self._measure_idle()
         self._loads = self._play()
+        if settings.fault:
+            self._cluster["fault"] |= faults.judge_usage(self._target.cluster, self._spools)
         if settings.workload == "fleet":
             generation = str(self._target.serving())
             self._cluster["unload_s"], _ = self._timed("unload", generation)
@@ -88,10 +91,10 @@ class Run:
             "rings": len(shape.rings),
             "stages": sum(len(ring.stages) for ring in shape.rings),
             "hosts": len(self._hosts),
-            "load_s": shape.tables["stand_in"]["load_s"],
+            "load_s": shape.delays.get("load_s"),
             "start_s": self._target.start_s,
         }
-        if shape.tables["stand_in"]["row_us"]:
+        if shape.delays.get("row_us"):
             self._cluster["possible_rows_per_s"] = shape.possible_rows_per_s(slowdown)
         if slowdown != 1:
             place = ["--ring", shape.rings[0].name, "--stage", str(shape.middle)]
@@ -121,10 +124,9 @@ class Run:
             for first, spool in zip(range(settings.shard, step, shards), self._spools, strict=True)
         ]
         with players.started(parts) as pipes:
-            self._start_at = settings.start_at or time.time() + 0.2
-            if self._start_at < time.time():
+            self._start_at = settings.start_at or now() + 0.2
+            if self._start_at < now():
                 raise RingserveError("--start-at had passed by the time the clients were ready")
-            self._origin = time.monotonic() + self._start_at - time.time()
             planned = self._events()
             noisy = target.cluster.role("agent") if settings.noisy else []
             threads = ThreadPoolExecutor(len(planned) + len(noisy))
@@ -135,7 +137,7 @@ class Run:
                 return players.conduct(
                     pipes,
                     traffic,
-                    self._origin,
+                    self._start_at,
                     # Taking each result raises a failed reload at once, and not minutes later.
                     may_stop=lambda: len([e.result() for e in events if e.done()]) == len(events),
                 )
@@ -156,9 +158,9 @@ class Run:
 
     def _wait_for(self, into_window_s: float) -> float:
         at = self._settings.traffic.warm_s + into_window_s
-        if self._abandoned.wait(self._origin + at - time.monotonic()):
+        if self._abandoned.wait(self._start_at + at - now()):
             raise RingserveError("the run was abandoned")
-        return time.monotonic() - self._origin
+        return now() - self._start_at
 
     def _meter_window(self) -> None:
         meter = Meter(self._nodes)

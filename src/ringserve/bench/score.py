@@ -14,9 +14,18 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from ringserve.bench.record import GAP_BUCKETS_PER_E, UNFINISHED, Record, Request, add_counts
+from ringserve.bench.record import (
+    GAP_BUCKETS_PER_E,
+    SMALL_TENANT,
+    UNFINISHED,
+    Record,
+    Request,
+    add_counts,
+)
+from ringserve.rows import BLOCK_ROWS
 
-FIRST_TOKEN_S, FIRST_TOKEN_ROW_S = 2, 0.25e-3
+FIRST_TOKEN_S = 2
+FIRST_TOKEN_ROW_S = 0.25e-3
 MEAN_GAP_S = 0.2
 LONGEST_GAP_S = 2
 WORST_SPAN_S = 10
@@ -83,6 +92,8 @@ def score(record: Record) -> Figures:
             sum(request.cached_tokens or 0 for request in answered),
             sum(request.prompt_tokens for request in answered),
         ),
+        "lost_cache_share": _lost_cache_share(answered),
+        "small_tenant": _judge([request for request in scored if request.tenant == SMALL_TENANT]),
         "sessions": mean_open((request.due, request.end) for request in requests),
         "peak_sessions": _peak(requests),
         "conversations": mean_open((r.due - r.pause_s, r.end) for r in requests),
@@ -157,6 +168,16 @@ def _of_fault(requests: Sequence[Request], at: float) -> Figures:
 
 def _share(part: float, whole: float) -> float | None:
     return part / whole if whole else None
+
+
+def _lost_cache_share(answered: Sequence[Request]) -> float | None:
+    """Of later turns, those that had to compute some whole block of the last prompt again."""
+    lost = [
+        request.cached_tokens <= request.previous_tokens - BLOCK_ROWS
+        for request in answered
+        if request.previous_tokens and request.cached_tokens is not None
+    ]
+    return _share(sum(lost), len(lost))
 
 
 def _size_class(request: Request) -> int:

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 from ringserve.errors import RingserveError
@@ -36,7 +37,13 @@ def place(splits: Sequence[Sequence[int]], stages_per_host: int) -> tuple[Ring, 
 class Shape:
     rings: tuple[Ring, ...]
     tables: Mapping[str, Mapping[str, Any]]
-    """The plan's other tables, such as `limits`. `stand_in` states all its delays."""
+    """The plan's other tables, such as `limits`."""
+    model: Path | None = None
+    """A real model. Without one, stand-ins are written for the run."""
+
+    @property
+    def delays(self) -> Mapping[str, float]:
+        return self.tables.get("stand_in", {})
 
     @property
     def layers(self) -> int:
@@ -51,4 +58,4 @@ class Shape:
         """The ceiling that the dearest stage of each ring sets, with the middle one slowed."""
         dearest: list[float] = [max(len(s.layers) for s in each.stages) for each in self.rings]
         dearest[0] = max(dearest[0], len(self.rings[0].stages[self.middle].layers) * slowdown)
-        return sum(1e6 / (layers * float(self.tables["stand_in"]["row_us"])) for layers in dearest)
+        return sum(1e6 / (layers * self.delays["row_us"]) for layers in dearest)

@@ -61,7 +61,7 @@ def served_model(url: str, keys: Sequence[str]) -> str:
 def throwaway(cluster: LocalCluster, setup: Setup, seed: int) -> Iterator[Target]:
     """Start the cluster, and have other weights and a plan ready for a reload."""
     shape = setup.shape
-    models = [cluster.model(seed + number, shape.layers) for number in range(2)]
+    models = [shape.model or cluster.model(seed + number, shape.layers) for number in range(2)]
     first, second = (
         cluster.plan(*shape.rings, model=model, name=MODEL_NAME, **shape.tables) for model in models
     )

@@ -12,7 +12,9 @@ SYSTEM_PROMPTS = 200
 MEAN_TURNS = 1.7
 CONTEXT_TOKENS = 32_768
 LONG_PROMPT_TOKENS = 32_000
-BURST_S, BURST_EVERY_S = 10, 60
+SMALL_TOKENS = 30
+BURST_S = 10
+BURST_EVERY_S = 60
 
 Message = dict[str, str]
 
@@ -42,6 +44,7 @@ class Mix:
     user: LogNormal = LogNormal(200, 1.1, 4000)
     answer: LogNormal = LogNormal(130, 0.8, 800)
     pause_s: LogNormal = LogNormal(5, 0.8, 60)
+    systems: int = SYSTEM_PROMPTS
     long_share: float = 0
     """The share of conversations that are one prompt of `LONG_PROMPT_TOKENS`."""
     burst: float = 1
@@ -52,6 +55,8 @@ MIXES = {
     "chat": Mix(),
     "short": Mix(system=LogNormal(20, 0.6, 2000), user=LogNormal(35, 1.1, 4000)),
     "long": Mix(long_share=0.005),
+    "long-answers": Mix(answer=LogNormal(1000, 0.8, 4000)),
+    "shared-prompt": Mix(system=LogNormal(1500, 0, 1500), systems=1),
     "bursts": Mix(burst=1.8),
     "brief": Mix(answer=LogNormal(8, 0.8, 40), pause_s=LogNormal(0.3, 0.8, 2)),
 }
@@ -101,8 +106,8 @@ class ChatTraffic:
     def __init__(self, seed: int, mix: Mix = MIXES["chat"]) -> None:
         self._seed, self._mix = seed, mix
         rng = Random(f"{seed}/system")
-        self._systems = [words(rng, mix.system.tokens(rng)) for _ in range(SYSTEM_PROMPTS)]
-        self._weights = list(itertools.accumulate(1 / k for k in range(1, SYSTEM_PROMPTS + 1)))
+        self._systems = [words(rng, mix.system.tokens(rng)) for _ in range(mix.systems)]
+        self._weights = list(itertools.accumulate(1 / k for k in range(1, mix.systems + 1)))
 
     def arrivals(self, tokens_per_s: float) -> Iterator[float]:
         """When each conversation starts, for an offered load in output tokens a second."""
@@ -117,7 +122,7 @@ class ChatTraffic:
 
     def conversation(self, number: int) -> Conversation:
         mix, rng = self._mix, Random(f"{self._seed}/{number}")
-        topic = rng.choices(range(SYSTEM_PROMPTS), cum_weights=self._weights)[0]
+        topic = rng.choices(range(mix.systems), cum_weights=self._weights)[0]
         system = self._systems[topic]
         used = count_tokens([{"content": system}])
         if rng.random() < mix.long_share:
@@ -142,4 +147,9 @@ def unique_turns(seed: int, number: int, prompt_tokens: int, answer_tokens: int)
     yield Turn(0, words(rng, 1), 1 + int(left))
     while True:
         prompt, answer = (round(n * rng.uniform(0.5, 1.5)) for n in (prompt_tokens, answer_tokens))
+        prompt = min(prompt, CONTEXT_TOKENS - answer)
         yield Turn(0, words(rng, max(1, prompt - 2)), max(1, answer))
+
+
+def small_turn(seed: int, number: int) -> Turn:
+    return Turn(0, words(Random(f"{seed}/small/{number}"), SMALL_TOKENS), SMALL_TOKENS)

@@ -4,18 +4,16 @@ import io
 import multiprocessing
 import os
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
-from functools import cache, partial
+from functools import partial
 from pathlib import Path
-from typing import Any, Self
 
 import msgspec
 
-from ringserve.answer import Options
-from ringserve.backends.reference import Reference
-from ringserve.bench.client import Reply
 from ringserve.bench.progress import EVERY_S, say
+from ringserve.proof.history import Exchange
+from ringserve.proof.oracle import Oracle, mixed_generations
 
 PORTION_BYTES = 200_000
 
@@ -23,60 +21,21 @@ Weights = Mapping[int | None, Path]
 """Each generation's model folder. `None` stands for every other generation."""
 
 
-class Exchange(msgspec.Struct, array_like=True):
-    """A request that got a 200, with as much of its answer as came."""
-
-    messages: list[tuple[str, str]]
-    max_tokens: int
-    id: str
-    generation: int | None
-    fingerprints: set[str | None]
-    text: str
-    finish_reason: str | None
-    usage: tuple[int | None, int | None]
-
-    @classmethod
-    def of(cls, body: Mapping[str, Any], reply: Reply) -> Self:
-        return cls(
-            [(message["role"], message["content"]) for message in body["messages"]],
-            body["max_tokens"],
-            reply.id,
-            reply.generation,
-            reply.fingerprints,
-            reply.text,
-            reply.finish_reason,
-            # A stream that broke may never have got to its usage.
-            (None, None) if reply.error else (reply.prompt_tokens, reply.completion_tokens or 0),
-        )
+_oracle = Oracle()
 
 
-_reference = cache(Reference)
+def fault(exchange: Exchange, weights: Weights) -> str:
+    if why := mixed_generations(exchange):
+        return why
+    if not (folder := weights.get(exchange.generation) or weights.get(None)):
+        return f"it names generation {exchange.generation}, whose weights were not given"
+    if exchange.outcome == "complete" and exchange.finish_reason and not exchange.tokens:
+        return "it has no usage"
+    return _oracle.difference(str(folder), exchange)
 
 
-def fault(exchange: Exchange, weights: Weights) -> str | None:
-    """What is wrong with the answer. One that was cut short must be a prefix of the reference."""
-    generation = exchange.generation
-    if generation is None or not exchange.fingerprints <= {f"generation-{generation}"}:
-        return f"its header names generation {generation}, its chunks {exchange.fingerprints}"
-    if not (folder := weights.get(generation) or weights.get(None)):
-        return f"it names generation {generation}, whose weights were not given"
-    reference = _reference(folder)
-    prompt = reference.tokenizer.chat(exchange.messages)
-    text, at = exchange.text.encode(), 0
-    tokens = reference.generate(prompt, Options(exchange.max_tokens, ignore_eos=True))
-    for index, (_, expected, _) in enumerate(tokens):
-        if at == len(text) and not exchange.finish_reason:
-            return None
-        if (got := text[at : at + len(expected)]) != expected:
-            return f"token {index} is {got!r}, but generation {generation} gives {expected!r}"
-        at += len(expected)
-    if at < len(text):
-        return f"it goes on past max_tokens with {text[at : at + 40]!r}"
-    if exchange.finish_reason not in (None, "length"):
-        return f"its finish reason is {exchange.finish_reason!r}, not 'length'"
-    if exchange.usage not in ((None, None), usage := (len(prompt), exchange.max_tokens)):
-        return f"its usage has {exchange.usage} prompt and completion tokens, not {usage}"
-    return None
+def spooled(lines: Iterable[bytes]) -> Iterator[Exchange]:
+    return map(msgspec.json.Decoder(Exchange).decode, lines)
 
 
 def verify(
@@ -114,10 +73,10 @@ def _portions(spool: Path) -> Iterator[tuple[Path, int, int]]:
             start = file.tell()
 
 
-def _check(weights: Weights, portion: tuple[Path, int, int]) -> list[str | None]:
+def _check(weights: Weights, portion: tuple[Path, int, int]) -> list[str]:
     spool, start, size = portion
     with spool.open("rb") as file:
         file.seek(start)
         lines = io.BytesIO(file.read(size))
-    exchanges = (msgspec.json.decode(line, type=Exchange) for line in lines)
-    return [(why := fault(one, weights)) and f"{one.id!r}: {why}" for one in exchanges]
+    answered = (exchange for exchange in spooled(lines) if exchange.status == 200)
+    return [(why := fault(one, weights)) and f"{one.completion!r}: {why}" for one in answered]

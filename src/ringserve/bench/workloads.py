@@ -19,6 +19,7 @@ _TESSALY: dict[str, Any] = {
     "sessions": 0,
     "prompt_tokens": 0,
     "answer_tokens": 0,
+    "small_tenant": 0,
 }
 _CHAT = _TESSALY | {"rate": 4000, "warm": 90, "window": 120}
 _CLOSED = _TESSALY | {"sessions": 800, "prompt_tokens": 512, "answer_tokens": 128}
@@ -53,6 +54,12 @@ WORKLOADS: dict[str, tuple[str, dict[str, Any]]] = {
     "overload": (
         "chat at three times the capacity, also with --slow 5",
         _CHAT | {"rate": None, "warm": 45, "window": 60, "tail": 15},
+    ),
+    "tenant": (
+        "one small request a second, beside another tenant's 2,500 long streams",
+        _CLOSED
+        | {"sessions": 2500, "prompt_tokens": 200, "answer_tokens": 3000, "small_tenant": 1}
+        | {"warm": 30, "window": 90, "tail": 15},
     ),
     "fleet": (
         "1,000 stages: start, memory, idle CPU, status and unload, and chat with --rate",

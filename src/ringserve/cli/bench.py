@@ -55,6 +55,8 @@ def run(args: argparse.Namespace) -> None:
     if record.wrong:
         shown = "\n".join(record.wrong[:WRONG_SHOWN])
         raise RingserveError(f"{len(record.wrong)} of {record.checked} answers are wrong:\n{shown}")
+    for why in figures.get("fault", {}).get("usage_wrong", ()):
+        raise RingserveError(f"usage is wrong: {why}")
     if not record.checked:
         raise RingserveError("no request was answered")
 

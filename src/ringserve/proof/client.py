@@ -1,18 +1,28 @@
-"""An HTTP client that records everything that one request got, and how it ended."""
+"""The HTTP client of the drill and the benchmark. It records all that a request got.
+
+- It never retries, since a resend would hide the failure that it is there to count.
+- A failure is an outcome in the record, and never an exception.
+- It is cheap enough for one process to hold thousands of streams.
+"""
 
 import asyncio
-import json
+import ssl
+from collections import defaultdict, deque
 from dataclasses import dataclass
-from typing import Any
+from functools import cached_property, partial
+from typing import Any, cast
 from urllib.parse import urlsplit
 
 import httptools
+import msgspec
 
 from ringserve.proof.history import Chunk, Exchange, Outcome, now
 from ringserve.protocol.link import keep_alive
 
 PATIENCE_S = 150.0
 """Silence for this long is a hang. It is well over the time in which a gateway must give up."""
+IDLE_S = 2
+"""An older idle connection is dropped, since its gateway could close it under a new request."""
 
 
 @dataclass(frozen=True)
@@ -24,128 +34,218 @@ class Request:
     key: str | None = None
     """The idempotency key."""
 
+    def encode(self) -> bytes:
+        url = urlsplit(self.gateway)
+        route = "chat/completions" if "messages" in self.body else "completions"
+        content = msgspec.json.encode(self.body)
+        lines = [
+            f"POST {url.path.rstrip('/')}/v1/{route} HTTP/1.1",
+            f"Host: {url.netloc}",
+            "Content-Type: application/json",
+            f"Content-Length: {len(content)}",
+            *([f"Authorization: Bearer {self.api_key}"] if self.api_key else []),
+            *([f"Idempotency-Key: {self.key}"] if self.key else []),
+        ]
+        return "\r\n".join([*lines, "", ""]).encode() + content
 
-class Call(asyncio.Protocol):
-    """One request on a connection of its own. Other threads may watch `chunks` grow."""
+
+class _Message(msgspec.Struct, gc=False):
+    content: str | None = None
+
+
+class _Choice(msgspec.Struct, gc=False):
+    delta: _Message | None = None
+    message: _Message | None = None
+    text: str | None = None
+    finish_reason: str | None = None
+
+
+class _PromptDetails(msgspec.Struct, frozen=True):
+    cached_tokens: int = 0
+
+
+class _Usage(msgspec.Struct, gc=False):
+    prompt_tokens: int
+    completion_tokens: int
+    prompt_tokens_details: _PromptDetails = _PromptDetails()
+
+
+class _Error(msgspec.Struct):
+    code: str | None = None
+
+
+class _Event(msgspec.Struct, gc=False):
+    id: str = ""
+    system_fingerprint: str = ""
+    choices: tuple[_Choice, ...] = ()
+    usage: _Usage | None = None
+    error: _Error | None = None
+
+
+_decode_event = msgspec.json.Decoder(_Event).decode
+
+
+class Call:
+    """One request under way. Other threads may watch `chunks` grow."""
 
     def __init__(self, request: Request) -> None:
         self.request = request
         self.chunks: list[Chunk] = []
-        self._parser = httptools.HttpResponseParser(self)
-        self._headers: dict[bytes, bytes] = {}
-        self._unread = b""
-        self._heard_at = now()
-        self._ending: asyncio.Future[tuple[Outcome, str]] = asyncio.Future()
-
-    async def run(self) -> Exchange:
-        request, at, url = self.request, now(), urlsplit(self.request.gateway)
-        try:
-            transport, _ = await asyncio.get_running_loop().create_connection(
-                lambda: self, url.hostname or "", url.port or 80
-            )
-        except OSError as error:
-            self._end("broken", str(error))
-        else:
-            # A gateway that loses power tells nobody, and would be taken for one that hangs.
-            keep_alive(transport.get_extra_info("socket"))
-            transport.write(self._encode(url.netloc))
-            while not self._ending.done():
-                await asyncio.wait([self._ending], timeout=self._heard_at + PATIENCE_S - now())
-                if now() > self._heard_at + PATIENCE_S:
-                    self._end("hung")
-            transport.abort()
-        outcome, error_code = self._ending.result()
-        return Exchange(
-            at=at,
-            ended_at=now(),
-            gateway=request.gateway,
-            body=request.body,
-            outcome=outcome,
-            chunks=tuple(self.chunks),
-            status=self._parser.get_status_code() if self._headers else 0,
-            generation=_number(self._headers.get(b"ringserve-generation", b"").decode()),
-            tenant=request.tenant,
-            key=request.key,
-            error=error_code,
-            retry_after=b"retry-after" in self._headers,
-        )
+        self.status = 0
+        self.headers: dict[bytes, bytes] = {}
+        self.began_at = self.heard_at = now()
+        self.ended: asyncio.Future[Exchange] = asyncio.Future()
 
     def hang_up(self) -> None:
-        self._end("hung_up")
+        self.end("hung_up")
 
-    def _encode(self, host: str) -> bytes:
-        request, body = self.request, json.dumps(self.request.body).encode()
-        lines = [
-            f"POST /v1/{'chat/' if 'messages' in request.body else ''}completions HTTP/1.1",
-            f"Host: {host}",
-            "Content-Type: application/json",
-            f"Content-Length: {len(body)}",
-            *([f"Authorization: Bearer {request.api_key}"] if request.api_key else []),
-            *([f"Idempotency-Key: {request.key}"] if request.key else []),
-        ]
-        return "\r\n".join([*lines, "", ""]).encode() + body
+    def end(self, outcome: Outcome, error: str = "") -> None:
+        """Only the first ending counts."""
+        if self.ended.done():
+            return
+        exchange = Exchange(
+            at=self.began_at,
+            ended_at=now(),
+            gateway=self.request.gateway,
+            body=self.request.body,
+            outcome=outcome,
+            chunks=tuple(self.chunks),
+            status=self.status,
+            generation=_number(self.headers.get(b"ringserve-generation", b"").decode()),
+            tenant=self.request.tenant,
+            key=self.request.key,
+            error=error,
+            retry_after=b"retry-after" in self.headers,
+        )
+        self.ended.set_result(exchange)
 
-    def _end(self, outcome: Outcome, error: str = "") -> None:
-        if not self._ending.done():
-            self._ending.set_result((outcome, error))
+    def take(self, data: bytes, failure: Outcome) -> None:
+        """Take one event of a stream, or a whole body. An error in it ends with `failure`."""
+        self.heard_at = now()
+        event = _decode_event(data)
+        if event.error:
+            self.end(failure, event.error.code or "")
+            return
+        choice = event.choices[0] if event.choices else _Choice()
+        message = choice.delta or choice.message
+        text = message.content if message else choice.text
+        tokens = None
+        if usage := event.usage:
+            cached = usage.prompt_tokens_details.cached_tokens
+            tokens = (usage.prompt_tokens, cached, usage.completion_tokens)
+        generation = _number(event.system_fingerprint.removeprefix("generation-"))
+        chunk = Chunk(self.heard_at, text or "", generation, event.id, choice.finish_reason, tokens)
+        self.chunks.append(chunk)
 
-    @property
-    def _streams(self) -> bool:
-        return self._headers.get(b"content-type", b"").startswith(b"text/event-stream")
+
+def _number(text: str) -> int | None:
+    return int(text) if text.isdecimal() else None
+
+
+class _Connection(asyncio.Protocol):
+    def __init__(self, call: Call, idle: "deque[_Connection] | None") -> None:
+        """After each whole answer, it joins `idle` if there is one."""
+        self.call = call
+        self._idle = idle
+        self._parser = httptools.HttpResponseParser(self)
+        self._streams = False
+        self._unread = b""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        # A gateway that loses power tells nobody, and would be taken for one that hangs.
+        keep_alive(transport.get_extra_info("socket"))
 
     def data_received(self, data: bytes) -> None:
         try:
             self._parser.feed_data(data)
         except httptools.HttpParserError as error:
-            self._end("cut", f"unreadable: {error.__context__ or error!r}")
+            self.call.end("cut", f"unreadable: {error.__context__ or error!r}")
+            self.transport.abort()
 
     def connection_lost(self, exc: Exception | None) -> None:
         # With no framing of its own, a body ends with its connection, and so looks whole.
-        framed = self._headers.keys() & {b"content-length", b"transfer-encoding"}
-        self._end("cut" if self.chunks and not framed else "broken", repr(exc or "closed"))
+        framed = self.call.headers.keys() & {b"content-length", b"transfer-encoding"}
+        self.call.end("cut" if self.call.chunks and not framed else "broken", repr(exc or "closed"))
 
     def on_header(self, name: bytes, value: bytes) -> None:
-        self._headers[name.lower()] = value
+        self.call.headers[name.lower()] = value
+
+    def on_headers_complete(self) -> None:
+        self.call.status = self._parser.get_status_code()
+        self._streams = self.call.headers.get(b"content-type", b"").startswith(b"text/event-stream")
+        self._unread = b""
 
     def on_body(self, data: bytes) -> None:
         self._unread += data
         if not self._streams:
             return
-        *events, self._unread = self._unread.split(b"\n\n")
-        for line in (line for event in events for line in event.splitlines()):
+        *lines, self._unread = self._unread.split(b"\n")
+        for line in lines:
             if line == b"data: [DONE]":
-                self._end("complete")
-            elif line.startswith(b"data: ") and not self._ending.done():
-                self._take(json.loads(line[6:]), "error")
+                self.call.end("complete")
+            elif line.startswith(b"data: ") and not self.call.ended.done():
+                self.call.take(line[6:], "error")
 
     def on_message_complete(self) -> None:
-        if not self._streams and not self._ending.done():
-            self._take(json.loads(self._unread), "refused")
-        self._end("cut" if self._streams else "complete")
+        if not self._streams and not self.call.ended.done():
+            self.call.take(self._unread, "refused")
+        self.call.end("cut" if self._streams else "complete")
+        if self._idle is not None and self._parser.should_keep_alive():
+            self._idle.append(self)
+        else:
+            self.transport.abort()
 
-    def _take(self, said: dict[str, Any], failure: Outcome) -> None:
-        self._heard_at = now()
-        if "error" in said:
-            self._end(failure, said["error"].get("code") or "")
-            return
-        choice, usage = (said["choices"] or [{}])[0], said.get("usage")
-        message = choice.get("delta") or choice.get("message") or {}
-        tokens = usage and (
-            usage["prompt_tokens"],
-            usage["prompt_tokens_details"]["cached_tokens"],
-            usage["completion_tokens"],
+
+class Client:
+    """Use it inside one event loop."""
+
+    def __init__(self, *, reuse_connections: bool) -> None:
+        self.calls: dict[Call, None] = {}
+        """The requests in flight, oldest first."""
+        self._reuses = reuse_connections
+        self._idle: dict[str, deque[_Connection]] = defaultdict(deque)
+
+    async def run(self, call: Call) -> Exchange:
+        """Cancelling this hangs up, and leaves the record in `call.ended`."""
+        self.calls[call] = None
+        connection = None
+        try:
+            connection = await self._connect(call)
+            connection.transport.write(call.request.encode())
+            while not call.ended.done():
+                await asyncio.wait([call.ended], timeout=call.heard_at + PATIENCE_S - now())
+                if now() > call.heard_at + PATIENCE_S:
+                    call.end("hung")
+        except OSError as error:
+            call.end("broken", str(error))
+        finally:
+            call.hang_up()
+            del self.calls[call]
+            may_be_reused = self._reuses and call.ended.result().outcome in ("complete", "refused")
+            if connection and connection.call is call and not may_be_reused:
+                connection.transport.abort()
+        return call.ended.result()
+
+    @cached_property
+    def _tls(self) -> ssl.SSLContext:
+        return ssl.create_default_context()
+
+    async def _connect(self, call: Call) -> _Connection:
+        idle = self._idle[call.request.gateway]
+        while idle and idle[0].call.heard_at < now() - IDLE_S:
+            idle.popleft().transport.close()
+        while idle:
+            connection = idle.pop()
+            if not connection.transport.is_closing():
+                connection.call = call
+                return connection
+        url = urlsplit(call.request.gateway)
+        tls = self._tls if url.scheme == "https" else None
+        _, connection = await asyncio.get_running_loop().create_connection(
+            partial(_Connection, call, idle if self._reuses else None),
+            url.hostname or "",
+            url.port or (443 if tls else 80),
+            ssl=tls,
         )
-        self.chunks.append(
-            Chunk(
-                at=self._heard_at,
-                text=message.get("content") or choice.get("text") or "",
-                generation=_number(said.get("system_fingerprint", "").removeprefix("generation-")),
-                completion=said["id"],
-                finish_reason=choice.get("finish_reason"),
-                tokens=tokens,
-            )
-        )
-
-
-def _number(text: str) -> int | None:
-    return int(text) if text.isdecimal() else None
+        return connection

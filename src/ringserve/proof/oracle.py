@@ -10,6 +10,7 @@ from typing import Any
 
 from ringserve.answer import Finish, Options
 from ringserve.backends.reference import Reference
+from ringserve.proof.history import Exchange
 from ringserve.rows import TokenIds
 
 Body = dict[str, Any]
@@ -26,6 +27,14 @@ class Expected:
 def max_tokens(body: Body) -> int:
     """Recorded requests always state their length."""
     return int(body.get("max_completion_tokens") or body["max_tokens"])
+
+
+def mixed_generations(exchange: Exchange) -> str:
+    """What is wrong, unless the header and every chunk name one generation."""
+    named = {exchange.generation, *(chunk.generation for chunk in exchange.chunks)}
+    if None in named or len(named) > 1:
+        return f"the header and chunks name the generations {sorted(named, key=str)}"
+    return ""
 
 
 class Oracle:
@@ -67,6 +76,25 @@ class Oracle:
             if len(text) > enough and len(known := text.decode(errors="replace")[:-1]) > enough:
                 return Expected(known, count, None)
         raise AssertionError("the reference ends every answer")
+
+    def difference(self, model: str, exchange: Exchange) -> str:
+        """What is wrong with the answer, if anything. One that was cut must be a prefix."""
+        text = exchange.text
+        expected = self.answer(model, exchange.body, len(text))
+        whole = exchange.outcome == "complete" or exchange.finish_reason
+        if not expected.text.startswith(text) or (whole and text != expected.text):
+            same = next(i for i, c in enumerate(text + "\0") if c != expected.text[i : i + 1])
+            return (
+                f"after {same} right characters came {text[same : same + 30]!r}, "
+                f"where the reference has {expected.text[same : same + 30]!r}"
+            )
+        if exchange.finish_reason and exchange.finish_reason != expected.finish_reason:
+            return f"it ends with {exchange.finish_reason!r}, not {expected.finish_reason!r}"
+        if exchange.outcome == "complete" and exchange.tokens:
+            counts = len(self.prompt(model, exchange.body)), expected.tokens
+            if exchange.tokens[::2] != counts:
+                return f"its prompt and completion tokens are {exchange.tokens[::2]}, not {counts}"
+        return ""
 
 
 def _joined(content: str | list[dict[str, str]]) -> str:

@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 import uvloop
 
 from ringserve.node import raise_file_limit
-from ringserve.proof.client import Call, Request
+from ringserve.proof.client import Call, Client, Request
 from ringserve.proof.history import Event, Exchange, now
 from ringserve.proof.mix import Mix
 
@@ -36,7 +36,8 @@ class Traffic:
     ) -> None:
         raise_file_limit()
         self.gateways, self.model = list(gateways), model
-        self.calls: dict[Call, None] = {}
+        self._http = Client(reuse_connections=False)
+        self.calls = self._http.calls
         """The requests in flight, oldest first."""
         self.exchanges: list[Exchange] = []
         self._history = history
@@ -92,11 +93,9 @@ class Traffic:
         call = Call(request)
         if hang_up_s is not None:
             self._loop.call_later(hang_up_s, call.hang_up)
-        self.calls[call] = None
-        exchange = await call.run()
+        exchange = await self._http.run(call)
         self._history.append(exchange)
         self.exchanges.append(exchange)
-        del self.calls[call]
         return exchange
 
     async def _client(self, random: Random, mix: Mix) -> None:

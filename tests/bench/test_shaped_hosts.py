@@ -1,0 +1,42 @@
+"""Short runs on hosts that each have a network namespace."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from ringserve.bench.options import speeds
+from tests.bench.test_real_runs import BRIEF, SMALL, bench
+
+pytestmark = pytest.mark.skipif(
+    not shutil.which("ip") or subprocess.run(["unshare", "-Urn", "true"]).returncode != 0,
+    reason="it needs iproute2 and user namespaces",
+)
+
+
+def test_speeds_are_gigabits_unless_they_say_otherwise():
+    assert speeds("10, 2.5G,500M,1gbit,100 Mbit/s") == (10e9, 2.5e9, 500e6, 1e9, 100e6)
+
+
+def test_rows_cross_the_links_and_no_faster_than_their_limit(tmp_path):
+    options = ["--link", 10, "--link-change", "0=20M", "--noisy", "--sessions", 8]
+    figures = bench(tmp_path, "saturate", *SMALL, *options, "--window", 5, "--tail", 1)
+    assert 0 < figures["links"]["sent_gbit_per_s"]["r0h0"] < 0.2
+    assert 0 <= figures["machine"]["steal"] <= 1
+
+
+def test_each_hop_takes_at_least_the_delay(tmp_path):
+    options = ["--link", 1, "--link-delay-ms", 20, "--batch-ms", 0, "--answer-tokens", 4]
+    figures = bench(tmp_path, "single", *SMALL, *options, "--window", 4)
+    assert figures["mean_gap_ms"]["p50"] > 2 * 20 * 0.9
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [["reset", "--connection", 1], ["reset", "--victim", "gw1,r0h0"], ["kill-agent"]],
+    ids=["rows", "gateway", "agent"],
+)
+def test_a_fault_loses_no_stream_and_no_usage(tmp_path, fault):
+    figures = bench(tmp_path, "fault", *BRIEF, "--event-at", 1, "--fault", *fault)
+    assert figures["fault"]["lost"] == 0
+    assert figures["fault"]["usage_wrong"] == []
