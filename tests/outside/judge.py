@@ -25,7 +25,7 @@ import xxhash
 
 LAYERS = 12
 SYLLABLES = [c + v for c in "bdfghjklmnprstvz" for v in "aeio"]
-VECTORS = Path(__file__).parents[3] / "tests/backends/stand-in-vectors.json"
+VECTORS = Path(__file__).parents[1] / "backends/stand-in-vectors.json"
 REFUSALS = {410, 422, 429, 503}
 JOURNAL_LOSSES = ["old", "all", "journal", "journal keys"]
 

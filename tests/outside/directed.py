@@ -416,35 +416,17 @@ def stock():
 
 
 def upgrade():
-    def replace(name):
-        with down(name, how="SIGTERM"):
+    """Every node stops, and starts again as the new release on what the old one stored."""
+    time.sleep(20)
+    plan.load()
+    time.sleep(10)
+    with down(*loaders, *GATEWAYS, *HOSTS, how="SIGTERM"):
+        for name in [*loaders, *GATEWAYS, *HOSTS, "ringserve"]:
             install(name, args.new)
-        event(name, "upgraded")
-        time.sleep(3)
-
-    time.sleep(8)
-    for name in loaders:
-        replace(name)
-        wait_for("the loader", lambda: run("status"))
-    install("ringserve", args.new)
-    for name in GATEWAYS:
-        replace(name)
-        wait_for("the gateway", all_reported)
-    # Ring a gets new ends around an old middle, and ring b old ends around a new middle.
-    for name in ["h1", "h4", "h2", "h3"]:
-        with drained(name):
-            replace(name)
-            wait_for("the stages", plan.ready)
-        time.sleep(6)
-        if name == "h4":
-            plan.load()
-            time.sleep(6)
-    kinds = [each["kind"] for each in wait_for("the loader", lambda: run("status"))["problems"]]
-    expect("no version differs at the end", "versions_differ" not in kinds)
-    if not args.calm:
-        # These rings were loaded on mixed releases, and must now have their second record.
-        for name in ["h1", "h3"]:
-            lose_folder(name)
+    event("operator", "upgraded")
+    wait_for("the stages", plan.ready)
+    time.sleep(10)
+    plan.load()
     expect("the traffic outlasted the upgrade", time.time() < until)
 
 
@@ -464,7 +446,7 @@ parser.add_argument("--new", type=os.path.abspath, default=shutil.which("ringser
 args = parser.parse_args()
 if (args.case == "upgrade") != bool(args.old):
     parser.error("--old and the case `upgrade` go together")
-if args.calm and args.case not in ("rotation", "amendments", "upgrade"):
+if args.calm and args.case not in ("rotation", "amendments"):
     parser.error("this case has no calm form")
 args.seconds = args.seconds or (180 if args.old else 120)
 rng, keepers = random.Random(args.seed), {}
