@@ -1,7 +1,7 @@
 """Run one workload on several contenders in turn, on the same cores, and print their medians.
 
 A contender is `ringserve` (this installation), `ringserve=PATH` (another one's executable), or a
-peer as `NAME:BUDGET:IN_FLIGHT`. Other options go to `ringserve bench`.
+peer as `NAME:BUDGET:IN_FLIGHT[:CONGESTION]`. Other options, such as `--link`, go to them all.
 """
 
 import argparse
@@ -19,6 +19,7 @@ TUNED_PEERS = {
     "single": ["ray-graph:32:12", "gloo:32:12"],
 }
 COLUMNS = ("tokens_per_s", "rows_per_s", "cpu_us_per_row", "gap_p50_ms", "good_share", "failed")
+COLUMNS += ("offered_tokens_per_s", "steal")
 
 Figures = dict[str, Any]
 
@@ -28,11 +29,13 @@ def command(contender: str, workload: str, options: list[str]) -> list[str]:
     if name == "ringserve":
         other = ["--command", executable] if executable else []
         return [sys.executable, "-m", "ringserve", "bench", workload, "--json", *other, *options]
-    peer, budget, in_flight = contender.split(":")
+    peer, budget, in_flight, *congestion = contender.split(":")
     # gloo's threads wake each other less often under the batch policy.
     policy = ["chrt", "--batch", "0"] if peer == "gloo" else []
     script = str(Path(__file__).parent / "peers" / "run.sh")
-    return [*policy, script, peer, workload, "--budget", budget, "--in-flight", in_flight]
+    settings = ["--budget", budget, "--in-flight", in_flight]
+    settings += ["--congestion", *congestion] if congestion else []
+    return [*policy, script, peer, workload, *settings, *options]
 
 
 def run(argv: list[str]) -> Figures | None:
@@ -46,6 +49,7 @@ def run(argv: list[str]) -> Figures | None:
 
 
 def columns(figures: Figures) -> Figures:
+    figures = figures | figures["machine"]
     if "peer" in figures:
         return figures
     return figures | {

@@ -1,12 +1,21 @@
-"""A vLLM-style driver for closed-loop sessions: continuous batching with chunked prefill."""
+"""What published engines do: continuous batching, equal batches, chunked prefill, a prefix cache.
+
+Decode rows go first and are spread evenly over the batches in flight, as in gLLM. Prefill chunks
+fill each batch up to a budget of rows, as in Sarathi. A batch has one copy of the weights, and the
+copies share the batches in flight, so that a reload does not deepen the pipeline.
+"""
 
 import time
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Protocol
 
 import numpy as np
-from stand_in import HEAD, Lanes, Plan
+import xxhash
+from stand_in import BLOCKS, COLUMNS, HEAD, Lanes, Plan
+
+BLOCK_ROWS = 16
 
 
 class Ring(Protocol):
@@ -27,13 +36,34 @@ class Ring(Protocol):
 
 @dataclass(slots=True)
 class Request:
-    slot: int
     prompt: Lanes
     max_tokens: int
-    latest: float  # the time of its arrival, then of its newest token
+    due: float
+    on_end: Callable[["Request"], None]
+    copy: int = 0
+    cached_tokens: int = 0
+    blocks: list[int] = field(default_factory=list)
     position: int = 0
-    next_id: int = 0
+    """Of its next row."""
+    ids: list[int] = field(default_factory=list)
     codes: list[int] = field(default_factory=list)
+    times: list[float] = field(default_factory=list)
+    """When each token came."""
+
+
+@dataclass
+class Copy:
+    """One set of weights, with its requests and its prefix cache, which evicts nothing."""
+
+    prefilling: deque[Request] = field(default_factory=deque)
+    decodable: deque[Request] = field(default_factory=deque)
+    cache: dict[int, int] = field(default_factory=dict)
+    """The block that ends each prefix, by the prefix's hash."""
+
+    def waiting_since(self) -> float:
+        if self.decodable:
+            return self.decodable[0].times[-1]
+        return self.prefilling[0].due if self.prefilling else float("inf")
 
 
 @dataclass
@@ -45,87 +75,147 @@ class Tally:
     finished: list[Request] = field(default_factory=list)
 
 
-class Driver:
-    """Keeps one request open for each slot, and a set number of batches in flight."""
+def prefix_hashes(ids: Lanes) -> list[int]:
+    hashes = [0]
+    for start in range(0, len(ids) - BLOCK_ROWS + 1, BLOCK_ROWS):
+        hashes.append(xxhash.xxh3_64_intdigest(ids[start : start + BLOCK_ROWS], hashes[-1]))
+    return hashes[1:]
 
-    def __init__(self, ring: Ring, plan: Plan, prompt_tokens: int, answer_tokens: int) -> None:
-        self.ring, self.plan = ring, plan
-        self.prompt_tokens, self.answer_tokens = prompt_tokens, answer_tokens
-        self.random = np.random.default_rng()
-        self.prefilling: deque[Request] = deque()
-        self.decodable: deque[Request] = deque()
-        self.in_flight: deque[tuple[int, list[Request]]] = deque()
-        for slot in range(plan.slots):
-            # Sessions start part-way through an answer, so that the load is steady from the start.
-            left = answer_tokens * self.random.triangular(0.5, 1.5, 1.5) * self.random.random()
-            self._open(slot, 1, 1 + int(left))
+
+class Driver:
+    def __init__(self, ring: Ring, plan: Plan, *, caches: bool = False) -> None:
+        self.ring = ring
+        self.plan = plan
+        self.serving = 0
+        """The copy that takes new requests."""
+        self._caches = caches
+        self._copies = (Copy(), Copy())
+        self._in_flight: deque[tuple[int, list[Request]]] = deque()
+        self._decoding = 0
+        self._blocks_used = 0
+
+    def open(self, request: Request) -> None:
+        request.copy = self.serving
+        copy = self._copies[request.copy]
+        for prefix in prefix_hashes(request.prompt[:-1]) if self._caches else ():
+            if prefix not in copy.cache:
+                break
+            request.blocks.append(copy.cache[prefix])
+        request.position = request.cached_tokens = len(request.blocks) * BLOCK_ROWS
+        wanted = (len(request.prompt) + request.max_tokens) // BLOCK_ROWS + 1 - len(request.blocks)
+        if self._blocks_used + wanted > BLOCKS:
+            raise MemoryError("the run is too long for a cache that evicts nothing")
+        request.blocks += range(self._blocks_used, self._blocks_used + wanted)
+        self._blocks_used += wanted
+        copy.prefilling.append(request)
 
     def run(self, seconds: float) -> Tally:
         """Serve for this long, and for one batch at least."""
-        tally, deadline = Tally(), time.perf_counter() + seconds
-        while True:
-            while len(self.in_flight) < self.plan.in_flight and (self.decodable or self.prefilling):
-                self._submit()
-            if self._collect(tally) >= deadline:
-                return tally
+        tally = Tally()
+        deadline = time.perf_counter() + seconds
+        while self.step(tally) and time.perf_counter() < deadline:
+            pass
+        return tally
+
+    def step(self, tally: Tally) -> bool:
+        """Fill the pipeline, and wait for one batch. Say whether there was any."""
+        while len(self._in_flight) < self.plan.in_flight:
+            copy = min(self._copies, key=Copy.waiting_since)
+            if not (copy.decodable or copy.prefilling):
+                break
+            self._submit(copy)
+        if not self._in_flight:
+            return False
+        self._collect(tally)
+        return True
 
     def unfinished(self) -> list[Request]:
         """Return the open requests that have some of their answer."""
-        in_flight = (request for _, sampled in self.in_flight for request in sampled)
-        return [request for request in (*self.decodable, *in_flight) if request.codes]
+        requests = [request for copy in self._copies for request in copy.decodable]
+        requests += [request for _, sampled in self._in_flight for request in sampled]
+        return [request for request in requests if request.codes]
 
-    def _open(self, slot: int, prompt_tokens: int, answer_tokens: int) -> None:
-        prompt = self.random.integers(2**32, size=prompt_tokens, dtype=np.uint32)
-        self.prefilling.append(Request(slot, prompt, answer_tokens, time.perf_counter()))
-
-    def _around(self, mean: int) -> int:
-        return round(mean * (0.5 + self.random.random()))
-
-    def _submit(self) -> None:
+    def _submit(self, copy: Copy) -> None:
         budget = self.plan.budget
-        even_share = -((len(self.prefilling) - self.plan.slots) // self.plan.in_flight)
-        sampled = [
-            self.decodable.popleft() for _ in range(min(even_share, budget, len(self.decodable)))
-        ]
-        count = len(sampled)
-        table = np.zeros((4, budget), np.uint32)
-        table[0, :count] = [request.slot for request in sampled]
-        table[1, :count] = [request.position + len(request.codes) - 1 for request in sampled]
-        table[2, :count] = [request.next_id for request in sampled]
-        table[3, :count] = 1
-        while self.prefilling and count < budget:
-            request = self.prefilling[0]
-            chunk = request.prompt[request.position : request.position + budget - count]
-            part = slice(count, count + len(chunk))
-            table[0, part], table[2, part] = request.slot, chunk
-            table[1, part] = np.arange(request.position, request.position + len(chunk))
-            request.position += len(chunk)
-            count += len(chunk)
+        even_share = -(-self._decoding // self.plan.in_flight)
+        count = min(even_share, budget, len(copy.decodable))
+        sampled = [copy.decodable.popleft() for _ in range(count)]
+        frame = np.zeros(HEAD + COLUMNS * budget, np.uint32)
+        table = frame[HEAD:].reshape(budget, COLUMNS)
+        if sampled:
+            table[:count] = [_decode_row(request) for request in sampled]
+        while copy.prefilling and count < budget:
+            request = copy.prefilling[0]
+            count += _prefill_rows(request, table[count:])
             if request.position == len(request.prompt):
-                table[3, count - 1] = 1
-                sampled.append(self.prefilling.popleft())
-        frame = np.empty(HEAD + 4 * count, np.uint32)
-        frame[:HEAD], frame[HEAD:] = (count, 0), table[:, :count].T.ravel()
-        self.ring.submit(frame)
-        self.in_flight.append((count, sampled))
+                table[count - 1, 3] = 1
+                sampled.append(copy.prefilling.popleft())
+                self._decoding += 1
+                self._remember(request)
+        frame[:HEAD] = (count, 0, sampled[0].copy if sampled else copy.prefilling[0].copy)
+        self.ring.submit(frame[: HEAD + COLUMNS * count])
+        self._in_flight.append((count, sampled))
 
-    def _collect(self, tally: Tally) -> float:
+    def _remember(self, request: Request) -> None:
+        """Batches keep their order, so a block may be used as soon as its rows are on their way."""
+        if self._caches:
+            ids = np.append(request.prompt, np.array(request.ids[:-1], np.uint32))
+            cache = self._copies[request.copy].cache
+            cache.update(zip(prefix_hashes(ids), request.blocks, strict=False))
+
+    def _collect(self, tally: Tally) -> None:
         frame = self.ring.collect()
         now = time.perf_counter()
-        count, sampled = self.in_flight.popleft()
+        count, sampled = self._in_flight.popleft()
         tally.rows += count
         tally.busy_s += frame[1] / 1e6
-        for request, code, token_id in zip(
-            sampled, frame[HEAD::2], frame[HEAD + 1 :: 2], strict=True
-        ):
-            (tally.gaps if request.codes else tally.first_tokens).append(now - request.latest)
-            request.codes.append(code)
-            request.latest, request.next_id = now, token_id
-            if len(request.codes) < request.max_tokens:
-                self.decodable.append(request)
+        for request, code, token in zip(sampled, frame[HEAD::2], frame[HEAD + 1 :: 2], strict=True):
+            if request.times:
+                tally.gaps.append(now - request.times[-1])
             else:
+                tally.first_tokens.append(now - request.due)
+            request.codes.append(code)
+            request.ids.append(token)
+            request.times.append(now)
+            if len(request.codes) < request.max_tokens:
+                self._copies[request.copy].decodable.append(request)
+            else:
+                self._decoding -= 1
+                self._remember(request)
                 tally.finished.append(request)
-                self._open(
-                    request.slot, self._around(self.prompt_tokens), self._around(self.answer_tokens)
-                )
-        return now
+                request.on_end(request)
+
+
+def _decode_row(request: Request) -> tuple[int, ...]:
+    position = request.position
+    request.position += 1
+    block = request.blocks[position // BLOCK_ROWS]
+    return block, position, request.ids[-1], 1, request.blocks[(position - 1) // BLOCK_ROWS]
+
+
+def _prefill_rows(request: Request, table: Lanes) -> int:
+    chunk = request.prompt[request.position : request.position + len(table)]
+    positions = np.arange(request.position, request.position + len(chunk))
+    blocks = np.array(request.blocks)
+    rows = table[: len(chunk)]
+    rows[:, 0] = blocks[positions // BLOCK_ROWS]
+    rows[:, 1] = positions
+    rows[:, 2] = chunk
+    rows[:, 4] = blocks[(positions - 1) // BLOCK_ROWS]
+    request.position += len(chunk)
+    return len(chunk)
+
+
+def start_closed_loops(driver: Driver, count: int, prompt_tokens: int, answer_tokens: int) -> None:
+    random = np.random.default_rng()
+
+    def ask(prompt_length: int, answer_length: int) -> None:
+        prompt = random.integers(2**32, size=prompt_length, dtype=np.uint32)
+        driver.open(Request(prompt, answer_length, time.perf_counter(), ask_again))
+
+    def ask_again(_: Request) -> None:
+        ask(*(round(mean * (0.5 + random.random())) for mean in (prompt_tokens, answer_tokens)))
+
+    for _ in range(count):
+        # Sessions start part-way through an answer, so that the load is steady from the start.
+        ask(1, 1 + int(answer_tokens * random.triangular(0.5, 1.5, 1.5) * random.random()))

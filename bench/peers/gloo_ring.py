@@ -11,9 +11,10 @@ from typing import Any
 import numpy as np
 import torch
 import torch.distributed as dist
+from hosts import Hosts
 from stand_in import HEAD, Lanes, Plan, Stage, new_buffer
 
-os.environ.update(GLOO_SOCKET_IFNAME="lo", TORCH_GLOO_LAZY_INIT="1")
+os.environ.update(TORCH_GLOO_LAZY_INIT="1")
 BUFFERS = 3  # one arriving, one being computed, one leaving
 
 
@@ -50,19 +51,23 @@ def serve(plan: Plan, index: int, store: Path) -> None:
 
 
 class GlooRing:
-    def __init__(self, plan: Plan) -> None:
+    def __init__(self, plan: Plan, hosts: Hosts) -> None:
+        os.environ["GLOO_SOCKET_IFNAME"] = hosts.interface
         self.plan = plan
+        self.hosts = hosts
         self._start()
 
     def _start(self) -> None:
-        plan, store = self.plan, self.plan.model / f"store-{uuid.uuid4().hex}"
+        plan, store = self.plan, self.plan.folder / f"store-{uuid.uuid4().hex}"
         fork = multiprocessing.get_context("fork")
         self.processes = [
             fork.Process(target=serve, args=(plan, i, store), daemon=True)
             for i in range(plan.stages)
         ]
-        for process in self.processes:
-            process.start()
+        for index, process in enumerate(self.processes):
+            with self.hosts.on(self.hosts.of_stage(index)):
+                process.start()
+        self.hosts.move_to(0)
         self.link = Link(store, plan.stages, plan.stages + 1)
         self.in_flight: deque[tuple[dist.Work, Lanes, dist.Work]] = deque()
 

@@ -18,6 +18,8 @@ os.environ.update(
 
 import numpy as np
 import ray
+from hosts import Hosts
+from ray.cluster_utils import Cluster
 from ray.dag import InputNode
 from ray.exceptions import RayActorError
 from stand_in import Lanes, Plan, Stage, frame_lanes, new_buffer
@@ -41,7 +43,7 @@ class StageActor:
 
     def run(self, message: bytes | Lanes) -> bytes | Lanes:
         frame = unpack(message)
-        if isinstance(message, bytes) or self.stage.embed is not None:
+        if isinstance(message, bytes) or self.stage.is_first:
             self.buffer[: len(frame)] = frame
             return pack(self.stage.run(self.buffer))
         # Ray marks its shared memory read-only. This stage is the frame's only reader, so it
@@ -54,29 +56,38 @@ class StageActor:
 
 
 class RayRing:
-    def __init__(self, plan: Plan, compiled: bool) -> None:
-        self.plan, self.compiled = plan, compiled
+    def __init__(self, plan: Plan, hosts: Hosts, compiled: bool) -> None:
+        self.plan = plan
+        self.hosts = hosts
+        self.compiled = compiled
         # Without this file in the home folder Ray probes the clouds' metadata addresses,
         # even when usage statistics are off.
-        os.environ["HOME"] = str(plan.model)
-        (plan.model / "ray_bootstrap_config.yaml").write_text("{}")
-        ray.init(
-            address="local",
-            num_cpus=min(plan.stages, len(os.sched_getaffinity(0))),
-            num_gpus=0,
-            resources={"TPU": 0},
-            include_dashboard=False,
-            log_to_driver=False,
-            object_store_memory=8 * 2**30,
-            _node_ip_address="127.0.0.1",
-            _temp_dir=str(plan.model),
-        )
+        os.environ["HOME"] = str(plan.folder)
+        (plan.folder / "ray_bootstrap_config.yaml").write_text("{}")
+        self.nodes = Cluster()
+        for number, address in enumerate(hosts.addresses):
+            with hosts.on(number):
+                self.nodes.add_node(
+                    wait=False,
+                    node_ip_address=address,
+                    num_cpus=plan.stages // len(hosts.addresses),
+                    num_gpus=0,
+                    resources={"TPU": 0, f"host{number}": plan.stages},
+                    include_dashboard=False,
+                    object_store_memory=8 * 2**30 // len(hosts.addresses),
+                    temp_dir=str(plan.folder),
+                )
+        hosts.move_to(0)
+        ray.init(self.nodes.address, log_to_driver=False, _node_ip_address=hosts.addresses[0])
         self.actors = [self._spawn(index) for index in range(plan.stages)]
         self._connect()
 
     def _spawn(self, index: int) -> Any:
         actor: Any = ray.remote(StageActor)
-        return actor.options(num_cpus=0, enable_task_events=False).remote(self.plan, index)
+        place = {f"host{self.hosts.of_stage(index)}": 1}
+        return actor.options(num_cpus=0, resources=place, enable_task_events=False).remote(
+            self.plan, index
+        )
 
     def _connect(self) -> None:
         self.in_flight: deque[Any] = deque()
@@ -122,6 +133,7 @@ class RayRing:
     def close(self) -> None:
         self._stop()
         ray.shutdown()
+        self.nodes.shutdown()
 
     def _stop(self) -> None:
         for actor in self.actors:

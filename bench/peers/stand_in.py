@@ -1,8 +1,9 @@
 """A stage on ringserve's own native kernel, and the frame that carries a batch between stages.
 
-A frame is one flat array of lanes: a head (row count, microseconds of stage time so far), a table
-(slot, position, token id and "sample here" for each row) and then the rows. The first stage gets a
-frame without rows. The last stage returns the head and a (word code, token id) pair per sample.
+A frame is one flat array of lanes: a head (row count, microseconds of stage time so far, copy of
+the weights), a table (block, position, token id, "sample here" and the previous block, for each
+row) and then the rows. The first stage gets a frame without rows. The last stage returns the head
+and a (word code, token id) pair per sample.
 """
 
 import time
@@ -17,23 +18,27 @@ from ringserve.backends.stand_in._kernel import run_layers
 from ringserve.backends.stand_in.weights import Lanes, read_tensors, tensor_names
 
 LANES = 4096
-HEAD = 2
+HEAD = 3
+COLUMNS = 5
+BLOCKS = 1 << 21
 SYLLABLES = [c + v for c in "bdfghjklmnprstvz" for v in "aeio"]
 # For the kernel: an entry's size; where it has position, token, slot and previous slot; and the
-# rows in a cache block. A session keeps one slot, since the peers share no prefixes.
-LAYOUT = (16, 4, 8, 0, 0, 1)
+# rows in a cache block. The table names blocks, so each counts as one row.
+LAYOUT = (4 * COLUMNS, 4, 8, 0, 16, 1)
 
 
 @dataclass(frozen=True)
 class Plan:
-    model: Path
+    folder: Path
     stages: int
     layers: int
     batch_ms: float
     row_us: float
-    slots: int
     budget: int
     in_flight: int
+
+    def model(self, copy: int) -> Path:
+        return self.folder / f"copy-{copy}"
 
 
 def word(code: int) -> str:
@@ -42,7 +47,7 @@ def word(code: int) -> str:
 
 def rows_offset(count: int) -> int:
     """Where a frame's rows start: after the table, on a cache line."""
-    return (HEAD + 4 * count + 15) & ~15
+    return (HEAD + COLUMNS * count + 15) & ~15
 
 
 def frame_lanes(count: int) -> int:
@@ -57,14 +62,14 @@ def new_buffer(count: int) -> Lanes:
 
 
 class Stage:
-    """One contiguous slice of layers, with the memory of every slot."""
+    """One contiguous slice of layers, in two copies, with the memory of every block."""
 
     def __init__(self, plan: Plan, index: int) -> None:
         owned = range(index * plan.layers // plan.stages, (index + 1) * plan.layers // plan.stages)
-        tensors = read_tensors(plan.model, tensor_names(owned))
-        self.embed = tensors[0] if index == 0 else None
-        self.weights = tensors[-len(owned) :]
-        self.memory = np.zeros((plan.slots, len(owned)), np.uint32)
+        copies = [read_tensors(plan.model(copy), tensor_names(owned)) for copy in range(2)]
+        self.is_first = index == 0
+        self.copies = [(each[0] if index == 0 else None, each[-len(owned) :]) for each in copies]
+        self.memory = np.zeros((BLOCKS, len(owned)), np.uint32)
         self.is_last = index == plan.stages - 1
         self.batch_s = len(owned) * plan.batch_ms / 1e3
         self.row_s = len(owned) * plan.row_us / 1e6
@@ -74,11 +79,11 @@ class Stage:
         start = time.perf_counter()
         count = int(frame[0])
         end = frame_lanes(count)
-        table, rows = frame[HEAD : HEAD + 4 * count], frame[rows_offset(count) : end]
-        run_layers(LAYOUT, table, rows, self.embed, self.weights, self.memory)
+        table, rows = frame[HEAD : HEAD + COLUMNS * count], frame[rows_offset(count) : end]
+        run_layers(LAYOUT, table, rows, *self.copies[frame[2]], self.memory)
         if self.is_last:
             pairs: list[int] = []
-            for row in table[3::4].nonzero()[0].tolist():
+            for row in table[3::COLUMNS].nonzero()[0].tolist():
                 code = xxhash.xxh3_64_intdigest(rows[row * LANES : (row + 1) * LANES]) & 0x3FFFF
                 pairs += code, zlib.crc32(word(code).encode())
             end = HEAD + len(pairs)

@@ -111,11 +111,14 @@ class Network:
     @contextmanager
     def on(self, machine: str) -> Iterator[None]:
         """What the block starts runs on that machine. Any other name means the bridge."""
-        _checked(_libc.setns(self._namespaces.get(machine, self._bridge), _CLONE_NEWNET))
+        self.move_to(machine)
         try:
             yield
         finally:
             _checked(_libc.setns(self._bridge, _CLONE_NEWNET))
+
+    def move_to(self, machine: str) -> None:
+        _checked(_libc.setns(self._namespaces.get(machine, self._bridge), _CLONE_NEWNET))
 
     def shape(self, machine: str, bits_per_s: float) -> None:
         """Limit what the machine sends."""
