@@ -95,14 +95,4 @@ class Cluster:
         }
         if shown != set(self.site.stages):
             return f"the plan and the processes differ in {sorted(shown ^ set(self.site.stages))}"
-        return self._leak()
-
-    def _leak(self) -> str:
-        for agent in self.agents.values():
-            if any(buffers.held for buffers in agent.buffers.values()):
-                return f"{agent.name} still holds buffers"
-            for member in agent.core.members.values():
-                work = member.head.epoch.work if member.head and member.head.epoch else None
-                if work and (work.sessions or work.seated or work.cache.used or work.decoding):
-                    return f"the head of {member.id} still holds sessions or their cache"
-        return ""
+        return next(filter(None, (agent.leak() for agent in self.agents.values())), "")
