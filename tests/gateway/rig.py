@@ -33,13 +33,15 @@ def ring_id(generation, name):
     return RingId(generation, 1000 + generation, name)
 
 
-def load(generation, *, share=None, resting=(), name="m", drain_s=180, **states):
+def load(generation, *, share=None, resting=(), name="m", drain_s=180, on_trial=(), **states):
     """A load whose ring `a` has its head on host `a`, and so on."""
     rings = tuple(Ring(ring, (Stage(ring, 0, 0),)) for ring in states)
     plan = Plan(name, "/model", rings, Reload(drain_s=drain_s))
     pin = Pin("stand-in", "1", 1, 16384, {})
     described = Load(generation, 1000 + generation, plan, pin, share=share)
-    return AssignedLoad(described, states, tuple(states), frozenset(resting))
+    return AssignedLoad(
+        described, states, tuple(states), frozenset(resting), on_trial=frozenset(on_trial)
+    )
 
 
 @dataclass
@@ -71,6 +73,7 @@ class Rig:
     def call(self, event, *arguments):
         getattr(self.core, event)(self.now, *arguments)
         self.drain()
+        self.core.check_invariants()
 
     def drain(self):
         while self.core.out:
@@ -99,11 +102,13 @@ class Rig:
         else:
             client.error = instruction.error
 
-    def assign(self, *loads, retired=(), addresses=None):
+    def assign(self, *loads, retired=(), addresses=None, moves=()):
         """Send an assignment, and have each new ring with stages report that it is healthy."""
         hosts = {ring: f"{ring}:1" for each in loads for ring in each.states}
         highest = max([*retired, *(each.load.generation for each in loads)], default=0)
-        tombstones = Tombstones(tuple((number, number) for number in retired))
+        tombstones = Tombstones(
+            tuple((number, number) for number in retired), moves=frozenset(moves)
+        )
         self.call("from_loader", Current(self.now))
         self.call(
             "from_loader",

@@ -5,7 +5,7 @@ import pytest
 
 from ringserve.answer import Finish
 from ringserve.api.prompt import prepare
-from ringserve.gateway.core import REDIAL_SILENT_S, STOPPING_WAIT_S
+from ringserve.gateway.core import REDIAL_SILENT_S, RELINK_S, STOPPING_WAIT_S
 from ringserve.gateway.instructions import Dial, LoadTokenizer, Tokenize
 from ringserve.protocol.control import Assignment, Bind, Bound, Join, Leave
 from ringserve.protocol.fence import Refused, Tombstones
@@ -74,7 +74,7 @@ def test_a_broken_ring_s_stream_goes_on_elsewhere(fault):
     rig.silence(1, name)
     {
         "unhealthy": lambda: rig.report(1, name, healthy=False),
-        "link": lambda: rig.call("head_lost", name),
+        "link": lambda: (rig.call("head_lost", name), rig.wait(RELINK_S)),
         "silence": lambda: rig.wait(LIMITS.lease_s + 0.5),
         "lost": lambda: rig.hear(Ended(first.ring, first.session, "lost")),
         "unknown": lambda: rig.hear(Refused(first.ring, retired=False)),
@@ -213,7 +213,7 @@ def test_a_hang_up_cancels_and_is_accounted():
     client, opened = begun(rig)
     rig.call("hung_up", client.number)
     [outcome] = rig.sent[Outcome]
-    assert rig.sent[Cancel] == [Cancel(opened.ring, opened.session)]
+    assert rig.sent[Cancel] == [Cancel(opened.ring, opened.session, outcome)]
     assert (outcome.request, outcome.result) == (opened.request, "cancelled")
     assert not rig.core.answers.requests
 

@@ -26,7 +26,7 @@ def url(served):
 def test_one_connection_serves_requests_in_order(url):
     with connect(url) as sock:
         sock.sendall(post({**HELLO, "stream": True}) + post({"n": 2}) + post())
-        sock.sendall(b"HEAD /live HTTP/1.1\r\n\r\n")
+        sock.sendall(b"HEAD /live HTTP/1.1\r\nHost: x\r\n\r\n")
         assert streamed(receive(sock).read()) == ANSWER
         assert json.loads(receive(sock).read())["error"]["param"] == "n"
         assert content(receive(sock)) == ANSWER
@@ -35,7 +35,8 @@ def test_one_connection_serves_requests_in_order(url):
 
 def test_a_request_may_arrive_in_any_pieces(url):
     data = json.dumps(HELLO).encode()
-    request = b"POST /v1/chat/completions?x=1 HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+    request = b"POST /v1/chat/completions?x=1 HTTP/1.1\r\nHost: x\r\n"
+    request += b"Transfer-Encoding: chunked\r\n\r\n"
     request += b"5\r\n%b\r\n%x\r\n%b\r\n0\r\nA: b\r\n\r\n" % (data[:5], len(data) - 5, data[5:])
     with connect(url) as sock:
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -51,6 +52,41 @@ def test_expect_continue(url):
         assert sock.recv(100) == b"HTTP/1.1 100 Continue\r\n\r\n"
         sock.sendall(body)
         assert content(receive(sock)) == ANSWER
+
+
+def test_a_pipelined_request_is_asked_for_its_body_in_its_turn(url):
+    head, body = post(headers=b"Expect: 100-Continue \r\n").split(b"\r\n\r\n")
+    with connect(url) as sock:
+        sock.sendall(post() + head + b"\r\n\r\n")
+        assert content(receive(sock)) == ANSWER
+        assert sock.recv(100) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        sock.sendall(body)
+        assert content(receive(sock)) == ANSWER
+
+
+def chunked(coding, version):
+    data = json.dumps(HELLO).encode()
+    head = b"POST /v1/chat/completions HTTP/%b\r\nHost: x\r\nConnection: keep-alive\r\n" % version
+    return head + b"Transfer-Encoding: %b\r\n\r\n%x\r\n%b\r\n0\r\n\r\n" % (coding, len(data), data)
+
+
+def test_codings(url):
+    with connect(url) as sock:
+        sock.sendall(post(headers=b"Content-Encoding: Identity\r\n") + chunked(b"Chunked", b"1.0"))
+        assert [content(receive(sock)), content(receive(sock))] == [ANSWER] * 2
+        assert sock.recv(100) == b""
+    with connect(url) as sock:
+        sock.sendall(chunked(b"gzip, chunked", b"1.1"))
+        assert receive(sock).status == 501
+
+
+def test_tokenize_counts_what_a_chat_would_be_charged(url):
+    answer = httpx.post(f"{url}/v1/chat/completions", json=HELLO, timeout=HANG_S).json()
+    response = httpx.post(f"{url}/tokenize", json={"messages": HELLO["messages"]}, timeout=HANG_S)
+    assert response.json()["count"] == answer["usage"]["prompt_tokens"]
+    assert response.headers["Ringserve-Generation"] == "1"
+    wrong = httpx.post(f"{url}/tokenize", json={"model": "other", "prompt": "a"}, timeout=HANG_S)
+    assert wrong.json()["error"]["code"] == "model_not_found"
 
 
 def test_http_1_0_streams_without_chunks(url):
@@ -79,11 +115,13 @@ def test_a_wrong_method_is_told_the_right_ones_and_the_date(url):
     assert abs(parsedate_to_datetime(headers["Date"]).timestamp() - time.time()) < HANG_S
 
 
-POST = b"POST /v1/completions HTTP/1.1\r\n"
+POST = b"POST /v1/completions HTTP/1.1\r\nHost: x\r\n"
 REFUSED = {
     "malformed_request": b"\x16\x03\x01 not HTTP\r\n\r\n",
     "malformed_request, smuggled": post(headers=b"Transfer-Encoding: chunked\r\n"),
-    "malformed_request, compressed": post(headers=b"Content-Encoding: gzip\r\n"),
+    "malformed_request, no host": b"GET /live HTTP/1.1\r\n\r\n",
+    "malformed_request, two hosts": post(headers=b"Host: x\r\n"),
+    "unsupported_media_type": post(headers=b"Content-Encoding: gzip\r\n"),
     "headers_too_large, endless": POST + b"A: " + b"a" * 5_000_000,
     "headers_too_large, unfinished": POST + b"A: " + b"a" * 40_000,
     "headers_too_large, many": POST + b"".join(b"A%d: b\r\n" % n for n in range(200)) + b"\r\n",
@@ -96,8 +134,8 @@ REFUSED = {
     "body_too_large, values": post({"prompt": [[]] * 300_000}),
     "invalid_value, large": post({"messages": [{"role": "user"}] * 50_000}),
     "context_length_exceeded": post({"messages": [{"role": "user", "content": "a " * 40_000}]}),
-    "not_found": b"POST /tokenize HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}",
-    "method_not_allowed": b"GET /v1/completions HTTP/1.1\r\n\r\n",
+    "not_found": b"POST /v1/embeddings HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\n{}",
+    "method_not_allowed": b"GET /v1/completions HTTP/1.1\r\nHost: x\r\n\r\n",
     "model_not_found": post({**HELLO, "model": "other"}),
     "origin_not_allowed": post(headers=b"Origin: https://localhost.example\r\n"),
     "invalid_value, key": post(headers=b"Idempotency-Key: %b\r\n" % (b"k" * 300)),
@@ -110,7 +148,7 @@ def test_bad_requests_get_a_clear_refusal(url, case):
     with connect(url) as sock:
         sock.sendall(REFUSED[case])
         response = receive(sock)
-        assert 400 <= response.status < 500
+        assert 400 <= response.status < 500 and response.headers["X-Request-Id"]
         assert json.loads(response.read())["error"]["code"] == case.split(",")[0]
 
 
@@ -131,7 +169,7 @@ def test_damaged_requests_harm_nobody(url):
 
 def test_a_request_that_never_arrives_times_out(url):
     with connect(url) as sock:
-        sock.sendall(POST + b"Host: ")
+        sock.sendall(POST + b"Accept: ")
         assert receive(sock).status == 408
 
 

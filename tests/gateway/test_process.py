@@ -166,3 +166,20 @@ def test_a_balancers_failed_probes_count_as_no_errors(served, start):
         assert not any(map(float, errors))
     finally:
         served.run("undrain", "--ring", "east")
+
+
+def test_a_named_origin_s_page_can_ask_stream_and_read_errors(start, tmp_path):
+    (keys := tmp_path / "keys.toml").write_text('ann = "k"')
+    _, url = start("--api-keys", keys, "--allow-origin", "https://app.example")
+    path, page = f"{url}/v1/chat/completions", {"Origin": "https://app.example"}
+    asks = {"Access-Control-Request-Method": "POST", "Access-Control-Request-Headers": "a,x-b"}
+    preflight = httpx.options(path, headers=page | asks)
+    assert preflight.status_code == 204 and "Content-Length" not in preflight.headers
+    assert preflight.headers["Access-Control-Allow-Headers"] == "a,x-b"
+    body, key = {**HELLO, "stream": True}, {"Authorization": "Bearer k"}
+    answer = httpx.post(path, json=body, headers=page | key, timeout=HANG_S)
+    refusal = httpx.post(path, json=body, headers=page)
+    assert (streamed(answer.content), refusal.status_code) == (ANSWER, 401)
+    for response in (preflight, answer, refusal):
+        assert response.headers["Access-Control-Allow-Origin"] == "https://app.example"
+    assert httpx.options(path, headers={"Origin": "https://b.example"} | asks).status_code == 403

@@ -7,6 +7,7 @@ from collections import Counter
 from ringserve.answer import Finish
 from ringserve.backends.stand_in.tokens import StandInTokenizer
 from ringserve.gateway.rings import Rings
+from ringserve.gateway.routing import Homes
 from tests.gateway.rig import DRAINING, PLACING, SERVING, Rig, load, ring_id
 from tests.safeguards.rig import RING, assignment
 
@@ -130,15 +131,33 @@ def test_a_conversation_stays_on_a_draining_ring_while_gaps_near_their_aim_show_
     assert route(rig, "y" + LONG, "answer", "more").generation == 2
 
 
-def test_a_conversation_from_another_gateway_stays_only_early_in_the_drain():
-    rig = reloading()
+def test_a_conversation_from_another_gateway_stays_if_the_draining_ring_holds_it():
+    rig, other = reloading(), Rig(load(1, a=SERVING))
+    route(other, "u" + LONG)
+    rig.report(1, "a", conversations=((other.opens[0].conversation, 2000),))
     rig.report(2, "a", wait_s=1.5)
     assert route(rig, "u" + LONG, "answer", "more").generation == 1
-    for index in range(30):
-        rig.give(rig.opens[0], index)
-        rig.wait(1)
     assert route(rig, "v" + LONG, "answer", "more").generation == 2
-    assert route(rig, "w" + LONG, "answer", "more").generation == 1
+
+
+def test_a_busy_draining_ring_is_kept_for_later_turns_until_it_is_empty_or_time_is_up():
+    for end in (lambda rig: rig.report(1, "a", lap_s=0.18), lambda rig: rig.wait(172)):
+        rig = Rig(load(1, a=SERVING))
+        route(rig, "w" + LONG)
+        rig.report(1, "a", lap_s=0.18, running=50)
+        rig.assign(load(1, a=DRAINING), load(2, a=SERVING))
+        assert route(rig, "w" + LONG, "answer", "more").generation == 1
+        assert not rig.status.drained
+        end(rig)
+        rig.wait(1)
+        assert rig.status.drained == (ring_id(1, "a"),)
+
+
+def test_only_the_last_of_several_draining_generations_keeps_its_conversations():
+    rig = reloading()
+    rig.report(1, "a", lap_s=0.18, running=50)
+    rig.assign(load(1, a=DRAINING), load(2, a=DRAINING), load(3, a=SERVING))
+    assert route(rig, "w" + LONG, "answer", "more").generation == 3
 
 
 def test_no_conversation_stays_on_a_draining_ring_that_is_broken():
@@ -224,11 +243,9 @@ def test_a_generation_that_is_gone_frees_its_tokenizer_with_no_collection():
         gc.enable()
 
 
-def test_the_conversations_of_a_retired_ring_are_forgotten():
-    rig = Rig(load(1, a=SERVING))
-    spread(rig, 20)
-    rig.assign(load(1, a=DRAINING), load(2, a=SERVING))
-    spread(rig, 5)
-    assert len(rig.core._router._memory) == 25
-    rig.assign(load(2, a=SERVING), retired=[1])
-    assert len(rig.core._router._memory) == 5
+def test_only_the_newest_conversations_are_remembered(monkeypatch):
+    monkeypatch.setattr("ringserve.gateway.routing.MAX_CONVERSATIONS", 10)
+    homes = Homes()
+    for key in range(35):
+        homes.note(key, RING, 1)
+    assert [key for key in range(35) if homes.find(key)] == list(range(20, 35))

@@ -7,6 +7,7 @@ import pytest
 from ringserve.api.errors import ApiError
 from ringserve.errors import RingserveError
 from ringserve.gateway.tenants import ApiKeys, Budget
+from ringserve.protocol.sessions import Share
 
 
 def keys_from(tmp_path, data):
@@ -23,9 +24,28 @@ def test_keys_as_people_save_them(tmp_path):
             keys.tenant(header)
 
 
+def test_a_tenant_s_table_gives_its_weight_and_limits(tmp_path):
+    table = b'[bob]\nkey = ["k2", "k3"]\nweight = 3\nsessions = 20\ncache_rows = 9000\n'
+    keys = keys_from(tmp_path, b'ann = "k1"\ncy = {key = "k4", monitor = true}\n' + table)
+    assert keys.tenant(b"Bearer k3") == "bob" and keys.monitors == {"cy"}
+    assert keys.shares == {"ann": Share(), "bob": Share(3, 20, 9000), "cy": Share()}
+
+
 @pytest.mark.parametrize(
     "data",
-    [b"", b"a = secret", b'a = ""', b"a = 5", b'a = "secret"\nb = "secret"', b'[a]\nb = "secret"'],
+    [
+        b'[a]\nkey = "secret"\nweight = 0',
+        b'[a]\nkey = "secret"\nwieght = 2',
+        b"[a]\nweight = 2",
+        b'"(ringserve)" = "secret"',
+        b'[a]\nkey = "k"\nsessions = "secret"',
+        b"",
+        b"a = secret",
+        b'a = ""',
+        b"a = 5",
+        b'a = "secret"\nb = "secret"',
+        b'[a]\nb = "secret"',
+    ],
 )
 def test_a_bad_file_is_refused_without_quoting_a_key(tmp_path, data):
     with pytest.raises(RingserveError, match=r"keys\.toml") as caught:
@@ -46,15 +66,14 @@ def test_a_half_saved_or_missing_file_changes_nothing(tmp_path):
         keys.tenant(b"Bearer old")
 
 
-def test_floods_leave_room_for_the_next_tenant(monkeypatch):
-    monkeypatch.setattr("ringserve.gateway.tenants.BUDGET_BYTES", 10_000)
-    budget, held = Budget(), []
+def test_floods_leave_room_for_the_next_tenant():
+    budget, held = Budget(10_000), []
     for tenant in "abc":
-        before = budget.used_bytes
+        before = budget.used
         with suppress(ApiError):
             while True:
                 budget.take(tenant, 10)
-        held.append(budget.used_bytes - before)
+        held.append(budget.used - before)
     assert held == [8000, 1600, 320]
     budget.give_back("a", 8000)
     budget.take("c", 1000)

@@ -1,6 +1,8 @@
 """Keys that a store has lost come back from a gateway's log."""
 
 import asyncio
+import sqlite3
+import struct
 import threading
 import time
 from contextlib import closing
@@ -14,6 +16,7 @@ from ringserve.gateway.key_log import KeyLog
 from ringserve.loader.keys import Keys
 from ringserve.protocol.control import Bind, Bound, Restore, Restored
 from ringserve.protocol.keys import MAX_HOLD_S, MIN_HOLD_S, PAGE, RETENTION_S, Hold, Offer, copy_to
+from ringserve.sql import Database
 
 COUNT, AT = 4 * PAGE + 7, time.time()
 
@@ -148,3 +151,23 @@ def test_a_stalled_disk_holds_up_only_keys_and_nothing_overtakes_the_log(tmp_pat
         task.cancel()
 
     asyncio.run(tell())
+
+
+def test_a_store_and_a_log_of_the_first_format_open_whole(tmp_path):
+    old, new = b"o" * 16, b"n" * 16
+    with closing(sqlite3.connect(Database(tmp_path, "keys").path)) as database, database:
+        database.execute(
+            "CREATE TABLE keys (request BYTEA PRIMARY KEY, input_hash BYTEA NOT NULL,"
+            " generation BIGINT NOT NULL, bound_at DOUBLE PRECISION NOT NULL)"
+        )
+        database.execute("INSERT INTO keys VALUES (?, ?, 3, ?)", (old, bytes(16), AT))
+    for _ in range(2):
+        with closing(Keys(tmp_path)) as store:
+            held = store.bind([Bind(0, key, bytes(16), 4, 99) for key in (old, new)], AT)
+        assert [(key.generation, key.load_id) for key in held] == [(3, 0), (4, 99)]
+
+    (tmp_path / "keys").mkdir()
+    entry = struct.pack("<16s16sQd?", old, bytes(16), 3, AT, False)
+    (tmp_path / "keys" / f"{int(time.time() // 3600)}.v1").write_bytes(entry)
+    KeyLog(tmp_path).add(held[1])
+    assert list(KeyLog(tmp_path).newest_first()) == held[::-1]

@@ -1,10 +1,11 @@
 """What names a request and its completion.
 
-A completion's id holds its generation, a nonce and its input's hash, so any gateway can run it
-again with no store. The nonce is random, or derived from the tenant and an idempotency key.
-
-The request id that rows carry is derived from both the nonce and the hash. Otherwise a client could
-send new prompts under an old nonce, and have their rows counted as repeats.
+- A completion's id holds its generation, a nonce and its input's hash, so any gateway can run it
+  again with no store. The nonce is random, or derived from the tenant and an idempotency key.
+- It also holds the load's random id. A generation's number can return when every disk is put back
+  to an old copy, and the id must not then get another model's answer.
+- The request id that rows carry is derived from both the nonce and the hash. Otherwise a client
+  could send new prompts under an old nonce, and have their rows counted as repeats.
 """
 
 import re
@@ -13,7 +14,9 @@ from hashlib import blake2b
 from msgspec import Struct
 
 ID_BYTES = 16
-_ID = re.compile(r"(chat)?cmpl-([0-9]{1,18})-([0-9a-f]{32})([0-9a-f]{32})")
+NO_LOAD = -1
+"""Stands in for the load of an id that names none. It equals no load's id."""
+_ID = re.compile(r"(chat)?cmpl-([0-9]{1,18})-([0-9a-f]{32})([0-9a-f]{32})([0-9a-f]{16})?")
 
 
 class CompletionId(Struct, frozen=True):
@@ -21,6 +24,7 @@ class CompletionId(Struct, frozen=True):
     generation: int
     nonce: bytes
     input_hash: bytes
+    load_id: int = NO_LOAD
 
     @property
     def request(self) -> bytes:
@@ -28,15 +32,17 @@ class CompletionId(Struct, frozen=True):
 
     def __str__(self) -> str:
         kind = "chatcmpl" if self.chat else "cmpl"
-        return f"{kind}-{self.generation}-{self.nonce.hex()}{self.input_hash.hex()}"
+        load = "" if self.load_id == NO_LOAD else f"{self.load_id:016x}"
+        return f"{kind}-{self.generation}-{self.nonce.hex()}{self.input_hash.hex()}{load}"
 
 
 def parse_completion_id(text: str) -> CompletionId | None:
     """Return the id's parts, or None if the text is no completion's id."""
     if match := _ID.fullmatch(text):
-        chat, generation, nonce, input_hash = match.groups()
+        chat, generation, nonce, input_hash, load = match.groups()
+        load_id = int(load, 16) if load else NO_LOAD
         return CompletionId(
-            bool(chat), int(generation), bytes.fromhex(nonce), bytes.fromhex(input_hash)
+            bool(chat), int(generation), bytes.fromhex(nonce), bytes.fromhex(input_hash), load_id
         )
     return None
 

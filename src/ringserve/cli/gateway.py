@@ -10,7 +10,9 @@ from ringserve.cli import options
 from ringserve.cluster import Cluster
 from ringserve.errors import RingserveError
 from ringserve.gateway.key_log import KeyLog
+from ringserve.gateway.origins import Origins
 from ringserve.gateway.shell import Settings, Shell
+from ringserve.gateway.site import Access
 from ringserve.gateway.tenants import ApiKeys
 from ringserve.node import run_node
 from ringserve.protocol.handshake import Identity, split_address
@@ -27,6 +29,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=Path,
         metavar="FILE",
         help='one tenant = "key" a line, read again when it changes; needed beyond loopback',
+    )
+    parser.add_argument(
+        "--allow-origin",
+        action="append",
+        default=[],
+        metavar="ORIGIN",
+        help="let web pages of this origin, such as https://example.com, use the API; repeatable",
+    )
+    parser.add_argument(
+        "--public-metrics",
+        action="store_true",
+        help="serve /metrics with no API key, for routers that cannot send one",
     )
     parser.add_argument(
         "--tls-cert",
@@ -50,6 +64,7 @@ def run(args: argparse.Namespace) -> None:
     identity = Identity(Cluster(args.cluster), "gateway", args.name)
     identity.cluster.tls("gateway", server=False)  # A missing credential is an error now.
     keys = ApiKeys(args.api_keys) if args.api_keys else None
+    access = Access(keys, Origins(args.allow_origin, keys=keys is not None), args.public_metrics)
     if args.tls_key and not args.tls_cert:
         raise RingserveError("--tls-key needs --tls-cert")
     tls = https.server_context(args.tls_cert, args.tls_key) if args.tls_cert else None
@@ -59,7 +74,7 @@ def run(args: argparse.Namespace) -> None:
     stored = StateFile(state_dir, identity.cluster.id), KeyLog(state_dir)
     with bind(args.listen) as listener:
         address = f"{'https' if tls else 'http'}://{advertised(listener, args.advertise)}"
-        settings = Settings(listener, address, keys, tls, args.model_root, args.grace_s, *stored)
+        settings = Settings(listener, address, access, tls, args.model_root, args.grace_s, *stored)
 
         async def main(stop: asyncio.Event) -> None:
             await Shell(identity, settings).run(stop)

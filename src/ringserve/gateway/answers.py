@@ -7,15 +7,17 @@
   wins over what has been made.
 - A session on a broken ring is given up only once another ring takes the request, so that a pause
   costs no replay where there is nowhere else to go.
+- A request is stalled only if neither its head nor a recovery shows progress. A recovery has a
+  limit of its own, so a stage that crashes at every start cannot hold a stream for ever.
 """
 
 from random import Random
 
+from ringserve.answer import Finish
 from ringserve.api.errors import ApiError
 from ringserve.api.ids import ID_BYTES, key_nonce, parse_completion_id
 from ringserve.api.prompt import Prompt, check_size, prepare
-from ringserve.api.response import Heading, finish_reason
-from ringserve.api.text import AnswerText
+from ringserve.api.response import Heading
 from ringserve.gateway.conversation import recognise
 from ringserve.gateway.instructions import (
     Begin,
@@ -26,14 +28,14 @@ from ringserve.gateway.instructions import (
     Tokenize,
     ToLoader,
 )
-from ringserve.gateway.requests import Arrival, Draft, Request
+from ringserve.gateway.requests import Arrival, Draft, Origin, Request
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.gateway.routing import Router
 from ringserve.gateway.tally import Tally
 from ringserve.protocol.control import Bind, Bound
 from ringserve.protocol.fence import admits
-from ringserve.protocol.sessions import Cancel, Ended, Open, Tokens
-from ringserve.protocol.usage import Outcome, Result
+from ringserve.protocol.sessions import Cancel, Ended, Open, Progress, Tokens
+from ringserve.protocol.usage import Result
 
 INLINE_SIZE = 16_384
 """A prompt of more characters is tokenized away from the streams."""
@@ -42,14 +44,19 @@ MAX_REFUSALS = 3
 AVOID_S = 0.25
 """How long a ring that dropped a session is left alone: until its next report."""
 BIND_AGAIN_S = 1.0
+RECOVERY_GAP_S = 10.0
+"""A recovery of which nothing has been heard for this long has ended, or stopped."""
 
 
 class Answers:
     def __init__(
         self, rings: Rings, router: Router, tally: Tally, random: Random, out: list[Instruction]
     ) -> None:
-        self._rings, self._router, self._tally = rings, router, tally
-        self._random, self._out = random, out
+        self._rings = rings
+        self._router = router
+        self._tally = tally
+        self._random = random
+        self._out = out
         self.requests: dict[int, Request] = {}
         self.waiting: dict[int, Request] = {}
         """Those with no session, or with one on a broken ring."""
@@ -59,7 +66,8 @@ class Answers:
         self._questions: dict[int, Request] = {}
 
     def arrive(self, now: float, arrival: Arrival) -> None:
-        input_hash, key = arrival.ask.input_hash(arrival.tenant), arrival.key
+        input_hash = arrival.ask.input_hash(arrival.tenant)
+        key = arrival.key
         earlier = parse_completion_id(key) if key else None
         if earlier:
             # Safeguard: the usage key is the same for a resend
@@ -75,8 +83,9 @@ class Answers:
             must_bind=bool(key and not earlier),
             # Safeguard: a completion id fixes the generation
             fixed=earlier.generation if earlier else arrival.generation,
-            resent=bool(earlier),
-            progress_at=now,
+            origin=Origin(earlier.load_id) if earlier else None,
+            token_at=now,
+            exchange=self._random.getrandbits(63),
         )
         # Safeguard: a completion id's input
         if earlier and earlier.input_hash != input_hash:
@@ -84,9 +93,9 @@ class Answers:
         else:
             self._place(now, request)
 
-    def hang_up(self, client: int) -> None:
+    def hang_up(self, now: float, client: int) -> None:
         if request := self.requests.get(client):
-            self._tally.cancelled += 1
+            self._tally.hung_up(now, request.draft.generation.number if request.draft else 0)
             self._close(request, "cancelled")
 
     def tokenized(self, now: float, client: int, load_id: int, result: Prompt | ApiError) -> None:
@@ -102,15 +111,21 @@ class Answers:
                 self.fail(request, result)
 
     def tokens(self, now: float, message: Tokens) -> None:
-        sessions, tally, ring_id = self._sessions, self._tally, message.ring
+        sessions = self._sessions
+        tally = self._tally
+        ring_id = message.ring
         for session, index, token, text, finish in message.tokens:
             request = sessions.get(session)
             if request is None:
                 continue
-            ring, draft = request.ring, request.draft
+            ring = request.ring
+            draft = request.draft
             # Safeguard: equality, for a token
             if ring is None or draft is None or not admits(ring.id, ring_id):
                 tally.stale_messages += 1
+                continue
+            if finish >= Finish.FAILED:
+                self._no_token(now, request, ring, finish, text)
                 continue
             # Safeguard: no token is repeated
             # Safeguard: no token is skipped
@@ -119,36 +134,49 @@ class Answers:
                     self._replay(now, request, ring)
                 continue
             if index:
-                tally.token_gap_s.observe(now - request.progress_at)
+                tally.token_gap_s.observe(now - request.token_at)
             else:
                 self._count_first(now, request, draft, message.cached.get(session, 0))
             tally.generation_tokens += 1
             draft.tokens.append(token)
-            request.progress_at = now
+            request.token_at = now
             released = draft.text.add(text, finish)
             if draft.flowing and not finish:
                 if released:
-                    self._out.append(Text(request.arrival.client, released, index + 1, 0))
+                    notes = draft.text.take_notes()
+                    self._out.append(Text(request.arrival.client, released, index + 1, 0, notes))
                 continue
             draft.unsent.append(released)
             if finish:
                 draft.finish = finish
                 self.waiting.pop(request.arrival.client, None)
-                self._router.remember(request, ring, len(draft.prompt.tokens) + index)
-                self._detach(request, cancel=False)
+                rows = len(draft.prompt.tokens) + index
+                self._router.homes.note(request.conversation.key, ring_id, rows)
+                self._detach(request)
             if finish or request.arrival.ask.stream:
                 self._release(now, request, draft)
+
+    def progress(self, now: float, message: Progress) -> None:
+        for session in message.sessions:
+            request = self._sessions.get(session)
+            if request and request.ring and admits(request.ring.id, message.ring):
+                request.progress_at = now
 
     def ended(self, now: float, message: Ended) -> None:
         request = self._sessions.get(message.session)
         # Safeguard: equality, for a session's end
         if not (request and request.ring and admits(request.ring.id, message.ring)):
             return
-        self._detach(request, cancel=False)
+        if message.reason == "lost":
+            self._interrupt(request, cancel=False)
+        else:
+            request.attempts -= 1
+            self._detach(request)
         if message.reason == "too_large":
             text = "the prompt and its answer can never fit in the ring's cache"
             self.fail(request, ApiError("context_length_exceeded", text))
         elif message.reason == "lost" or request.made:
+            request.resumed = True
             request.avoid[message.ring] = now + AVOID_S
             self._place(now, request)
         else:
@@ -162,19 +190,24 @@ class Answers:
         request = self._questions.pop(message.question, None)
         if request is None or request.draft is None:
             return
-        request.question, request.must_bind = 0, False
+        request.question = 0
+        request.must_bind = False
         asked_for = request.arrival.generation
         # Safeguard: a key's input
         # Safeguard: a key's generation, if one is asked for
         if message.input_hash != request.input_hash or asked_for not in (None, message.generation):
             self.fail(request, _key_reused())
             return
-        request.fixed, request.resent, request.progress_at = message.generation, True, now
+        request.fixed = message.generation
+        request.origin = Origin(message.load_id, message.at)
+        request.token_at = now
+        load = request.draft.generation.load
         # Safeguard: the store's generation wins
-        if message.generation == request.draft.generation.number:
+        # Safeguard: the store's load wins
+        if message.generation == load.generation and request.origin.matches(load):
             self._release(now, request, request.draft)
         else:
-            self._detach(request, cancel=True)
+            self._conclude(request, "unknown")
             request.draft = None
             self._place(now, request)
 
@@ -183,8 +216,10 @@ class Answers:
         for session in list(ring.sessions):
             request = self._sessions[session]
             self.waiting[request.arrival.client] = request
+            request.resumed = True
             if lost:
-                self._detach(request, cancel=True)
+                request.cached_on = ring
+                self._interrupt(request, cancel=True)
 
     def place_waiting(self, now: float) -> None:
         # Streams that have begun go first, ahead of new prompts.
@@ -198,9 +233,14 @@ class Answers:
         """End the requests that have waited too long."""
         limits = self._rings.limits
         for request in list(self.requests.values()):
-            draft, idle_s = request.draft, now - request.progress_at
-            if draft is None:
-                if idle_s > (limits.stall_s if request.tokenizing else limits.queue_s):
+            draft = request.draft
+            idle_s = now - max(request.token_at, request.progress_at)
+            if draft is None and request.tokenizing:
+                if idle_s > limits.stall_s:
+                    text = "the gateway is too busy to tokenize this prompt; try again later"
+                    self.fail(request, ApiError("overloaded", text))
+            elif draft is None:
+                if idle_s > limits.queue_s:
                     # Safeguard: the time limit with no ring
                     self.fail(request, self._no_ring(request))
             elif request.question and now - request.asked_at > limits.queue_s:
@@ -208,9 +248,42 @@ class Answers:
                 # Safeguard: the time limit with no store
                 self.fail(request, ApiError("store_unavailable", text))
             # Safeguard: the time limit with no token
-            elif not draft.finish and idle_s > (stall_s := draft.generation.limits.stall_s):
+            elif not draft.finish and idle_s > _patience_s(now, draft.generation):
                 text = f"no ring of generation {draft.generation.number} gave a token"
-                self.fail(request, ApiError("stalled", f"{text} for {stall_s:g} s"))
+                self.fail(request, ApiError("stalled", f"{text} for {idle_s:.0f} s"))
+
+    def queued(self) -> int:
+        """How many requests wait, here or at a head, and are in neither prefill nor decode.
+
+        A head says only how many prompts it has queued, so with several gateways this may be high.
+        """
+        count = len(self.waiting)
+        for view in self._rings.views.values():
+            if view.healthy and view.report.waiting:
+                unanswered = sum(not self._sessions[session].made for session in view.sessions)
+                count += min(unanswered, view.report.waiting)
+        return min(count, len(self.requests))
+
+    def check_invariants(self) -> None:
+        for client, request in self.requests.items():
+            ring = request.ring
+            draft = request.draft
+            if ring:
+                assert self._sessions[request.session] is request
+                assert request.session in ring.sessions
+                assert draft and draft.generation is ring.generation
+            elif not (draft and draft.finish):
+                assert client in self.waiting, "nothing would ever give this request a session"
+            if draft and draft.flowing:
+                assert request.fixed == draft.generation.number and not request.must_bind
+                assert not request.origin or request.origin.matches(draft.generation.load)
+            if draft and draft.finish:
+                assert request.question, "a finished answer waits only for its key"
+        held = sum(len(view.sessions) for view in self._rings.views.values())
+        assert held == len(self._sessions), "a session is on a ring that is gone"
+        for request in (*self.waiting.values(), *self._sessions.values()):
+            assert self.requests[request.arrival.client] is request
+        assert all(question == each.question for question, each in self._questions.items())
 
     def ask_again(self, now: float, older_than_s: float = BIND_AGAIN_S) -> None:
         for request in self._questions.values():
@@ -218,8 +291,10 @@ class Answers:
                 self._ask(request, request.draft)
 
     def fail(self, request: Request, error: ApiError) -> None:
-        self._out.append(Fail(request.arrival.client, error))
-        self._close(request, "failed" if request.made else "refused")
+        draft = request.draft
+        generation = draft.generation.number if draft else 0
+        self._out.append(Fail(request.arrival.client, error, generation))
+        self._close(request, "failed" if draft and draft.flowing else "refused")
 
     def _no_ring(self, request: Request) -> ApiError:
         known = self._rings.assignment
@@ -238,43 +313,50 @@ class Answers:
             if refusal and not (ring and ring.has_room and len(request.avoid) < MAX_REFUSALS):
                 self.fail(request, refusal)
             elif ring and (prompt := self._prompt(request, ring.generation)):
-                self._open(request, ring, prompt)
+                self._open(now, request, ring, prompt)
         except ApiError as error:
             # The traceback would keep the request alive in a cycle.
             self.fail(request, error.with_traceback(None))
 
     def _prompt(self, request: Request, generation: Generation) -> Prompt | None:
-        arrival, load_id, tokenizer = request.arrival, generation.load.load_id, generation.tokenizer
+        arrival = request.arrival
+        load_id = generation.load.load_id
+        tokenizer = generation.tokenizer
         if load_id not in request.prompts and tokenizer:
             work = arrival.ask, tokenizer, generation.context_tokens, request.id
             check_size(arrival.ask, generation.context_tokens)
-            if arrival.ask.size <= INLINE_SIZE:
+            if arrival.ask.size <= INLINE_SIZE and not arrival.ask.has_grammar:
                 request.prompts[load_id] = prepare(*work)
             else:
                 request.tokenizing = True
                 self._out.append(Tokenize(arrival.client, load_id, *work))
         return request.prompts.get(load_id)
 
-    def _open(self, request: Request, ring: RingView, prompt: Prompt) -> None:
-        self._detach(request, cancel=True)
+    def _open(self, now: float, request: Request, ring: RingView, prompt: Prompt) -> None:
         del self.waiting[request.arrival.client]
         draft = request.draft
         # Safeguard: another generation starts from nothing
         if draft and draft.generation is ring.generation:
+            self._interrupt(request, cancel=True)
             self._tally.replays += bool(draft.tokens)
+            draft.last_ring = ring
         else:
+            self._conclude(request, "unknown")
             self._tally.restarts += bool(request.made)
             # An answer to the old question would say nothing about the new draft.
             self._questions.pop(request.question, None)
             request.question = 0
-            draft = request.draft = Draft(ring.generation, prompt, AnswerText(prompt.options.stop))
-        request.ring, request.session = ring, self._random.randrange(1, 1 << 63)
+            draft = request.draft = Draft(ring.generation, prompt, prompt.answer_text(), ring)
+        request.ring = ring
+        request.cached_on = None
+        request.attempts += 1
+        request.session = self._random.randrange(1, 1 << 63)
         self._sessions[request.session] = request
         ring.sessions[request.session] = None
         rows = len(prompt.tokens) + len(draft.tokens)
         ring.unreported_rows += rows
         ring.unreported_sessions += 1
-        self._router.remember(request, ring, rows)
+        self._router.homes.note(request.conversation.key, ring.id, rows)
         message = Open(
             ring.id,
             request.session,
@@ -287,77 +369,122 @@ class Answers:
             len(draft.tokens),
             # Safeguard: a replay has the text so far
             draft.text.tail,
+            share=request.arrival.share,
+            conversation=request.conversation.key,
+            resumed=request.resumed,
+            waited_s=max(0, now - request.token_at),
+            outcome=request.outcome(draft, "unknown", final=False),
         )
         self._out.append(ToHead(ring.head, message))
 
+    def _no_token(
+        self, now: float, request: Request, ring: RingView, finish: int, text: bytes
+    ) -> None:
+        if finish == Finish.FAILED:
+            self.fail(request, ApiError("model_error", text.decode(errors="replace")))
+        else:
+            self._replay(now, request, ring)
+
     def _replay(self, now: float, request: Request, ring: RingView) -> None:
-        self._detach(request, cancel=True)
+        self._interrupt(request, cancel=True)
+        request.resumed = True
         request.avoid[ring.id] = now + AVOID_S
         self._place(now, request)
 
-    def _detach(self, request: Request, *, cancel: bool) -> None:
-        if ring := request.ring:
-            del self._sessions[request.session], ring.sessions[request.session]
+    def _interrupt(self, request: Request, *, cancel: bool) -> None:
+        """End the request's session, if it has one. Its draft will go on in another."""
+        if request.ring and request.draft:
+            self._out.append(request.outcome(request.draft, "unknown", final=False))
             if cancel:
-                # Safeguard: a client that hangs up is cancelled
+                ring = request.ring
                 self._out.append(ToHead(ring.head, Cancel(ring.id, request.session)))
+            self._detach(request)
+
+    def _conclude(self, request: Request, result: Result) -> None:
+        """End the request's draft and its session. The head writes the outcome down as well."""
+        draft = request.draft
+        if draft and request.attempts:
+            outcome = request.outcome(draft, result, final=True)
+            self._out.append(outcome)
+            if result != "completed":
+                ring = draft.last_ring
+                # Safeguard: a client that hangs up is cancelled
+                self._out.append(ToHead(ring.head, Cancel(ring.id, request.session, outcome)))
+        self._detach(request)
+
+    def _detach(self, request: Request) -> None:
+        if ring := request.ring:
+            del self._sessions[request.session]
+            del ring.sessions[request.session]
             if not ring.sessions and ring.leaving:
                 self.emptied = True
             request.ring = None
 
     def _count_first(self, now: float, request: Request, draft: Draft, cached: int) -> None:
-        tally, length = self._tally, len(draft.prompt.tokens)
-        draft.first_token_at, draft.cached_tokens = now, min(cached, length)
+        tally = self._tally
+        length = len(draft.prompt.tokens)
+        draft.first_token_at = now
+        draft.cached_tokens = min(cached, length)
         tally.first_token_s.observe(now - request.arrived_at)
         tally.prompt_tokens += length
         tally.cached_tokens += draft.cached_tokens
 
     def _ask(self, request: Request, draft: Draft) -> None:
-        bind = Bind(request.question, request.nonce, request.input_hash, draft.generation.number)
+        load = draft.generation.load
+        bind = Bind(
+            request.question, request.nonce, request.input_hash, load.generation, load.load_id
+        )
         self._out.append(ToLoader(bind))
 
     def _release(self, now: float, request: Request, draft: Draft) -> None:
         # Safeguard: nothing leaves until the key is bound
         if request.must_bind:
             if not request.question:
-                request.question, request.asked_at = self._random.randrange(1, 1 << 63), now
+                request.question = self._random.randrange(1, 1 << 63)
+                request.asked_at = now
                 self._questions[request.question] = request
                 self._ask(request, draft)
             return
-        arrival, load, prompt = request.arrival, draft.generation.load, draft.prompt
+        client = request.arrival.client
+        load = draft.generation.load
+        prompt = draft.prompt
         if not draft.flowing:
+            draft.flowing = True
             # Safeguard: the first token fixes the generation
-            draft.flowing, request.fixed = True, load.generation
-            name = request.completion_id(load.generation)
+            request.fixed = load.generation
             heading = Heading(
-                name, load.plan.name, len(prompt.tokens), draft.cached_tokens, prompt.drawn_seed
+                request.completion_id(load),
+                load.plan.name,
+                len(prompt.tokens),
+                draft.cached_tokens,
+                prompt.drawn_seed,
+                prompt.style,
             )
-            self._out.append(Begin(arrival.client, heading))
+            self._out.append(Begin(client, heading))
         made = len(draft.tokens)
-        self._out.append(Text(arrival.client, "".join(draft.unsent), made, draft.finish))
+        notes = draft.text.take_notes()
+        self._out.append(Text(client, "".join(draft.unsent), made, draft.finish, notes))
         draft.unsent.clear()
         if draft.finish:
-            tally = self._tally
-            tally.finished[finish_reason(draft.finish)] += 1
-            tally.request_s.observe(now - request.arrived_at)
-            tally.decode_s.observe(now - draft.first_token_at)
-            tally.mean_gap_s.observe((now - draft.first_token_at) / max(1, made - 1))
-            tally.prompt_length.observe(len(prompt.tokens))
-            tally.answer_length.observe(made)
+            self._tally.completed(now, request, draft)
             self._close(request, "completed")
 
     def _close(self, request: Request, result: Result) -> None:
-        arrival, draft = request.arrival, request.draft
-        self._detach(request, cancel=True)
-        del self.requests[arrival.client]
-        if self.waiting.pop(arrival.client, None) and request.wanted is not None:
+        client = request.arrival.client
+        self._conclude(request, result)
+        del self.requests[client]
+        if self.waiting.pop(client, None) and request.wanted is not None:
             self.emptied = True
         self._questions.pop(request.question, None)
-        if draft:
-            counts = len(draft.prompt.tokens), draft.cached_tokens, len(draft.tokens)
-            who = request.id, draft.generation.number, arrival.tenant, arrival.unix_time
-            name = str(request.completion_id(draft.generation.number)) if draft.flowing else ""
-            self._out.append(Outcome(*who, result, *counts, name, bool(arrival.key)))
+
+
+def _patience_s(now: float, generation: Generation) -> float:
+    """How long a request of this generation may see no progress."""
+    stall_s = generation.limits.stall_s
+    if now - generation.recovering_at > RECOVERY_GAP_S:
+        return stall_s
+    load = generation.load
+    return stall_s + load.plan.reload.place_s + 2 * load.pin.load_s
 
 
 def _key_reused() -> ApiError:

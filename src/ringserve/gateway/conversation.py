@@ -1,4 +1,8 @@
-"""Recognises the turns of one conversation from their text alone, so that gateways agree."""
+"""Recognises the turns of one conversation from their text alone, so that gateways agree.
+
+These hashes only guide routing. A collision can cost a cache hit, but never an answer, because the
+head compares the tokens themselves.
+"""
 
 from msgspec import Struct, msgpack
 from xxhash import xxh3_64_intdigest
@@ -14,9 +18,9 @@ CHARACTERS_A_TOKEN = 5
 
 class Conversation(Struct, frozen=True, gc=False):
     key: int
-    """A hash of the tenant and of all that precedes the first answer."""
+    """A hash of the tenant, the cache salt and all that precedes the first answer."""
     prefix: int
-    """A hash of the tenant and of the start of that."""
+    """A hash of the start of that."""
     earlier_rows: int
     """A guess at the length of the earlier turns. It is 0 in a first turn."""
 
@@ -26,12 +30,12 @@ def recognise(tenant: str, ask: Ask) -> Conversation:
     # A greeting by the assistant may precede the user's first message, and is no answer.
     asked = roles.index("user") if "user" in roles else len(roles)
     answers = [at for at in range(asked, len(roles)) if roles[at] == "assistant"]
-    first, last = (answers[0], answers[-1] + 1) if answers else (len(roles), 0)
-    opening = ask.messages[:first]
+    opening = ask.messages[: answers[0]] if answers else ask.messages
+    history = ask.messages[: answers[-1] + 1] if answers else ()
     # Joined, since an encoded length ahead of the text would hide a shared prefix.
-    text = "\0".join([tenant, *(content for _, content in opening)]).encode()
+    text = "\0".join([tenant, ask.cache_salt.hex(), *(content for _, content in opening)]).encode()
     text += msgpack.encode(ask.prompt[:OPENING_SIZE])
-    earlier = sum(len(content) for _, content in ask.messages[:last])
+    earlier = sum(len(content) for _, content in history)
     return Conversation(
         xxh3_64_intdigest(text),
         xxh3_64_intdigest(text[:PREFIX_BYTES]),

@@ -1,10 +1,11 @@
 """The gateway's decisions, with no I/O: events go in, and instructions come out in `out`.
 
-It holds nothing that cannot be lost. It serves nothing until its first assignment, and from then on
-needs the loader only to bind idempotency keys.
-
-A ring is broken when its head says so, when the link to its head closes, or when no report has come
-for a lease. Silence is judged only in `tick`, and only over time in which the gateway itself ran.
+- It holds nothing that cannot be lost. It serves nothing until its first assignment, and from then
+  on needs the loader only to bind idempotency keys.
+- A ring is broken when its head says so, when the link to its head closes, or when no report has
+  come for a lease. A closed link is given a moment to come back, since the KV cache outlives it.
+- Silence is judged only in `tick`, and only over time in which the gateway itself ran, so that its
+  own pause breaks no ring.
 """
 
 from random import Random
@@ -18,6 +19,7 @@ from ringserve.gateway.requests import Arrival
 from ringserve.gateway.rings import Rings, RingView
 from ringserve.gateway.routing import Router
 from ringserve.gateway.tally import Tally
+from ringserve.gateway.trials import Trials
 from ringserve.protocol import signing
 from ringserve.protocol.control import (
     STATUS_S,
@@ -28,9 +30,11 @@ from ringserve.protocol.control import (
     Leave,
     Load,
     LoaderToGateway,
+    RingState,
+    Unreachable,
 )
 from ringserve.protocol.fence import Refused
-from ringserve.protocol.sessions import Confirm, Ended, HeadToGateway, RingReport, Tokens
+from ringserve.protocol.sessions import Confirm, Ended, HeadToGateway, Progress, RingReport, Tokens
 
 TICK_S = 0.25
 PAUSE_S = 0.5
@@ -38,6 +42,8 @@ PAUSE_S = 0.5
 SWEEP_S = 0.5
 """How often time limits are checked, and so by how much they may be overrun."""
 REDIAL_SILENT_S = 5.0
+RELINK_S = 1.0
+"""How long requests wait for a closed link to come back, unless a dial fails first."""
 RETRY_TOKENIZER_S = 5.0
 STOPPING_WAIT_S = 5.0
 """While the gateway stops, a request with no working ring waits only this long."""
@@ -46,11 +52,15 @@ STOPPING_WAIT_S = 5.0
 class Gateway:
     def __init__(self, now: float, random: Random, remembered: Assignment | None = None) -> None:
         self.out: list[Instruction] = []
-        self.rings, self.tally = Rings(remembered), Tally()
-        self._router = Router(self.rings)
-        self.answers = Answers(self.rings, self._router, self.tally, random, self.out)
-        self.stopping = self.left = False
+        self.rings = Rings(remembered)
+        self.tally = Tally()
+        self.router = Router(self.rings, random)
+        self.trials = Trials(self.rings, random, self.out)
+        self.answers = Answers(self.rings, self.router, self.tally, random, self.out)
+        self.stopping = False
+        self.left = False
         self._dialled: dict[str, str] = {}
+        self._unreachable: dict[str, Unreachable] = {}
         self._heard_at: dict[str, float] = {}
         """For each host with a link: when it last said anything."""
         self._tokenizer_due: dict[int, float] = {}
@@ -59,7 +69,15 @@ class Gateway:
 
     @property
     def healthy(self) -> bool:
-        return self._router.can_answer and not self.stopping
+        return self.router.can_answer and not self.stopping
+
+    def check_invariants(self) -> None:
+        self.answers.check_invariants()
+        for ring_id, view in self.rings.views.items():
+            assert view.id == ring_id and not self.rings.tombstones.covers(ring_id)
+            assert self.rings.holds(view.generation) and view in view.generation.rings
+            assert not (view.drained and view.sessions), "the loader may retire a ring in use"
+            assert not view.healthy or view.head in self._heard_at, "a healthy ring has a link"
 
     # Clients.
 
@@ -67,7 +85,7 @@ class Gateway:
         self.answers.arrive(now, arrival)
 
     def hung_up(self, now: float, client: int) -> None:
-        self.answers.hang_up(client)
+        self.answers.hang_up(now, client)
         self._note_drains(now)
 
     def tokenized(self, now: float, client: int, load_id: int, result: Prompt | ApiError) -> None:
@@ -77,12 +95,23 @@ class Gateway:
 
     def head_linked(self, now: float, host: str) -> None:
         self._heard_at[host] = now
+        self._unreachable.pop(host, None)
 
     def head_lost(self, now: float, host: str) -> None:
+        for view in self._headed_by(host):
+            if view.healthy:
+                view.redial_until = now + RELINK_S
         self._cut_off(host)
         self._review(now)
 
-    def from_head(self, now: float, host: str, message: HeadToGateway) -> None:
+    def dial_failed(self, now: float, failure: Unreachable) -> None:
+        if self._unreachable.get(failure.host) != failure:
+            self._unreachable[failure.host] = failure
+            for view in self._headed_by(failure.host):
+                view.redial_until = 0
+            self._review(now)
+
+    def from_head(self, now: float, host: str, message: HeadToGateway | Progress) -> None:
         self._heard_at[host] = now
         view = self.rings.views.get(message.ring)
         # Safeguard: only a ring's head speaks for it
@@ -91,10 +120,15 @@ class Gateway:
             self._refuse(host, message)
         elif isinstance(message, Tokens):
             self.answers.tokens(now, message)
+            if view.on_trial and self.trials.tokens(now, message):
+                self._send_status(now)
         elif isinstance(message, RingReport):
             self._hear_report(now, view, message)
         elif isinstance(message, Ended):
             self.answers.ended(now, message)
+            self.trials.ended(message)
+        elif isinstance(message, Progress):
+            self.answers.progress(now, message)
         else:
             # Safeguard: a head's news of retirement is kept
             for broken in self.rings.retire(message) or [view]:
@@ -117,6 +151,9 @@ class Gateway:
             self._note_drains(now)
         else:
             self._current_at = max(self._current_at, message.asked_at)
+            for ring in message.recovering:
+                if generation := self.rings.generations.get(ring.generation):
+                    generation.recovering_at = now
 
     def tokenizer_loaded(self, now: float, load: Load, result: Tokenizer | str) -> None:
         """Take a load's tokenizer, or the reason why there is none."""
@@ -127,14 +164,16 @@ class Gateway:
                 generation.problem = result
                 self._tokenizer_due[load.generation] = now + RETRY_TOKENIZER_S
             else:
-                generation.tokenizer, generation.problem = result, ""
+                generation.tokenizer = result
+                generation.problem = ""
             self._review(now)
 
     # Time and the operator.
 
     def tick(self, now: float) -> None:
         """Call every `TICK_S`."""
-        late_s, self._ticked_at = now - self._ticked_at - TICK_S, now
+        late_s = now - self._ticked_at - TICK_S
+        self._ticked_at = now
         if late_s > PAUSE_S:
             self._forgive(now, late_s)
         for view in self.rings.views.values():
@@ -178,15 +217,18 @@ class Gateway:
 
     def _dial(self, host: str, address: str | None) -> None:
         self._cut_off(host)
+        self._unreachable.pop(host, None)
         self.out.append(Dial(host, address))
+
+    def _headed_by(self, host: str) -> list[RingView]:
+        return [view for view in self.rings.views.values() if view.head == host]
 
     def _cut_off(self, host: str) -> None:
         self._heard_at.pop(host, None)
-        for view in self.rings.views.values():
-            if view.head == host:
-                self._break(view, lost=True)
+        for view in self._headed_by(host):
+            self._break(view, lost=True)
 
-    def _refuse(self, host: str, message: HeadToGateway) -> None:
+    def _refuse(self, host: str, message: HeadToGateway | Progress) -> None:
         if isinstance(message, Refused):
             return
         if isinstance(message, Tokens):
@@ -196,6 +238,8 @@ class Gateway:
 
     def _hear_report(self, now: float, view: RingView, report: RingReport) -> None:
         view.hear(now, report)
+        for key, rows in report.conversations:
+            self.router.homes.note(key, view.id, rows)
         self.out.append(ToHead(view.head, Confirm(view.id, report.asked_at)))
         if report.healthy != view.healthy:
             if report.healthy:
@@ -206,13 +250,16 @@ class Gateway:
 
     def _break(self, view: RingView, *, lost: bool) -> None:
         view.healthy = False
-        self._router.reset()
+        self.router.reset()
         self.answers.strand(view, lost=lost)
+        if lost:
+            self.trials.ring_lost(view)
 
     def _review(self, now: float) -> None:
         """Act on a change in the rings."""
-        self._router.reset()
+        self.router.reset()
         self.answers.place_waiting(now)
+        self.trials.review(now)
         self.answers.emptied = True
         self._note_drains(now)
 
@@ -222,40 +269,58 @@ class Gateway:
         self.answers.emptied = False
         wanted = {request.wanted for request in self.answers.waiting.values()}
         for view in self.rings.views.values():
-            if view.leaving and not view.sessions and view.id.generation not in wanted:
+            unused = not view.sessions and view.id.generation not in wanted
+            if view.leaving and unused and not self.router.expects_turns(now, view):
                 view.drained = True
         self._send_status(now, only_news=True)
 
     def _send_status(self, now: float, *, only_news: bool = False) -> None:
-        known, last = self.rings.assignment, self._status
-        generations = self.rings.generations.values()
+        known = self.rings.assignment
+        last = self._status
         status = GatewayStatus(
             now,
             known.sequence if known else 0,
             tuple(view.id for view in self.rings.views.values() if view.drained),
-            {each.number: each.problem for each in generations if each.tokenizer is None},
+            self._unready(),
             len(self.answers.requests),
+            tuple(self.trials.verdicts.values()),
+            tuple(self._unreachable.values()),
         )
         if not (only_news and last and _news(last) == _news(status)):
             self._status = status
             self.out.append(ToLoader(status))
 
+    def _unready(self) -> dict[int, str]:
+        """Includes a trial that would fail, so that `swap` hears of it before it drains a ring."""
+        unready = {}
+        for generation in self.rings.generations.values():
+            serves = any(ring.state >= RingState.SERVING for ring in generation.rings)
+            if generation.tokenizer is None or not serves:
+                prompt = self.trials.prompt(generation)
+                if isinstance(prompt, str):
+                    unready[generation.number] = prompt
+        return unready
+
     def _forgive(self, now: float, paused_s: float) -> None:
         """Blame nobody for the gateway's own pause: their messages may be waiting unread."""
         for view in self.rings.views.values():
             view.heard_at = min(now, view.heard_at + paused_s)
+        for generation in self.rings.generations.values():
+            generation.recovering_at = min(now, generation.recovering_at + paused_s)
         for host, heard_at in self._heard_at.items():
             self._heard_at[host] = min(now, heard_at + paused_s)
         for request in self.answers.requests.values():
+            request.token_at = min(now, request.token_at + paused_s)
             request.progress_at = min(now, request.progress_at + paused_s)
             request.asked_at = min(now, request.asked_at + paused_s)
 
     def _sweep(self, now: float) -> None:
         self.answers.expire(now)
         self.answers.ask_again(now)
+        self.trials.review(now)
         if self.stopping:
             for request in list(self.answers.waiting.values()):
-                if now - request.progress_at > STOPPING_WAIT_S:
+                if now - request.token_at > STOPPING_WAIT_S:
                     self.answers.fail(request, stopping())
         for number, due_at in list(self._tokenizer_due.items()):
             if now >= due_at:
@@ -269,8 +334,8 @@ class Gateway:
 
     def _test_link(self, host: str) -> None:
         """A silent link may lead to a paused host, or to one that has rebooted and forgotten it."""
-        views = [view for view in self.rings.views.values() if view.head == host]
-        if busy := next((view for view in views if view.sessions), None):
+        busy = next((view for view in self._headed_by(host) if view.sessions), None)
+        if busy:
             # Redialling would cost a paused host its sessions. A rebooted one resets the link.
             self.out.append(ToHead(host, Confirm(busy.id, busy.report.asked_at)))
         else:
@@ -278,7 +343,7 @@ class Gateway:
 
 
 def _news(status: GatewayStatus) -> tuple[object, ...]:
-    return status.sequence, status.drained, status.unready
+    return status.sequence, status.drained, status.unready, status.trials, status.unreachable
 
 
 def stopping() -> ApiError:

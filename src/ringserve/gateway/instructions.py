@@ -25,11 +25,15 @@ class Text(Struct, frozen=True, gc=False):
     tokens: int
     """The answer's length so far."""
     finish: int
+    notes: bytes = b""
+    """What `api` adds to the text, such as log probabilities."""
 
 
 class Fail(Struct, frozen=True):
     client: int
     error: ApiError
+    generation: int = 0
+    """The one that was to answer, if that was known."""
 
 
 class ToHead(Struct, frozen=True):

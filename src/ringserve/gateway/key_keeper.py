@@ -66,9 +66,8 @@ class KeyKeeper:
         return results
 
     def _write(self, keys: list[Bound]) -> None:
-        # A loader of release 0.1.0 does not say which key it has bound.
-        if named := [key for key in keys if key.request]:
+        if keys:
             # Safeguard: a key is logged before its answer leaves
-            self._log.add(*named)
-            self._offer.logged(len(named))
+            self._log.add(*keys)
+            self._offer.logged(len(keys))
         keys.clear()

@@ -13,8 +13,10 @@ from pathlib import Path
 from ringserve.protocol.control import Bound
 from ringserve.protocol.keys import PAGE, RETENTION_S
 
-ENTRY = struct.Struct("<16s16sQd?")
-SUFFIX = ".v1"
+ENTRY = struct.Struct("<16s16sQd?Q")
+SUFFIX = ".v2"
+FORMATS = {".v1": struct.Struct("<16s16sQd?"), SUFFIX: ENTRY}
+"""The fields of `Bound`, by a file's suffix. The first format has no load id."""
 HOUR_S = 3600
 log = logging.getLogger(__name__)
 
@@ -26,7 +28,10 @@ class KeyLog:
         self._failing = False
 
     def add(self, *keys: Bound) -> None:
-        entries = [ENTRY.pack(k.request, k.input_hash, k.generation, k.at, k.new) for k in keys]
+        entries = [
+            ENTRY.pack(key.request, key.input_hash, key.generation, key.at, key.new, key.load_id)
+            for key in keys
+        ]
         try:
             if (hour := int(time.time() // HOUR_S)) > self._hour:
                 self._begin(hour)
@@ -37,24 +42,26 @@ class KeyLog:
         except OSError as error:
             if not self._failing:
                 log.warning("this gateway keeps no copy of new idempotency keys: %s", error)
-            self._failing, self._hour = True, 0
+            self._failing = True
+            self._hour = 0
         else:
             self._failing = False
 
     def newest_first(self) -> Iterator[Bound]:
         for _, path in self._files()[::-1]:
+            entry = FORMATS[path.suffix]
             with suppress(OSError), path.open("rb") as file:
-                end = path.stat().st_size // ENTRY.size
+                end = path.stat().st_size // entry.size
                 while end:
                     start = max(0, end - PAGE)
-                    file.seek(start * ENTRY.size)
-                    entries = list(ENTRY.iter_unpack(file.read((end - start) * ENTRY.size)))
-                    for request, input_hash, generation, at, new in reversed(entries):
-                        yield Bound(0, input_hash, generation, request, at, new)
+                    file.seek(start * entry.size)
+                    entries = list(entry.iter_unpack(file.read((end - start) * entry.size)))
+                    for request, input_hash, generation, *rest in reversed(entries):
+                        yield Bound(0, input_hash, generation, request, *rest)
                     end = start
 
     def _files(self) -> list[tuple[int, Path]]:
-        paths = self._folder.glob(f"*{SUFFIX}")
+        paths = (path for path in self._folder.glob("*.v*") if path.suffix in FORMATS)
         return sorted((int(path.stem), path) for path in paths if path.stem.isdecimal())
 
     def _begin(self, hour: int) -> None:

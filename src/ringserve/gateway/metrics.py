@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import accumulate
+from typing import get_args
 
 from prometheus_client import PROCESS_COLLECTOR, generate_latest
 from prometheus_client.core import (
@@ -12,34 +13,44 @@ from prometheus_client.core import (
 )
 
 from ringserve.gateway.core import Gateway
-from ringserve.gateway.tally import Histogram
+from ringserve.gateway.tally import Ending, GenerationTally, Histogram
+from ringserve.rows import BLOCK_ROWS
 
 
-def render(core: Gateway, connections: int, held_bytes: int) -> bytes:
-    return generate_latest(_Page(core, connections, held_bytes))
+def render(core: Gateway, connections: int, held_bytes: int, tenant: str | None) -> bytes:
+    """With a `tenant`, leave out the lines that name any other."""
+    return generate_latest(_Page(core, connections, held_bytes, tenant))
 
 
 class _Page:
-    def __init__(self, core: Gateway, connections: int, held_bytes: int) -> None:
-        self._core, self._connections, self._held_bytes = core, connections, held_bytes
+    def __init__(
+        self, core: Gateway, connections: int, held_bytes: int, tenant: str | None
+    ) -> None:
+        self._core = core
+        self._connections = connections
+        self._held_bytes = held_bytes
+        self._tenant = tenant
         self._labels = {"model_name": next(reversed(core.rings.models), "")}
 
     def collect(self) -> Iterable[Metric]:
         yield from self._like_vllm()
         yield from self._own()
         yield from self._rings()
+        yield from self._generations()
         yield from PROCESS_COLLECTOR.collect()
 
     def _like_vllm(self) -> Iterator[Metric]:
-        tally, requests = self._core.tally, self._core.answers.requests.values()
-        running = sum(1 for request in requests if request.made)
+        tally = self._core.tally
+        waiting = self._core.answers.queued()
+        running = len(self._core.answers.requests) - waiting
         used = [view.report.cache_used for view in self._core.rings.views.values() if view.usable]
         for name, text, value in (
-            ("num_requests_running", "Requests that have had a token.", running),
-            ("num_requests_waiting", "Requests that have had none.", len(requests) - running),
+            ("num_requests_running", "Requests in prefill or decode.", running),
+            ("num_requests_waiting", "Requests in a queue.", waiting),
             ("kv_cache_usage_perc", "The rings' mean cache use.", sum(used) / max(1, len(used))),
         ):
             yield self._gauge(f"vllm:{name}", text, value)
+        yield self._cache_config()
         for name, text, value in (
             ("prompt_tokens", "Prompt tokens.", tally.prompt_tokens),
             ("generation_tokens", "Answer tokens.", tally.generation_tokens),
@@ -61,7 +72,8 @@ class _Page:
             yield self._histogram(f"vllm:{name}", text, histogram)
 
     def _own(self) -> Iterator[Metric]:
-        core, tally = self._core, self._core.tally
+        core = self._core
+        tally = core.tally
         for name, text, value in (
             ("healthy", "1 while some ring can answer.", int(core.healthy)),
             ("connections", "Open HTTP connections.", self._connections),
@@ -77,6 +89,39 @@ class _Page:
             yield self._counter(f"ringserve_gateway_{name}", text, value)
         errors = {"overloaded": 0, "no_ring": 0, "stalled": 0, **tally.errors}
         yield self._counters("ringserve_gateway_errors", "Errors sent.", "code", errors)
+        refusals = CounterMetricFamily(
+            "ringserve_gateway_refusals", "Errors sent before any token.", labels=("tenant", "code")
+        )
+        for (tenant, code), count in tally.refusals.items():
+            if self._tenant in (None, tenant):
+                refusals.add_metric((tenant, code), count)
+        yield refusals
+
+    def _cache_config(self) -> Metric:
+        views = [view for view in self._core.rings.views.values() if view.usable]
+        blocks = sum(view.generation.limits.cache_rows // BLOCK_ROWS for view in views)
+        labels = {"block_size": str(BLOCK_ROWS), "num_gpu_blocks": str(blocks)}
+        family = GaugeMetricFamily("vllm:cache_config_info", "The KV cache.", labels=list(labels))
+        family.add_metric(list(labels.values()), 1)
+        return family
+
+    def _generations(self) -> Iterator[Metric]:
+        name = "ringserve_gateway_generation"
+        by = ["generation"]
+        ended = CounterMetricFamily(f"{name}_requests", "Ended requests.", labels=[*by, "result"])
+        late = CounterMetricFamily(f"{name}_late_answers", "Missed a latency target.", labels=by)
+        first = HistogramMetricFamily(f"{name}_first_token_seconds", "Of answers.", labels=by)
+        gap = HistogramMetricFamily(f"{name}_mean_gap_seconds", "Of answers.", labels=by)
+        # A series that begins at 0 lets a rate see its first increase.
+        unused = {number: GenerationTally() for number in (0, *self._core.rings.generations)}
+        for number, tally in (unused | self._core.tally.generations).items():
+            for ending in get_args(Ending):
+                ended.add_metric([str(number), ending], tally.endings[ending])
+            if number:
+                late.add_metric([str(number)], tally.late)
+                _add_histogram(first, [str(number)], tally.first_token_s)
+                _add_histogram(gap, [str(number)], tally.mean_gap_s)
+        yield from (ended, late, first, gap)
 
     def _rings(self) -> Iterator[Metric]:
         labels = ("generation", "ring")
@@ -106,7 +151,11 @@ class _Page:
 
     def _histogram(self, name: str, text: str, histogram: Histogram) -> Metric:
         family = HistogramMetricFamily(name, text, labels=list(self._labels))
-        bounds = [*(str(float(bound)) for bound in histogram.bounds), "+Inf"]
-        buckets = list(zip(bounds, accumulate(histogram.counts), strict=True))
-        family.add_metric(list(self._labels.values()), buckets, histogram.total)
+        _add_histogram(family, list(self._labels.values()), histogram)
         return family
+
+
+def _add_histogram(family: HistogramMetricFamily, labels: list[str], histogram: Histogram) -> None:
+    bounds = [*(str(float(bound)) for bound in histogram.bounds), "+Inf"]
+    buckets = list(zip(bounds, accumulate(histogram.counts), strict=True))
+    family.add_metric(labels, buckets, histogram.total)

@@ -11,7 +11,10 @@ from ringserve.api.request import Ask
 from ringserve.api.text import AnswerText
 from ringserve.gateway.conversation import Conversation
 from ringserve.gateway.rings import Generation, RingView
+from ringserve.protocol.control import Load
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.sessions import Share
+from ringserve.protocol.usage import Outcome, Result
 
 
 class Arrival(Struct, frozen=True):
@@ -24,6 +27,19 @@ class Arrival(Struct, frozen=True):
     """The `Idempotency-Key` header."""
     generation: int | None = None
     """The `Ringserve-Generation` header."""
+    share: Share = Share()
+
+
+class Origin(Struct, frozen=True):
+    """The load that a completion id or an idempotency key belongs to."""
+
+    load_id: int
+    bound_at: float = 0
+    """A stored key may have a load id of 0. Its load was then saved before this Unix time."""
+
+    def matches(self, load: Load) -> bool:
+        # Safeguard: an id or key belongs to one load
+        return load.load_id == self.load_id if self.load_id else load.saved_at <= self.bound_at
 
 
 @dataclass(eq=False, slots=True)
@@ -33,6 +49,8 @@ class Draft:
     generation: Generation
     prompt: Prompt
     text: AnswerText
+    last_ring: RingView
+    """Where its newest session is, or was."""
     tokens: "array[int]" = field(default_factory=lambda: array("I"))
     unsent: list[str] = field(default_factory=list)
     finish: int = 0
@@ -54,8 +72,14 @@ class Request:
     """Nothing may leave until the store has said which generation the key is bound to."""
     fixed: int | None
     """The only generation that may answer, once a header, an id, a key or a token has said so."""
-    resent: bool
-    progress_at: float
+    origin: Origin | None
+    """Set once the client may have an answer from elsewhere, which this one must equal."""
+    token_at: float
+    """When it last got a token, or else began to wait for one."""
+    exchange: int
+    """Random. Usage tells a resend from another attempt by it."""
+    progress_at: float = 0
+    """When its head last said that the ring is working towards its next token."""
     id: bytes = field(init=False)
     prompts: dict[int, Prompt] = field(default_factory=dict)
     """By load id."""
@@ -64,6 +88,12 @@ class Request:
     """None until a ring has been tried."""
     ring: RingView | None = None
     session: int = 0
+    attempts: int = 0
+    """The sessions that it has had, less those that a head refused."""
+    resumed: bool = False
+    """A ring has lost its session, so the next may not refuse it for load."""
+    cached_on: RingView | None = None
+    """The ring that holds its KV cache, while only the link to that ring's head is broken."""
     avoid: dict[RingId, float] = field(default_factory=dict)
     """Rings that turned it away, and until when that counts."""
     question: int = 0
@@ -73,12 +103,35 @@ class Request:
     def __post_init__(self) -> None:
         self.id = request_id(self.nonce, self.input_hash)
 
-    def completion_id(self, generation: int) -> CompletionId:
-        return CompletionId(self.arrival.ask.chat, generation, self.nonce, self.input_hash)
+    def completion_id(self, load: Load) -> CompletionId:
+        chat = self.arrival.ask.chat
+        return CompletionId(chat, load.generation, self.nonce, self.input_hash, load.load_id)
+
+    def outcome(self, draft: Draft, result: Result, *, final: bool) -> Outcome:
+        return Outcome(
+            self.id,
+            draft.generation.number,
+            self.arrival.tenant,
+            self.arrival.unix_time,
+            result,
+            len(draft.prompt.tokens),
+            draft.cached_tokens,
+            len(draft.tokens),
+            str(self.completion_id(draft.generation.load)),
+            streamed=self.arrival.ask.stream,
+            exchange=self.exchange,
+            attempts=self.attempts,
+            final=final,
+        )
 
     @property
     def made(self) -> int:
         return len(self.draft.tokens) if self.draft else 0
+
+    @property
+    def begun(self) -> bool:
+        """Whether it has an answer under way, here or at another gateway."""
+        return bool(self.made or self.origin)
 
     @property
     def wanted(self) -> int | None:

@@ -1,15 +1,17 @@
 """What a gateway knows of the rings: the loader's assignment, and what their heads report.
 
-Tombstones only grow, whoever brings the notice, and a ring under one is forgotten at once.
-A ring that has been reported as drained is never used again, since the loader may have retired it.
+- Tombstones only grow, whoever brings the notice, and a ring under one is forgotten at once.
+- A ring that has been reported as drained is never used again, as the loader may have retired it.
+- A ring that has moved is a new ring with the old one's state. News of the move may come before the
+  assignment, and the generation must not be taken for ended meanwhile, or its streams would fail.
 """
 
 from dataclasses import dataclass, field
 
 from xxhash import xxh3_64_intdigest
 
-from ringserve.backends.interface import Tokenizer
-from ringserve.plan.schema import Limits
+from ringserve.backends.interface import Pin, Tokenizer
+from ringserve.plan.schema import Limits, Plan
 from ringserve.protocol import signing
 from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
 from ringserve.protocol.fence import Refused, RingId, Tombstones
@@ -19,6 +21,11 @@ UNMEASURED_ROWS_PER_S = 10_000
 """Ranks a ring that has not timed its stages yet."""
 
 
+def context_tokens(plan: Plan, pin: Pin) -> int:
+    planned = min(plan.limits.context_tokens, plan.limits.cache_rows)
+    return min(planned, pin.context_tokens or planned)
+
+
 @dataclass(eq=False, slots=True)
 class Generation:
     load: Load
@@ -26,6 +33,8 @@ class Generation:
     tokenizer: Tokenizer | None = None
     problem: str = ""
     """Why the tokenizer failed to load."""
+    recovering_at: float = float("-inf")
+    """When a head or the loader last said that one of its rings is on its way back."""
 
     @property
     def number(self) -> int:
@@ -37,8 +46,7 @@ class Generation:
 
     @property
     def context_tokens(self) -> int:
-        planned = min(self.limits.context_tokens, self.limits.cache_rows)
-        return min(planned, self.load.pin.context_tokens or planned)
+        return context_tokens(self.load.plan, self.load.pin)
 
     @property
     def ending(self) -> bool:
@@ -61,10 +69,15 @@ class RingView:
     report: RingReport
     state: RingState = RingState.WAITING
     resting: bool = False
+    on_trial: bool = False
     drained: bool = False
     draining_since: float = 0
     healthy: bool = False
     heard_at: float = 0
+    redial_until: float = 0
+    """The link to its head has just closed. Until this time its requests wait for a new link."""
+    first_turns: float = 0
+    """How many new conversations this gateway has lately sent here."""
     sessions: dict[int, None] = field(default_factory=dict)
     unreported_rows: int = 0
     unreported_sessions: int = 0
@@ -102,8 +115,13 @@ class RingView:
         return rows / (self.report.rows_per_s or UNMEASURED_ROWS_PER_S)
 
     def hear(self, now: float, report: RingReport) -> None:
-        self.report, self.heard_at = report, now
-        self.unreported_rows = self.unreported_sessions = 0
+        self.report = report
+        self.heard_at = now
+        self.redial_until = 0
+        self.unreported_rows = 0
+        self.unreported_sessions = 0
+        if report.recovering:
+            self.generation.recovering_at = now
 
 
 class Rings:
@@ -155,12 +173,14 @@ class Rings:
         `current_at` is when the one before was last known to be in force. A drain is dated from
         then, so that a gateway which hears of it late does not overrate the time that is left.
         """
-        before, generations = self.views, self.generations
+        before = self.views
+        generations = self.generations
         self.assignment = assignment
         # Safeguard: tombstones are merged (gateway rings)
         # Safeguard: tombstones outlive a restart
         self.known = signing.following(self.known, assignment)
-        self.views, self.generations = {}, {}
+        self.views = {}
+        self.generations = {}
         for assigned in assignment.loads:
             load = assigned.load
             if self.tombstones.covers_generation(load.generation):
@@ -170,7 +190,7 @@ class Rings:
             if generation is None or generation.load.load_id != load.load_id:
                 generation = Generation(load)
             self.generations[load.generation] = generation
-            self._assign_rings(generation, assigned, before, current_at)
+            self._assign_rings(generation, assigned, current_at)
         for generation in generations.values():
             if not self.holds(generation):
                 generation.rings = []  # A cycle would keep its tokenizer: collections are rare.
@@ -185,37 +205,48 @@ class Rings:
         gone = [view for view in self.views.values() if known.tombstones.covers(view.id)]
         for view in gone:
             del self.views[view.id]
-            view.generation.rings.remove(view)
+            if known.tombstones.covers_ring(view.id.generation, view.id.ring):
+                view.generation.rings.remove(view)
         return gone
 
     def _assign_rings(
-        self,
-        generation: Generation,
-        assigned: AssignedLoad,
-        before: dict[RingId, RingView],
-        current_at: float,
+        self, generation: Generation, assigned: AssignedLoad, current_at: float
     ) -> None:
         generation.load = load = assigned.load
+        earlier = {view.id.ring: view for view in generation.rings}
         generation.rings = []
         for ring in load.plan.rings:
-            ring_id, state = load.ring_id(ring.name), assigned.states[ring.name]
+            ring_id = load.ring_id(ring.name)
+            state = assigned.states[ring.name]
             # Safeguard: a tombstone overrules an assignment (gateway rings)
-            if state == RingState.RETIRED or self.tombstones.covers(ring_id):
+            if state == RingState.RETIRED or self.tombstones.covers_ring(
+                load.generation, ring.name
+            ):
                 continue
-            view = before.get(ring_id) or RingView(
-                ring_id,
-                generation,
-                ring.head,
-                lease_s=0,
-                salt=xxh3_64_intdigest(ring.name.encode()),
-                report=RingReport(ring_id, 0, healthy=False),
-            )
+            view = earlier.get(ring.name)
+            if view is None or view.id != ring_id:
+                view = _new_view(ring_id, generation, ring.head, view)
             if view.state < RingState.DRAINING:
                 view.draining_since = current_at
             # Safeguard: a ring's state only rises (gateway rings)
             view.state = max(view.state, state)
             view.lease_s = load.plan.lease_s(ring)
             view.resting = ring.name in assigned.resting
+            view.on_trial = ring.name in assigned.on_trial
             view.drained = view.drained and view.leaving
             generation.rings.append(view)
-            self.views[ring_id] = view
+            # Safeguard: a move overrules an assignment (gateway rings)
+            if not self.tombstones.covers(ring_id):
+                self.views[ring_id] = view
+
+
+def _new_view(
+    ring_id: RingId, generation: Generation, head: str, before_move: RingView | None
+) -> RingView:
+    salt = xxh3_64_intdigest(ring_id.ring.encode())
+    view = RingView(ring_id, generation, head, 0, salt, RingReport(ring_id, 0, healthy=False))
+    if before_move:
+        view.state = before_move.state
+        view.drained = before_move.drained
+        view.draining_since = before_move.draining_since
+    return view

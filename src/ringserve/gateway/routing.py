@@ -1,33 +1,38 @@
 """Chooses a ring for each session.
 
-A conversation's home is the ring that this gateway last sent it to, or else the winner of a
-rendezvous hash, on which gateways agree with no shared state. The home is compared with one rival,
-taken in turn, and loses only if it is clearly worse. So a choice costs the same with any number of
-rings, and a prefix too popular for one ring spills evenly over the rest.
-
-A replay has no cache to find and goes where it will start soonest, which spreads a broken ring's
-sessions over all the others.
+- A conversation's home is the ring that holds its KV cache. Heads tell every gateway which
+  conversations they hold, so a later turn finds its cache from any gateway.
+- A new conversation's home is the winner of a rendezvous hash of its opening, so that a shared
+  system prompt stays cached. Each gateway sends a busy home little more than an equal share.
+  Otherwise all of them would pile one popular prompt on it before its next report.
+- The home is compared with one rival, taken in turn, and loses only if it is clearly worse. So a
+  choice costs the same with any number of rings.
+- A replay returns to its ring if only the link to the head broke. Otherwise it has no cache to
+  find, and goes where it will start soonest, which spreads a broken ring's sessions over the rest.
 """
 
-from collections import OrderedDict
 from collections.abc import Callable
+from random import Random
 
 from ringserve.api.errors import ApiError
+from ringserve.backends.interface import Tokenizer
 from ringserve.gateway.requests import Request
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
 
-MAX_CONVERSATIONS = 32_768
+MAX_CONVERSATIONS = 131_072
+"""At least this many of the newest are remembered, and at most twice as many."""
 SLOTS = 4096
 """Conversations hash to slots, and a pool works out each slot's home only once."""
-FIRST_TURN_SLACK, LATER_TURN_SLACK = 1.1, 1.5
+FIRST_TURN_SLACK = 1.1
+LATER_TURN_SLACK = 1.5
 SPARE_SESSIONS = 8
 """A home is crowded once it has the slack times its rival's sessions, and this many more."""
 WAIT_SHARE = 0.25
 """The share of the first token's aim that may be spent on waiting, for a cache or for a move."""
-GUESS_S = 20.0
-"""For this long into a drain, an unknown later turn most likely began on the draining ring."""
+FIRST_TURNS_WINDOW = 64
+"""Counts of new conversations are halved once a pool has had this many for each ring."""
 BUSY_SHARE = 0.7
 """A ring whose gap between tokens is this near its aim has no time to spare for moves."""
 GAP_SLACK = 1.3
@@ -35,12 +40,47 @@ GAP_SLACK = 1.3
 after the longest wait that a prompt can have."""
 
 
+class Homes:
+    """The ring and the cached rows of each recent conversation, by its key."""
+
+    def __init__(self) -> None:
+        self._newer: dict[int, tuple[RingId, int]] = {}
+        self._older: dict[int, tuple[RingId, int]] = {}
+
+    def note(self, key: int, ring: RingId, rows: int) -> None:
+        known = self.find(key)
+        # A draining ring's late report must not call back a conversation that has moved on.
+        if known and known[0].generation > ring.generation and known[1] >= rows:
+            return
+        self._newer[key] = ring, rows
+        if len(self._newer) >= MAX_CONVERSATIONS:
+            self._older = self._newer
+            self._newer = {}
+
+    def find(self, key: int) -> tuple[RingId, int] | None:
+        return self._newer.get(key) or self._older.get(key)
+
+
 class Pool:
-    def __init__(self, rings: list[RingView]) -> None:
+    def __init__(self, rings: list[RingView], turn: int = 0) -> None:
+        """Gateways begin at different `turn`s, so that they do not all pick the same rival."""
         self.rings = rings
         self.members = {ring.id: ring for ring in rings}
         self._homes: dict[int, RingView] = {}
-        self._turn = 0
+        self._turn = turn
+        self._first_turns = sum(ring.first_turns for ring in rings)
+
+    def has_had_its_share(self, ring: RingView) -> bool:
+        share = FIRST_TURN_SLACK * self._first_turns / len(self.rings)
+        return ring.population > SPARE_SESSIONS and ring.first_turns > share + 2 * share**0.5
+
+    def count_first_turn(self, ring: RingView) -> None:
+        ring.first_turns += 1
+        self._first_turns += 1
+        if self._first_turns >= FIRST_TURNS_WINDOW * len(self.rings):
+            self._first_turns /= 2
+            for each in self.rings:
+                each.first_turns /= 2
 
     def home(self, prefix: int) -> RingView:
         slot = prefix % SLOTS
@@ -63,35 +103,30 @@ def _weight(slot: int, ring: RingView) -> tuple[int, int]:
 
 
 class Router:
-    def __init__(self, rings: Rings) -> None:
+    def __init__(self, rings: Rings, random: Random) -> None:
         self._rings = rings
+        self._random = random
         self._pools: dict[tuple[int | None, str | None], Pool] = {}
         self._names: list[str] | None = None
-        self._memory: OrderedDict[int, tuple[RingId, int]] = OrderedDict()
-        self._known: set[RingId] = set()
+        self.homes = Homes()
 
     def reset(self) -> None:
         """Call whenever a ring's state or health has changed."""
         self._pools.clear()
         self._names = None
-        views = self._rings.views
-        if not self._known.issubset(views):  # A ring that is gone has taken its cache with it.
-            self._memory = OrderedDict(each for each in self._memory.items() if each[1][0] in views)
-        self._known = set(views)
 
     @property
     def can_answer(self) -> bool:
         return bool(self._main_pool(None).rings)
 
-    def remember(self, request: Request, ring: RingView, rows: int) -> None:
-        key = request.conversation.key
-        self._memory[key] = ring.id, rows
-        self._memory.move_to_end(key)
-        if len(self._memory) > MAX_CONVERSATIONS:
-            self._memory.popitem(last=False)
-
     def choose(self, now: float, request: Request) -> RingView | None:
         """Return a ring, or None if the request must wait. Raise if waiting cannot help."""
+        ring = request.cached_on
+        if ring and request.draft and self._rings.views.get(ring.id) is ring:
+            if ring.usable:
+                return ring
+            if now < ring.redial_until:
+                return None
         if request.fixed is not None:
             generation = self._fixed_generation(request, request.fixed)
             return self._within(now, request, generation) if generation else None
@@ -106,6 +141,28 @@ class Router:
         ring = self._pick(request, pool)
         return self._draining_home(now, request, ring) or ring
 
+    def tokenizer_for(self, model: str | None, number: int | None) -> tuple[Generation, Tokenizer]:
+        """The generation that would answer a new chat, whether or not its rings are up."""
+        generations = self._rings.generations
+        if number is None:
+            serving = [
+                each
+                for each in generations.values()
+                if each.load.share is None and any(r.state == RingState.SERVING for r in each.rings)
+            ]
+        elif number in generations:
+            serving = [generations[number]]
+        elif self._rings.tombstones.covers_generation(number):
+            raise ApiError("generation_retired", f"generation {number} is no longer served")
+        else:
+            raise ApiError("generation_not_found", f"there is no generation {number}")
+        named = [each for each in serving if model in (None, each.load.plan.name)]
+        if serving and not named:
+            raise _no_such_model(model, [each.load.plan.name for each in serving])
+        if not named or named[-1].tokenizer is None:
+            raise ApiError("no_ring", "no model's tokenizer is loaded", retry_after_s=5)
+        return named[-1], named[-1].tokenizer
+
     def _fixed_generation(self, request: Request, number: int) -> Generation | None:
         generation = self._rings.generations.get(number)
         if request.draft and request.draft.generation.number == number:
@@ -118,8 +175,10 @@ class Router:
                 and not self._rings.tombstones.covers_generation(number)
             ):
                 return None  # This gateway may be behind the one that gave out the number.
-        begun = request.resent or request.made
-        if generation is None or generation.ended or (generation.ending and not begun):
+        if generation and request.origin and not request.origin.matches(generation.load):
+            message = f"the load that first answered this request as generation {number} is gone"
+            raise ApiError("generation_retired", message)
+        if generation is None or generation.ended or (generation.ending and not request.begun):
             raise ApiError("generation_retired", f"generation {number} is no longer served")
         model = request.arrival.ask.model
         if model not in (None, generation.load.plan.name):
@@ -133,7 +192,7 @@ class Router:
         if pool.rings and not request.draft:
             return self._pick(request, pool)
         ring = _soonest(now, request, pool.rings)
-        if ring is None and (request.made or request.resent):
+        if ring is None and request.begun:
             leaving = [each for each in generation.rings if each.usable and each.leaving]
             return _soonest(now, request, leaving)
         return ring
@@ -181,48 +240,78 @@ class Router:
         self, key: tuple[int | None, str | None], rings: Callable[[], list[RingView]]
     ) -> Pool:
         if key not in self._pools:
-            self._pools[key] = Pool(rings())
+            self._pools[key] = Pool(rings(), self._random.getrandbits(30))
         return self._pools[key]
 
     def _pick(self, request: Request, pool: Pool) -> RingView:
         conversation = request.conversation
-        last, _ = self._memory.get(conversation.key, (None, 0))
-        home = (last and pool.members.get(last)) or pool.home(conversation.prefix)
+        known = self.homes.find(conversation.key)
+        home = pool.members.get(known[0]) if known else None
+        if home and conversation.earlier_rows:
+            rival = pool.rival(home)
+            return rival if _is_worse(home, rival, conversation.earlier_rows) else home
+        home = home or pool.home(conversation.prefix)
+        if pool.has_had_its_share(home):
+            home = pool.rival(home)
         rival = pool.rival(home)
-        return rival if _is_worse(home, rival, conversation.earlier_rows) else home
+        ring = rival if _is_worse(home, rival, 0) else home
+        pool.count_first_turn(ring)
+        return ring
 
     def _draining_home(self, now: float, request: Request, new: RingView) -> RingView | None:
         """The draining ring that holds this conversation, if it should stay there for now."""
-        conversation, ask = request.conversation, request.arrival.ask
-        if not conversation.earlier_rows or not ask.max_tokens:
+        ask = request.arrival.ask
+        known = self.homes.find(request.conversation.key)
+        if not (known and request.conversation.earlier_rows and ask.max_tokens):
             return None
-        if last := self._memory.get(conversation.key):
-            old, rows = self._rings.views.get(last[0]), last[1]
-        else:
-            old, rows = self._predecessor(now, new), conversation.earlier_rows
-        if not (old and old.state == RingState.DRAINING and old.usable and not old.resting):
+        old = self._rings.views.get(known[0])
+        if not (old and self._keeps_conversations(old)):
             return None
-        load, limits = old.generation.load, new.generation.limits
-        if load.share is not None or ask.model not in (None, load.plan.name):
+        if ask.model not in (None, old.generation.load.plan.name):
             return None
-        aim_s = limits.first_token_s + limits.first_token_row_ms * rows / 1000
+        rows = known[1]
+        limits = new.generation.limits
+        target_s = limits.first_token_s + limits.first_token_row_ms * rows / 1000
         # A busy ring shows no wait until it tips over, and a move nearly doubles a turn's rows.
-        busy = max(old.report.lap_s, new.report.lap_s) > BUSY_SHARE * limits.token_gap_ms / 1000
+        busy = _is_busy(old) or _is_busy(new)
         move_s = new.wait_s + new.seconds_for(rows)
-        if not busy and move_s <= WAIT_SHARE * aim_s:
+        if not busy and move_s <= WAIT_SHARE * target_s:
             return None
         gap_s = GAP_SLACK * max(old.report.lap_s, limits.token_gap_ms / 1000)
-        ends_at = now + old.generation.limits.queue_s + aim_s + ask.max_tokens * gap_s
-        drain_s = min(load.plan.reload.drain_s, new.generation.load.plan.reload.drain_s)
-        in_time = ends_at < old.draining_since + drain_s
-        return old if in_time and old.wait_s < move_s + busy * aim_s else None
+        in_time = now + target_s + ask.max_tokens * gap_s < self._last_start(old)
+        return old if in_time and old.wait_s < move_s + busy * target_s else None
 
-    def _predecessor(self, now: float, new: RingView) -> RingView | None:
-        for generation in self._rings.generations.values():
-            old = self._rings.views.get(generation.load.ring_id(new.id.ring))
-            if old and old.state == RingState.DRAINING and now < old.draining_since + GUESS_S:
-                return old
-        return None
+    def expects_turns(self, now: float, ring: RingView) -> bool:
+        """Whether a draining ring is kept for later turns, though this gateway has none there.
+
+        With many gateways, each often has none. It ends when the ring is empty or no longer busy.
+        """
+        return (
+            self._keeps_conversations(ring)
+            and _is_busy(ring)
+            and ring.report.running + ring.report.waiting > 0
+            and now < self._last_start(ring)
+        )
+
+    def _keeps_conversations(self, ring: RingView) -> bool:
+        generation = ring.generation
+        if not (ring.state == RingState.DRAINING and ring.usable and not ring.resting):
+            return False
+        # Every generation costs each device a step of its own, so only the last one lingers.
+        newer = [
+            each for each in self._rings.generations.values() if each.number > generation.number
+        ]
+        return generation.load.share is None and not any(each.ending for each in newer)
+
+    def _last_start(self, ring: RingView) -> float:
+        """When a prompt that has the longest wait would start just as the ring is retired."""
+        plans = (each.load.plan for each in self._rings.generations.values())
+        drain_s = min(plan.reload.drain_s for plan in plans)
+        return ring.draining_since + drain_s - ring.generation.limits.queue_s
+
+
+def _is_busy(ring: RingView) -> bool:
+    return ring.report.lap_s > BUSY_SHARE * ring.generation.limits.token_gap_ms / 1000
 
 
 def _is_worse(home: RingView, rival: RingView, cached_rows: int) -> bool:

@@ -17,7 +17,7 @@ from typing import Any
 from msgspec.msgpack import Decoder
 
 from ringserve import clock
-from ringserve.backends.interface import Tokenizer
+from ringserve.backends.interface import Pin, Tokenizer
 from ringserve.backends.registry import backend_named
 from ringserve.errors import RingserveError
 from ringserve.gateway.core import PAUSE_S, TICK_S, Gateway
@@ -34,9 +34,12 @@ from ringserve.gateway.instructions import (
 )
 from ringserve.gateway.key_keeper import KeyKeeper
 from ringserve.gateway.key_log import KeyLog
-from ringserve.gateway.site import Site
-from ringserve.gateway.tenants import ApiKeys
+from ringserve.gateway.rings import context_tokens
+from ringserve.gateway.site import Access, Site
+from ringserve.gateway.trials import trial_prompt
+from ringserve.net.tcp import keep_alive
 from ringserve.node import raise_file_limit
+from ringserve.plan.schema import Plan
 from ringserve.protocol.control import (
     SILENT_S,
     Assignment,
@@ -45,10 +48,20 @@ from ringserve.protocol.control import (
     Load,
     LoaderToGateway,
     Restored,
+    Unreachable,
+    Verified,
+    Verify,
 )
-from ringserve.protocol.handshake import Identity, LinkError
-from ringserve.protocol.link import REDIAL_S, Link, dial, keep_alive, stay_with_loader
-from ringserve.protocol.sessions import HeadToGateway
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.link import (
+    REDIAL_S,
+    Link,
+    cause_of,
+    dial,
+    stay_with_loader,
+    try_dials,
+)
+from ringserve.protocol.sessions import HeadToGateway, Progress
 from ringserve.state_file import StateFile
 from ringserve.usage.line import incarnations
 from ringserve.usage.outcomes import OutcomeReporter
@@ -62,8 +75,10 @@ SOCKET_BUFFER_BYTES = 64 << 10
 FLUSH_S = 2.0
 """How long a gateway that is leaving waits for its last words to be sent."""
 
-_FROM_HEAD: Decoder[HeadToGateway] = Decoder(HeadToGateway)
-_FROM_LOADER: Decoder[LoaderToGateway | Restored] = Decoder(LoaderToGateway | Restored)
+_FROM_HEAD: Decoder[HeadToGateway | Progress] = Decoder(HeadToGateway | Progress)
+_FROM_LOADER: Decoder[LoaderToGateway | Restored | Verify] = Decoder(
+    LoaderToGateway | Restored | Verify
+)
 log = logging.getLogger(__name__)
 
 
@@ -71,7 +86,7 @@ log = logging.getLogger(__name__)
 class Settings:
     listener: socket.socket
     address: str
-    keys: ApiKeys | None
+    access: Access
     tls: ssl.SSLContext | None
     model_root: Path | None
     grace_s: float
@@ -86,13 +101,14 @@ def _stored(known: Assignment, problem: str) -> None:
 
 class Shell:
     def __init__(self, identity: Identity, settings: Settings) -> None:
-        self._identity, self._settings = identity, settings
+        self._identity = identity
+        self._settings = settings
         self._core = Gateway(clock.now(), Random(), settings.state.read())
         files = raise_file_limit()
         connections = min(MAX_CONNECTIONS, files - min(SPARE_FILES, files // 2))
         if connections < MAX_CONNECTIONS:
             log.warning("the file limit of %d allows only %d connections", files, connections)
-        self._site = Site(self._core, self._act, settings.keys, connections)
+        self._site = Site(self._core, self._act, settings.access, connections)
         self._outcomes = OutcomeReporter(
             identity, lambda: incarnations(self._diallers, self._heads)
         )
@@ -105,7 +121,8 @@ class Shell:
         self._crashed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run(self, stop: asyncio.Event) -> None:
-        loop, settings = asyncio.get_running_loop(), self._settings
+        loop = asyncio.get_running_loop()
+        settings = self._settings
         # Each event waits this long for a thread that is tokenizing. Python's default is 5 ms.
         sys.setswitchinterval(0.0002)
         gc.freeze()
@@ -123,7 +140,7 @@ class Shell:
         self._start(stay_with_loader(self._identity, "control", self._talk_to_loader))
         self._start(self._keeper.run(self._from_loader))
         self._start(self._outcomes.run())
-        self._start(self._site.chores.run())
+        self._start(self._site.parse_pool.run())
         self._start(self._keep_time())
         self._start(settings.state.run(_stored))
         serving = self._start(self._serve_until(stop, server))
@@ -153,8 +170,8 @@ class Shell:
         stop.clear()
         server.close()
         self._core.stop()
-        connections, requests = self._site.connections, self._core.answers.requests
-        log.info("stopping once %d requests have ended", len(requests))
+        connections = self._site.connections
+        log.info("stopping once %d requests have ended", len(self._core.answers.requests))
         for connection in connections:
             connection.last_response = True
         with suppress(TimeoutError):
@@ -188,15 +205,17 @@ class Shell:
                 checked_at = now
                 for connection in list(self._site.connections):
                     connection.check_deadlines(now)
-                if self._settings.keys:
-                    self._settings.keys.refresh()
+                self._site.keep_streams_alive(now)
+                if self._settings.access.keys:
+                    self._settings.access.keys.refresh()
 
     def _act(self) -> None:
         # A write can resume or close a connection, whose events come back here.
         if self._acting:
             return
         self._acting = True
-        out, text = self._core.out, self._site.text
+        out = self._core.out
+        text = self._site.text
         try:
             for instruction in out:
                 if type(instruction) is Text:
@@ -247,6 +266,8 @@ class Shell:
                 message = await link.receive(_FROM_LOADER, SILENT_S)
                 if isinstance(message, Bound | Restored):
                     self._keeper.take(link.send, message)
+                elif isinstance(message, Verify):
+                    self._start(self._verify(link, message))
                 else:
                     self._from_loader(message)
         finally:
@@ -268,20 +289,20 @@ class Shell:
     async def _stay_with_head(self, host: str, address: str) -> None:
         complaint = ""
         while True:
+            began = clock.now()
             try:
-                link = await dial(self._identity, address, "sessions")
-                try:
-                    if link.peer.name != host:
-                        raise LinkError(f"{address} is now the agent of {link.peer.name}")
-                    complaint = ""
-                    await self._talk_to_head(host, link)
-                finally:
-                    link.abort()
+                link = await dial(self._identity, address, "sessions", host)
             except RingserveError as error:
                 if complaint != str(error):
                     complaint = str(error)
                     log.warning("no link to %s: %s", host, complaint)
-            await asyncio.sleep(REDIAL_S)
+                self._core.dial_failed(clock.now(), Unreachable(host, address, cause_of(error)))
+                self._act()
+            else:
+                complaint = ""
+                await self._talk_to_head(host, link)
+            # A link that has lasted is dialled again at once, because streams are waiting for it.
+            await asyncio.sleep(max(0, began + REDIAL_S - clock.now()))
 
     async def _talk_to_head(self, host: str, link: Link) -> None:
         core = self._core
@@ -293,22 +314,43 @@ class Shell:
                 message = await link.receive(_FROM_HEAD)
                 core.from_head(clock.now(), host, message)
                 self._act()
+        except RingserveError as error:
+            log.warning("lost the link to %s: %s", host, error)
         finally:
+            link.abort()
             if self._heads.get(host) is link:
                 del self._heads[host]
                 core.head_lost(clock.now(), host)
                 self._act()
 
     async def _load_tokenizer(self, load: Load) -> None:
-        def read() -> Tokenizer:
-            folder = load.plan.model_folder(self._settings.model_root)
-            return backend_named(load.pin.backend).tokenizer(folder, load.pin)
-
-        result: Tokenizer | str
-        try:
-            result = await asyncio.to_thread(read)
-        except Exception as error:  # A back end's libraries may raise anything.
-            result = str(error) or type(error).__name__
+        result = await asyncio.to_thread(self._read_tokenizer, load.plan, load.pin)
+        if isinstance(result, str):
             log.error("no tokenizer: %s", result, extra={"generation": load.generation})
         self._core.tokenizer_loaded(clock.now(), load, result)
         self._act()
+
+    def _read_tokenizer(self, plan: Plan, pin: Pin) -> Tokenizer | str:
+        try:
+            folder = plan.model_folder(self._settings.model_root)
+            return backend_named(pin.backend).tokenizer(folder, pin)
+        except Exception as error:  # A back end's libraries may raise anything.
+            return str(error) or type(error).__name__
+
+    async def _verify(self, link: Link, question: Verify) -> None:
+        plan = question.plan
+        must_chat = self._core.trials.must_chat(plan.name)
+
+        def problem() -> str:
+            tokenizer = self._read_tokenizer(plan, question.pin)
+            if isinstance(tokenizer, str):
+                return f"cannot load the tokenizer: {tokenizer}"
+            prompt = trial_prompt(
+                tokenizer, context_tokens(plan, question.pin), must_chat=must_chat
+            )
+            return prompt if isinstance(prompt, str) else ""
+
+        error, unreachable = await asyncio.gather(
+            asyncio.to_thread(problem), try_dials(self._identity, question.dial)
+        )
+        link.send(Verified(question.question, error, unreachable))

@@ -1,9 +1,17 @@
-"""The gateway's endpoints. Turns requests into the core's events, and its answers into HTTP."""
+"""The gateway's endpoints. Turns requests into the core's events, and its answers into HTTP.
+
+- A request's key is checked, and its tenant charged, before its body is read, so that neither a
+  stranger nor a flood can fill the gateway's memory.
+- A stream that fails ends in an error event, because a stream that merely ends looks complete.
+- A silent stream gets comments, so that no proxy cuts it while its ring recovers.
+"""
 
 import itertools
 import logging
+import secrets
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from ipaddress import ip_address
@@ -16,13 +24,18 @@ from ringserve.api.errors import ApiError
 from ringserve.api.prompt import Prompt, prepare
 from ringserve.api.request import parse
 from ringserve.api.response import Events, Heading, error_event, whole
+from ringserve.api.tokenize import Job
+from ringserve.api.tokenize import parse as parse_job
 from ringserve.gateway import metrics
-from ringserve.gateway.chores import Chores
+from ringserve.gateway.answers import INLINE_SIZE
 from ringserve.gateway.core import Gateway, stopping
 from ringserve.gateway.instructions import Begin, Fail, Text, Tokenize
+from ringserve.gateway.origins import Origins, is_preflight, preflight_headers
+from ringserve.gateway.parse_pool import ParsePool
 from ringserve.gateway.requests import Arrival
-from ringserve.gateway.tenants import ANYONE, REQUEST_BYTES, ApiKeys, Budget
+from ringserve.gateway.tenants import ANYONE, BUDGET_BYTES, REQUEST_BYTES, ApiKeys, Budget
 from ringserve.protocol.control import Load
+from ringserve.protocol.sessions import Share
 from ringserve.web.connection import METRICS_TYPE, Connection, Exchange
 
 MAX_KEY_BYTES = 255
@@ -32,13 +45,31 @@ FREE_HEAD_BYTES = 1024
 """A small request for a page costs no budget, so probes are answered under any load."""
 ERROR_LOG_S = 1.0
 """Each error code is logged at most this often, so that a flood cannot fill the disk."""
-CHAT, COMPLETIONS, MODELS = b"/v1/chat/completions", b"/v1/completions", b"/v1/models"
-HEALTH, LIVE, METRICS = b"/health", b"/live", b"/metrics"
+KEEP_ALIVE_S = 10.0
+"""A stream is never silent for more than twice this long."""
+CHAT = b"/v1/chat/completions"
+COMPLETIONS = b"/v1/completions"
+TOKENIZE = b"/tokenize"
+DETOKENIZE = b"/detokenize"
+MODELS = b"/v1/models"
+HEALTH = b"/health"
+LIVE = b"/live"
+METRICS = b"/metrics"
+POSTS = (CHAT, COMPLETIONS, TOKENIZE, DETOKENIZE)
+PAGES = (MODELS, HEALTH, LIVE, METRICS)
 JSON = b"Content-Type: application/json\r\n"
 EVENTS = b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
-LOCAL_HOSTS = (b"localhost", b"127.0.0.1", b"[::1]")
 
 log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Access:
+    """Who may use the gateway."""
+
+    keys: ApiKeys | None
+    origins: Origins
+    public_metrics: bool
 
 
 @dataclass(eq=False, slots=True)
@@ -49,21 +80,28 @@ class _Client:
     events: Events | None = None
     backlog: bytearray = field(default_factory=bytearray)
     """Text for a client that is not reading. As text, it is a thirtieth of its events' size."""
+    notes: bytearray = field(default_factory=bytearray)
     tokens: int = 0
+    silent: bool = False
 
 
 class Site:
     def __init__(
-        self, core: Gateway, act: Callable[[], None], keys: ApiKeys | None, max_connections: int
+        self, core: Gateway, act: Callable[[], None], access: Access, max_connections: int
     ) -> None:
         """`act` carries out the core's instructions."""
-        self._core, self._act, self._keys = core, act, keys
+        self._core = core
+        self._act = act
+        self._access = access
+        self._keys = access.keys
         self._max_connections = max_connections
         self.connections: dict[Connection, _Client | None] = {}
         self._clients: dict[int, _Client] = {}
         self._numbers = itertools.count(1)
-        self._budget = Budget()
-        self.chores = Chores()
+        self._memory = Budget(BUDGET_BYTES)
+        self._busy_connections = Budget(max_connections)
+        self.parse_pool = ParsePool()
+        self._kept_alive_at = clock.now()
         self._logged_at: dict[str, float] = {}
 
     # The connections' events.
@@ -82,94 +120,114 @@ class Site:
 
     def closed(self, connection: Connection) -> None:
         if client := self.connections.pop(connection, None):
-            del self._clients[client.arrival.client]
-            self.chores.drop(client.arrival.tenant, client)
+            self._release(client)
             self._core.hung_up(clock.now(), client.arrival.client)
             self._act()
 
     def admit(self, connection: Connection, exchange: Exchange) -> None:
         self.forget(exchange)
         exchange.target = path = exchange.target.partition(b"?")[0].rstrip(b"/")
+        preflight = is_preflight(exchange.method, exchange.headers)
+        origin = exchange.headers.get(b"origin")
+        exchange.response_headers = self._access.origins.headers(origin, preflight=preflight)
+        open_metrics = path == METRICS and (self._access.public_metrics or _is_local(connection))
+        authorization = exchange.headers.get(b"authorization", b"")
         if self._keys is None:
-            _check_origin(exchange.headers.get(b"origin"))
             exchange.tenant = ANYONE
-        elif path not in (HEALTH, LIVE) and not (path == METRICS and _is_local(connection)):
-            exchange.tenant = self._keys.tenant(exchange.headers.get(b"authorization", b""))
-        if path in (CHAT, COMPLETIONS):
+        elif open_metrics and authorization:
+            with suppress(ApiError):
+                exchange.tenant = self._keys.tenant(authorization)
+        elif not (preflight or open_metrics or path in (HEALTH, LIVE)):
+            exchange.tenant = self._keys.tenant(authorization)
+        if path in POSTS and not preflight:
             self.charge(exchange, REQUEST_BYTES + exchange.head_bytes)
         elif exchange.head_bytes > FREE_HEAD_BYTES:
             self.charge(exchange, exchange.head_bytes)
 
     def charge(self, exchange: Exchange, size: int) -> None:
-        self._budget.take(exchange.tenant, size)
+        self._memory.take(exchange.tenant, size)
         exchange.charged_bytes += size
 
     def forget(self, exchange: Exchange) -> None:
-        self._budget.give_back(exchange.tenant, exchange.charged_bytes)
+        self._memory.give_back(exchange.tenant, exchange.charged_bytes)
         exchange.charged_bytes = 0
-        self.chores.drop(exchange.tenant, exchange)
+        self.parse_pool.drop(exchange.tenant, exchange)
 
     def handle(self, connection: Connection, exchange: Exchange) -> None:
         try:
             if exchange.error:
-                self._refuse(connection, exchange.error)
-            elif exchange.method not in (methods := _methods(exchange.target)):
-                wrong = ApiError("method_not_allowed", f"this endpoint takes {methods[0].decode()}")
-                self._refuse(connection, wrong, headers=b"Allow: %b\r\n" % b", ".join(methods))
-            elif exchange.target in (CHAT, COMPLETIONS):
-                self._complete(connection, exchange)
-            elif exchange.target == HEALTH and not self._core.healthy:
-                # A balancer's probe is no request, so this counts as no error.
-                _send_error(connection, ApiError("no_ring", "no ring can answer now"))
+                self._refuse(connection, exchange.error, exchange.tenant)
             else:
-                connection.respond(200, *self._page(exchange.target))
+                self._route(connection, exchange)
         except ApiError as error:
-            self._refuse(connection, error)
+            self._refuse(connection, error, exchange.tenant)
 
     def resumed(self, connection: Connection) -> None:
-        if (client := self.connections.get(connection)) and client.backlog:
+        if (client := self.connections.get(connection)) and (client.backlog or client.notes):
             self.text(Text(client.arrival.client, "", client.tokens, 0))
+
+    def keep_streams_alive(self, now: float) -> None:
+        if now - self._kept_alive_at < KEEP_ALIVE_S:
+            return
+        self._kept_alive_at = now
+        for client in self._clients.values():
+            if client.events and client.silent and not client.connection.blocked:
+                client.connection.stream(b": keep-alive\n\n")
+            client.silent = True
 
     # The core's instructions.
 
     def begin(self, instruction: Begin) -> None:
-        client, heading = self._clients[instruction.client], instruction.heading
-        client.heading = heading
+        client = self._clients[instruction.client]
+        client.heading = heading = instruction.heading
         if client.arrival.ask.stream:
             client.events = Events(heading, int(client.arrival.unix_time), client.arrival.ask)
             client.connection.begin_stream(EVENTS + _names(heading))
 
     def text(self, instruction: Text) -> None:
         client = self._clients[instruction.client]
-        connection, text, finish = client.connection, instruction.text, instruction.finish
+        connection = client.connection
+        text = instruction.text
+        notes = instruction.notes
+        finish = instruction.finish
         if connection.blocked and not finish:
             client.backlog += text.encode()
+            client.notes += notes
             client.tokens = instruction.tokens
             return
-        if client.backlog:
+        if client.backlog or client.notes:
             text = client.backlog.decode() + text
+            notes = bytes(client.notes) + notes
             client.backlog.clear()
+            client.notes.clear()
         if client.events and not finish:
-            connection.stream(client.events.text(text, instruction.tokens, 0))
+            if data := client.events.text(text, instruction.tokens, 0, notes):
+                client.silent = False
+                connection.stream(data)
             return
         self._dismiss(client)
         if client.events:
-            connection.end_stream(client.events.text(text, instruction.tokens, finish))
+            connection.end_stream(client.events.text(text, instruction.tokens, finish, notes))
         elif heading := client.heading:
-            body = whole(heading, int(client.arrival.unix_time), text, instruction.tokens, finish)
+            created = int(client.arrival.unix_time)
+            body = whole(heading, created, text, instruction.tokens, finish, notes)
             connection.respond(200, JSON + _names(heading), body)
 
     def fail(self, instruction: Fail) -> None:
-        client, error = self._clients[instruction.client], instruction.error
+        client = self._clients[instruction.client]
+        error = instruction.error
+        tenant = client.arrival.tenant
         self._dismiss(client)
-        about: dict[str, object] = {"tenant": client.arrival.tenant}
         if client.heading and client.events:
             name = client.heading.id
-            self._note(error, about | {"generation": name.generation, "request": str(name)})
+            self._core.tally.cut(clock.now(), name.generation, error)
+            self._log(
+                error, {"tenant": tenant, "generation": name.generation, "request": str(name)}
+            )
             # Safeguard: a cut stream ends in an error event
             client.connection.end_stream(error_event(error))
         else:
-            self._refuse(client.connection, error, about)
+            self._refuse(client.connection, error, tenant, generation=instruction.generation)
 
     def tokenize(self, job: Tokenize) -> None:
         def done(result: Prompt | ApiError) -> None:
@@ -178,58 +236,124 @@ class Site:
 
         client = self._clients[job.client]
         work = partial(prepare, job.ask, job.tokenizer, job.context_tokens, job.request)
-        self.chores.add(client.arrival.tenant, client, work, done)
+        self.parse_pool.add(client.arrival.tenant, client, work, done)
 
     def _dismiss(self, client: _Client) -> None:
-        del self._clients[client.arrival.client], self.connections[client.connection]
+        # Entering it again keeps the connections in the order in which they fell idle.
+        del self.connections[client.connection]
         self.connections[client.connection] = None
-        self.chores.drop(client.arrival.tenant, client)
+        self._release(client)
+
+    def _release(self, client: _Client) -> None:
+        del self._clients[client.arrival.client]
+        self._busy_connections.give_back(client.arrival.tenant, 1)
+        self.parse_pool.drop(client.arrival.tenant, client)
 
     def _refuse(
         self,
         connection: Connection,
         error: ApiError,
-        about: dict[str, object] | None = None,
+        tenant: str,
         headers: bytes = b"",
+        generation: int = 0,
     ) -> None:
-        self._note(error, about)
-        _send_error(connection, error, headers)
+        self._core.tally.refused(clock.now(), generation, tenant, error)
+        name = f"req-{secrets.token_hex(12)}"
+        if tenant:
+            self._log(error, {"tenant": tenant, "request": name})
+        _send_error(connection, error, b"%bX-Request-Id: %b\r\n" % (headers, name.encode()))
 
-    def _note(self, error: ApiError, about: dict[str, object] | None) -> None:
-        self._core.tally.errors[error.code] += 1
+    def _log(self, error: ApiError, about: dict[str, object]) -> None:
         now = clock.now()
-        if about and now - self._logged_at.get(error.code, 0) > ERROR_LOG_S:
+        if now - self._logged_at.get(error.code, 0) > ERROR_LOG_S:
             self._logged_at[error.code] = now
             # Only the code: a message may quote the request.
             log.info("a request ended with %s", error.code, extra=about)
 
-    def _complete(self, connection: Connection, exchange: Exchange) -> None:
+    def _route(self, connection: Connection, exchange: Exchange) -> None:
+        methods = _methods(exchange.target)
+        if is_preflight(exchange.method, exchange.headers):
+            connection.respond(204, preflight_headers(methods, exchange.headers), b"")
+        elif exchange.method not in methods:
+            wrong = ApiError("method_not_allowed", f"this endpoint takes {methods[0].decode()}")
+            self._refuse(connection, wrong, exchange.tenant, b"Allow: %b\r\n" % b", ".join(methods))
+        elif exchange.target in POSTS:
+            self._post(connection, exchange)
+        elif exchange.target == METRICS:
+            connection.respond(200, METRICS_TYPE, self._metrics(connection, exchange.tenant))
+        elif exchange.target == HEALTH and not self._core.healthy:
+            # A balancer's probe is no request, so this counts as no error.
+            _send_error(connection, ApiError("no_ring", "no ring can answer now"))
+        else:
+            connection.respond(200, *self._page(exchange.target))
+
+    def _post(self, connection: Connection, exchange: Exchange) -> None:
+        tenant = exchange.tenant
         if self._core.stopping:  # It may have been sent before the port closed, so it is answered.
             connection.last_response = True
-        if exchange.headers.get(b"content-encoding", b"identity") != b"identity":
-            raise ApiError("malformed_request", "a body with a Content-Encoding is not supported")
+        if exchange.headers.get(b"content-encoding", b"").lower() not in (b"", b"identity"):
+            exchange.response_headers += b"Accept-Encoding: identity\r\n"
+            raise ApiError("unsupported_media_type", "a compressed body is not supported")
+        if len(exchange.body) > INLINE_SIZE or exchange.target in (TOKENIZE, DETOKENIZE):
+            self.parse_pool.check_room(tenant)
+        if exchange.target in (TOKENIZE, DETOKENIZE):
+            read = partial(parse_job, exchange.body, detokenize=exchange.target == DETOKENIZE)
+            self.parse_pool.add(
+                tenant, exchange, read, partial(self._convert, connection, exchange)
+            )
+            return
+        share = self._keys.shares.get(tenant, Share()) if self._keys else Share()
+        work = partial(_read, next(self._numbers), exchange, share)
         if len(exchange.body) <= INLINE_BYTES:
-            self._submit(connection, _read(next(self._numbers), exchange))
+            self._submit(connection, tenant, work())
         else:
-            work = partial(_read, next(self._numbers), exchange)
-            self.chores.add(exchange.tenant, exchange, work, partial(self._submit, connection))
+            self.parse_pool.add(tenant, exchange, work, partial(self._submit, connection, tenant))
 
-    def _submit(self, connection: Connection, arrival: Arrival | ApiError) -> None:
+    def _submit(self, connection: Connection, tenant: str, arrival: Arrival | ApiError) -> None:
         if connection not in self.connections:
             return
-        if self._core.left:
-            arrival = stopping()
-        if isinstance(arrival, ApiError):
-            self._refuse(connection, arrival)
+        try:
+            if isinstance(arrival, ApiError):
+                raise arrival
+            if self._core.left:
+                raise stopping()
+            self._busy_connections.take(tenant, 1)
+        except ApiError as error:
+            self._refuse(connection, error.with_traceback(None), tenant)
             return
         self._clients[arrival.client] = self.connections[connection] = _Client(connection, arrival)
         self._core.arrived(clock.now(), arrival)
         self._act()
 
+    def _convert(self, connection: Connection, exchange: Exchange, job: Job | ApiError) -> None:
+        """Answer `/tokenize` or `/detokenize`, whose body has been read."""
+
+        def done(number: int, result: bytes | ApiError) -> None:
+            if connection not in self.connections:
+                return
+            if isinstance(result, ApiError):
+                self._refuse(connection, result, exchange.tenant)
+            else:
+                connection.respond(200, JSON + b"Ringserve-Generation: %d\r\n" % number, result)
+
+        try:
+            if isinstance(job, ApiError):
+                raise job
+            asked_for = _generation(exchange.headers.get(b"ringserve-generation", b""))
+            generation, tokenizer = self._core.router.tokenizer_for(job.model, asked_for)
+        except ApiError as error:
+            done(0, error.with_traceback(None))
+            return
+        work = partial(job.answer, tokenizer, generation.context_tokens)
+        self.parse_pool.add(exchange.tenant, exchange, work, partial(done, generation.number))
+
+    def _metrics(self, connection: Connection, tenant: str) -> bytes:
+        keys = self._keys
+        sees_all = keys is None or tenant in keys.monitors or _is_local(connection)
+        only = None if sees_all else tenant
+        return metrics.render(self._core, len(self.connections), self._memory.used, only)
+
     def _page(self, path: bytes) -> tuple[bytes, bytes]:
-        if path == METRICS:
-            page = metrics.render(self._core, len(self.connections), self._budget.used_bytes)
-            return METRICS_TYPE, page
         if path in (HEALTH, LIVE):
             return JSON, b'{"status":"ok"}'
         models = {name: self._describe(load) for name, load in self._core.rings.models.items()}
@@ -260,16 +384,17 @@ def _send_error(connection: Connection, error: ApiError, headers: bytes = b"") -
 
 
 def _methods(path: bytes) -> tuple[bytes, ...]:
-    if path in (CHAT, COMPLETIONS):
+    if path in POSTS:
         return (b"POST",)
-    if path in (HEALTH, LIVE, METRICS, MODELS) or path.startswith(MODELS + b"/"):
+    if path in PAGES or path.startswith(MODELS + b"/"):
         return b"GET", b"HEAD"
-    served = b", ".join((CHAT, COMPLETIONS, MODELS, HEALTH, LIVE, METRICS)).decode()
+    served = b", ".join(POSTS + PAGES).decode()
     raise ApiError("not_found", f"there is no such endpoint; the gateway serves {served}")
 
 
-def _read(client: int, exchange: Exchange) -> Arrival:
-    body, exchange.body = exchange.body, bytearray()
+def _read(client: int, exchange: Exchange, share: Share) -> Arrival:
+    body = exchange.body
+    exchange.body = bytearray()
     return Arrival(
         client,
         exchange.tenant,
@@ -277,6 +402,7 @@ def _read(client: int, exchange: Exchange) -> Arrival:
         time.time(),
         _idempotency_key(exchange.headers.get(b"idempotency-key", b"")),
         _generation(exchange.headers.get(b"ringserve-generation", b"")),
+        share,
     )
 
 
@@ -304,14 +430,7 @@ def _generation(header: bytes) -> int | None:
     return int(number) if number else None
 
 
-def _check_origin(origin: bytes | None) -> None:
-    """With no keys, any web page that the operator visits could otherwise use the model."""
-    scheme, _, host = (origin or b"").partition(b"://")
-    local = any(host == name or host.startswith(name + b":") for name in LOCAL_HOSTS)
-    if scheme in (b"http", b"https", b"null") and not local:
-        raise ApiError("origin_not_allowed", "web pages may use a gateway only with API keys")
-
-
 def _is_local(connection: Connection) -> bool:
     peer = connection.transport.get_extra_info("peername")
-    return bool(peer) and ip_address(peer[0]).is_loopback
+    # A listener on both families shows an IPv4 peer as a mapped address.
+    return bool(peer) and ip_address(peer[0].removeprefix("::ffff:")).is_loopback

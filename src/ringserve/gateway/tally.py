@@ -1,11 +1,19 @@
 """Counts of what a gateway has done. They are plain numbers, because every token touches them."""
 
 from bisect import bisect_left
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from typing import Literal
 
+from ringserve.api.errors import ApiError
+from ringserve.api.response import finish_reason
+from ringserve.gateway.requests import Draft, Request
+
+Ending = Literal["completed", "cancelled", "refused", "cut"]
 SECONDS = (0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 1, 2, 3, 5, 10, 20, 40, 80, 160, 640)
 TOKENS = (1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 5000, 10_000, 20_000, 50_000)
+MAX_GENERATIONS = 16
+"""The counts of the newest are kept, so that a retired one can be compared with its successor."""
 
 
 class Histogram:
@@ -22,6 +30,15 @@ class Histogram:
 
 
 @dataclass(slots=True)
+class GenerationTally:
+    endings: Counter[Ending] = field(default_factory=Counter)
+    late: int = 0
+    """Completed answers that missed a latency target."""
+    first_token_s: Histogram = field(default_factory=Histogram)
+    mean_gap_s: Histogram = field(default_factory=Histogram)
+
+
+@dataclass(slots=True)
 class Tally:
     prompt_tokens: int = 0
     cached_tokens: int = 0
@@ -34,6 +51,12 @@ class Tally:
     """By finish reason."""
     errors: Counter[str] = field(default_factory=Counter)
     """By error code."""
+    refusals: Counter[tuple[str, str]] = field(default_factory=Counter)
+    """By tenant and error code."""
+    generations: defaultdict[int, GenerationTally] = field(
+        default_factory=lambda: defaultdict(GenerationTally)
+    )
+    """Generation 0 has the requests that ended before they had one."""
     first_token_s: Histogram = field(default_factory=Histogram)
     token_gap_s: Histogram = field(default_factory=Histogram)
     mean_gap_s: Histogram = field(default_factory=Histogram)
@@ -41,3 +64,47 @@ class Tally:
     request_s: Histogram = field(default_factory=Histogram)
     prompt_length: Histogram = field(default_factory=lambda: Histogram(TOKENS))
     answer_length: Histogram = field(default_factory=lambda: Histogram(TOKENS))
+
+    def completed(self, now: float, request: Request, draft: Draft) -> None:
+        made = len(draft.tokens)
+        prompt_tokens = len(draft.prompt.tokens)
+        first_token_s = draft.first_token_at - request.arrived_at
+        mean_gap_s = (now - draft.first_token_at) / (made - 1) if made > 1 else 0
+        self.finished[finish_reason(draft.finish)] += 1
+        self.request_s.observe(now - request.arrived_at)
+        self.decode_s.observe(now - draft.first_token_at)
+        self.mean_gap_s.observe(mean_gap_s)
+        self.prompt_length.observe(prompt_tokens)
+        self.answer_length.observe(made)
+
+        limits = draft.generation.limits
+        target_s = limits.first_token_s + limits.first_token_row_ms * prompt_tokens / 1000
+        late = first_token_s > target_s or mean_gap_s > limits.token_gap_ms / 1000
+        tally = self._of(draft.generation.number)
+        tally.endings["completed"] += 1
+        tally.late += late
+        tally.first_token_s.observe(first_token_s)
+        tally.mean_gap_s.observe(mean_gap_s)
+
+    def hung_up(self, now: float, generation: int) -> None:
+        self.cancelled += 1
+        self._ended(now, generation, "cancelled")
+
+    def refused(self, now: float, generation: int, tenant: str, error: ApiError) -> None:
+        """An error was sent in place of an answer. A client's mistake is no generation's fault."""
+        self.errors[error.code] += 1
+        self.refusals[tenant, error.code] += 1
+        if error.status == 429 or (error.status >= 500 and error.code != "not_implemented"):
+            self._ended(now, generation, "refused", error.code)
+
+    def cut(self, now: float, generation: int, error: ApiError) -> None:
+        self.errors[error.code] += 1
+        self._ended(now, generation, "cut", error.code)
+
+    def _ended(self, now: float, generation: int, ending: Ending, code: str = "") -> None:
+        self._of(generation).endings[ending] += 1
+
+    def _of(self, generation: int) -> GenerationTally:
+        if generation not in self.generations and len(self.generations) > MAX_GENERATIONS:
+            del self.generations[min(filter(None, self.generations))]
+        return self.generations[generation]

@@ -1,4 +1,9 @@
-"""Who a client is, and how much of the gateway's memory it may hold."""
+"""Who a client is, and how much of the gateway and of each ring it may have.
+
+- A keys file that is broken, perhaps half saved, changes nothing, so an edit locks nobody out.
+- The more of the gateway's memory or connections is in use, the less one tenant may hold. So a
+  flood is refused while there is still room for other tenants.
+"""
 
 import logging
 import re
@@ -6,9 +11,15 @@ import tomllib
 from collections import Counter
 from hashlib import sha256
 from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+from msgspec import Meta, Struct
 
 from ringserve.api.errors import ApiError
 from ringserve.errors import RingserveError
+from ringserve.protocol.control import OWN_TENANT
+from ringserve.protocol.sessions import Share
 
 ANYONE = "default"
 """The tenant of every request when there are no API keys."""
@@ -21,13 +32,25 @@ GREED = 4
 log = logging.getLogger(__name__)
 
 
+class Tenant(Struct, frozen=True, forbid_unknown_fields=True):
+    """A tenant's table in the keys file."""
+
+    key: Any
+    """One key, or a list of them while one is replaced."""
+    weight: Annotated[float, Meta(ge=0.001, le=1000)] = 1
+    sessions: Annotated[int, Meta(ge=1, le=1 << 31)] | None = None
+    cache_rows: Annotated[int, Meta(ge=1, le=1 << 48)] | None = None
+    monitor: bool = False
+    """Its key may read every tenant's lines of the metrics."""
+
+
 class ApiKeys:
-    """A TOML file with one `tenant = "key"` a line, or a list of keys while one is replaced."""
+    """A TOML file with `tenant = "key"` lines, or a table for each tenant: see `Tenant`."""
 
     def __init__(self, path: Path) -> None:
         self._path = path
         self._seen: bytes | None = self._read()
-        self._tenants = self._parse(self._seen)
+        self._take(self._seen)
 
     def tenant(self, authorization: bytes) -> str:
         scheme, _, key = authorization.strip().partition(b" ")
@@ -39,12 +62,12 @@ class ApiKeys:
         return tenant
 
     def refresh(self) -> None:
-        """Take up a changed file. A broken one, perhaps half saved, changes nothing."""
+        """Take up a changed file."""
         data = None
         try:
             data = self._read()
             if data != self._seen:
-                self._tenants = self._parse(data)
+                self._take(data)
                 log.info("read %d API keys", len(self._tenants))
         except RingserveError as error:
             if data != self._seen:
@@ -57,7 +80,7 @@ class ApiKeys:
         except OSError as error:
             raise RingserveError(f"cannot read the API keys: {error}") from error
 
-    def _parse(self, data: bytes) -> dict[bytes, str]:
+    def _take(self, data: bytes) -> None:
         try:
             table = tomllib.loads(data.decode("utf-8-sig"))
         except UnicodeDecodeError as error:
@@ -65,8 +88,9 @@ class ApiKeys:
         except tomllib.TOMLDecodeError as error:
             raise RingserveError(f'{self._path}: {error}; write tenant = "key"') from error
         tenants: dict[bytes, str] = {}
-        for tenant, keys in table.items():
-            for key in keys if isinstance(keys, list) else [keys]:
+        entries = {tenant: self._entry(tenant, value) for tenant, value in table.items()}
+        for tenant, entry in entries.items():
+            for key in entry.key if isinstance(entry.key, list) else [entry.key]:
                 if not isinstance(key, str) or not re.fullmatch(r"[!-~]+", key.strip()):
                     raise RingserveError(
                         f"{self._path}: the key of {tenant!r} must be quoted ASCII with no spaces"
@@ -76,23 +100,39 @@ class ApiKeys:
                     raise RingserveError(f"{self._path}: {owner!r} and {tenant!r} share a key")
         if not table:
             raise RingserveError(f'{self._path} names no tenant; write tenant = "key"')
-        return tenants
+        self._tenants = tenants
+        self.monitors = {tenant for tenant, entry in entries.items() if entry.monitor}
+        self.shares = {
+            tenant: Share(entry.weight, entry.sessions or 0, entry.cache_rows or 0)
+            for tenant, entry in entries.items()
+        }
+
+    def _entry(self, tenant: str, value: object) -> Tenant:
+        if tenant in ("", OWN_TENANT):
+            raise RingserveError(f"{self._path}: a tenant cannot be named {tenant!r}")
+        try:
+            return msgspec.convert(value if isinstance(value, dict) else {"key": value}, Tenant)
+        except msgspec.ValidationError as error:
+            fields = ", ".join(Tenant.__struct_fields__)
+            advice = f"its table may have {fields}, and takes in every line that follows it"
+            raise RingserveError(f"{self._path}: tenant {tenant!r}: {error}; {advice}") from error
 
 
 class Budget:
-    """Shares out memory. The more is in use, the less any one tenant may hold."""
+    """Shares out memory, or connections."""
 
-    def __init__(self) -> None:
-        self.used_bytes = 0
+    def __init__(self, total: int) -> None:
+        self._total = total
+        self.used = 0
         self._held: Counter[str] = Counter()
 
     def take(self, tenant: str, size: int) -> None:
-        free = BUDGET_BYTES - self.used_bytes - size
+        free = self._total - self.used - size
         if self._held[tenant] + size > GREED * free:
             raise ApiError("overloaded", "the gateway holds too many of this tenant's requests")
         self._held[tenant] += size
-        self.used_bytes += size
+        self.used += size
 
     def give_back(self, tenant: str, size: int) -> None:
         self._held[tenant] -= size
-        self.used_bytes -= size
+        self.used -= size

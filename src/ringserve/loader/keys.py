@@ -1,4 +1,4 @@
-"""Binds idempotency keys to generations: a durable compare-and-set, in which the first wins.
+"""Binds idempotency keys to loads: a durable compare-and-set, in which the first wins.
 
 Keys have a connection and a SQLite file of their own, so a flood of them never delays the journal.
 They need no term, because the store itself decides each race. Keys that it has lost come back
@@ -29,6 +29,7 @@ BATCH = 1000
 RETRY_S = 0.5
 HOLD_POLL_S = 0.02
 RESTORED_LATER_S = 0.001
+FORMAT = 2
 
 log = logging.getLogger(__name__)
 
@@ -42,7 +43,10 @@ class Keys:
 
     def bind(self, binds: Sequence[Bind], unix_time: float) -> list[Bound]:
         """Bind each key that is free, in one commit, and return what every key is bound to."""
-        keys = [Bound(b.question, b.input_hash, b.generation, b.request, unix_time) for b in binds]
+        keys = [
+            Bound(b.question, b.input_hash, b.generation, b.request, unix_time, load_id=b.load_id)
+            for b in binds
+        ]
         return self._insert(keys, unix_time)
 
     def restore(self, keys: Sequence[Bound], unix_time: float) -> int:
@@ -71,20 +75,21 @@ class Keys:
             )
             known = {request for request, *_ in database.execute(find, requests)}
             database.execute(
-                f"INSERT INTO keys VALUES {', '.join(['(?, ?, ?, ?)'] * len(keys))}"
+                f"INSERT INTO keys VALUES {', '.join(['(?, ?, ?, ?, ?)'] * len(keys))}"
                 # Safeguard: a key's first binding wins
                 " ON CONFLICT DO NOTHING",
-                [v for key in keys for v in (key.request, key.input_hash, key.generation, key.at)],
+                [value for key in keys for value in _row(key)],
             )
             held = {row[0]: row for row in database.execute(find, requests)}
         return [
-            Bound(key.question, input_hash, generation, request, at, request not in known)
+            Bound(key.question, input_hash, generation, request, at, request not in known, load_id)
             for key in keys
-            for request, input_hash, generation, at in [held[key.request]]
+            for request, input_hash, generation, at, load_id in [held[key.request]]
         ]
 
     def _oldest_kept(self, unix_time: float) -> float:
-        database, now = self._database, clock.now()
+        database = self._database
+        now = clock.now()
         if self._clock is None:
             self._clock = SureClock(now, self._open(unix_time))
         sure = self._clock.read(now, unix_time)
@@ -108,10 +113,21 @@ class Keys:
             database.execute("CREATE TABLE keys_clock (sure DOUBLE PRECISION NOT NULL)")
             newest = "SELECT COALESCE(MAX(bound_at), ?) FROM keys"
             database.execute(f"INSERT INTO keys_clock {newest}", (unix_time,))
+        if not database.has_table("keys_format"):
+            database.execute("ALTER TABLE keys ADD COLUMN load_id BIGINT NOT NULL DEFAULT 0")
+            database.execute("CREATE TABLE keys_format (version BIGINT NOT NULL)")
+            database.execute("INSERT INTO keys_format VALUES (?)", (FORMAT,))
+        [(version,)] = database.execute("SELECT version FROM keys_format")
+        if version > FORMAT:
+            raise StoreError(f"the keys have format {version}, but this release reads {FORMAT}")
         return float(database.execute("SELECT sure FROM keys_clock")[0][0])
 
     def close(self) -> None:
         self._database.close()
+
+
+def _row(key: Bound) -> tuple[bytes, bytes, int, float, int]:
+    return key.request, key.input_hash, key.generation, key.at, key.load_id
 
 
 def _storable(key: Bound) -> bool:
@@ -124,7 +140,8 @@ class KeyService:
     def __init__(
         self, location: str | Path, gateways: Callable[[], Collection[str]], *, lost: bool
     ) -> None:
-        self._location, self._hold = location, Hold(gateways, lost=lost)
+        self._location = location
+        self._hold = Hold(gateways, lost=lost)
         self._keepers: dict[str, Link] = {}
         """The linked gateways that keep a log."""
         self._offers: dict[str, tuple[Restore, Link]] = {}

@@ -53,7 +53,9 @@ class Offer:
             self._reach += count
 
     def linked(self) -> Restore:
-        self._rest, self._sent, self._doubtful = self._newest_first(), 0, self._reach
+        self._rest = self._newest_first()
+        self._sent = 0
+        self._doubtful = self._reach
         self._since = 0
         return self._page()
 
@@ -110,13 +112,17 @@ class SureClock:
     def __init__(self, now: float, last_sure: float) -> None:
         """`last_sure` is an earlier `read`. The time since then is taken to be none."""
         self._offset = last_sure - now
-        self._day_began_at, self._lowest = now, math.inf
+        self._day_began_at = now
+        self._lowest = math.inf
 
     def read(self, now: float, unix_time: float) -> float:
         """A Unix time that lets no key seem older than it is."""
         offset = unix_time - now
-        self._offset, self._lowest = min(self._offset, offset), min(self._lowest, offset)
+        self._offset = min(self._offset, offset)
+        self._lowest = min(self._lowest, offset)
         if now - self._day_began_at > RETENTION_S:
-            self._offset, self._day_began_at, self._lowest = self._lowest, now, offset
+            self._offset = self._lowest
+            self._day_began_at = now
+            self._lowest = offset
         # Safeguard: a clock that is set forward expires no key
         return now + self._offset

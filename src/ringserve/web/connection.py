@@ -1,7 +1,8 @@
 """One HTTP/1 connection: reads requests within fixed limits, and writes responses in order.
 
-It goes on reading while it answers, because that is how a hang-up is seen. Every state in which it
-waits for the client has a deadline.
+- It goes on reading while it answers, because that is how a hang-up is seen.
+- Every state in which it waits for the client has a deadline, so silent clients cannot fill it up.
+- A request that a proxy might frame or route otherwise than we do is refused (RFC 9112).
 """
 
 import asyncio
@@ -42,6 +43,8 @@ METRICS_TYPE = b"Content-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
 _STATUS_LINES = {s.value: b"HTTP/1.1 %d %b\r\n" % (s.value, s.phrase.encode()) for s in HTTPStatus}
 _ORIGIN = re.compile(rb"^https?://[^/?]*", re.IGNORECASE)
 """A target may be a whole URL, as a proxy is sent it."""
+_HOST = re.compile(rb"[\w.~%!$&'()*+,;=:\[\]-]*")
+"""Two `Host` fields are joined with a space, and so do not match."""
 
 
 @dataclass(eq=False, slots=True)
@@ -53,6 +56,10 @@ class Exchange:
     body: bytearray = field(default_factory=bytearray)
     keep_alive: bool = False
     http_1_0: bool = False
+    awaits_continue: bool = False
+    """The client may hold back the body until it is asked for it."""
+    response_headers: bytes = b""
+    """Added to whatever response it gets."""
     error: ApiError | None = None
     tenant: str = ""
     charged_bytes: int = 0
@@ -74,7 +81,8 @@ class Connection(asyncio.Protocol):
     transport: asyncio.Transport
 
     def __init__(self, site: Site, flusher: Flusher) -> None:
-        self._site, self._flusher = site, flusher
+        self._site = site
+        self._flusher = flusher
         self._parser = httptools.HttpRequestParser(self)
         self._reading: Exchange | None = None
         self._queue: deque[Exchange] = deque()
@@ -111,7 +119,9 @@ class Connection(asyncio.Protocol):
     # Responses.
 
     def respond(self, status: int, headers: bytes, body: bytes) -> None:
-        head = self._head(status, b"%bContent-Length: %d\r\n" % (headers, len(body)))
+        if status != HTTPStatus.NO_CONTENT:
+            headers += b"Content-Length: %d\r\n" % len(body)
+        head = self._head(status, headers)
         self._write(head if self._queue[0].method == b"HEAD" else head + body)
         self._finish()
 
@@ -140,6 +150,7 @@ class Connection(asyncio.Protocol):
 
     def _head(self, status: int, headers: bytes) -> bytes:
         exchange = self._queue[0]
+        headers += exchange.response_headers
         self.last_response = self.last_response or not exchange.keep_alive
         if self.last_response:
             headers += b"Connection: close\r\n"
@@ -175,9 +186,16 @@ class Connection(asyncio.Protocol):
             asyncio.get_running_loop().call_soon(self._advance)
         else:
             self._read_by = clock.now() + (BODY_S if self._reading else IDLE_S)
+            self._ask_for_body()
+
+    def _ask_for_body(self) -> None:
+        if self._reading and self._reading.awaits_continue and not self._queue:
+            self._reading.awaits_continue = False
+            self._write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
     def _close(self) -> None:
-        self._read_by, self._write_by = NEVER, min(self._write_by, clock.now() + UNREAD_S)
+        self._read_by = NEVER
+        self._write_by = min(self._write_by, clock.now() + UNREAD_S)
         self._output.flush()
         self.transport.close()
 
@@ -190,13 +208,17 @@ class Connection(asyncio.Protocol):
         for exchange in (*self._queue, *filter(None, [self._reading])):
             self._site.forget(exchange)
         self._queue.clear()
-        self._reading, self._deaf = None, True
+        self._reading = None
+        self._deaf = True
 
     def refuse(self, error: ApiError) -> None:
         """Answer the request that is being read with an error, and read no more."""
         if not self._deaf:
-            exchange, self._reading, self._deaf = self._reading or Exchange(), None, True
-            exchange.error, exchange.keep_alive = error, False
+            exchange = self._reading or Exchange()
+            exchange.error = error
+            exchange.keep_alive = False
+            self._reading = None
+            self._deaf = True
             self._parser = httptools.HttpRequestParser(self)  # Frees what the old one gathered.
             self._queue.append(exchange)
             self._advance()
@@ -216,7 +238,8 @@ class Connection(asyncio.Protocol):
         del self._parser  # It refers back to this connection.
 
     def pause_writing(self) -> None:
-        self.blocked, self._write_by = True, clock.now() + UNREAD_S
+        self.blocked = True
+        self._write_by = clock.now() + UNREAD_S
 
     def resume_writing(self) -> None:
         self.blocked = False
@@ -271,7 +294,8 @@ class Connection(asyncio.Protocol):
 
     def on_message_begin(self) -> None:
         if not self._upgrading:
-            self._reading, self._in_head = Exchange(), True
+            self._reading = Exchange()
+            self._in_head = True
             self._read_by = clock.now() + HEAD_S
 
     def on_url(self, url: bytes) -> None:
@@ -282,28 +306,35 @@ class Connection(asyncio.Protocol):
     def on_header(self, name: bytes, value: bytes) -> None:
         if self._in_head and self._reading:
             _count_head(self._reading, len(name) + len(value) + 4)
-            headers, name = self._reading.headers, name.lower()
+            headers = self._reading.headers
+            name = name.lower()
+            value = value.strip(b" \t")
             headers[name] = b"%b, %b" % (headers[name], value) if name in headers else value
             if len(headers) > MAX_HEADERS:
                 raise _head_too_large()
 
     def on_headers_complete(self) -> None:
-        exchange, parser = self._reading, self._parser
+        exchange = self._reading
+        parser = self._parser
         self._upgrading = parser.should_upgrade()
         if not (self._in_head and exchange):
             return
-        self._in_head, self._unparsed_bytes, self._read_by = False, 0, clock.now() + BODY_S
-        exchange.method, exchange.keep_alive = parser.get_method(), parser.should_keep_alive()
+        self._in_head = False
+        self._unparsed_bytes = 0
+        self._read_by = clock.now() + BODY_S
+        exchange.method = parser.get_method()
+        exchange.keep_alive = parser.should_keep_alive()
         exchange.target = _ORIGIN.sub(b"", exchange.target)
         exchange.http_1_0 = parser.get_http_version() != "1.1"
+        _check_framing(exchange)
         if len(self._queue) >= MAX_PIPELINED:
             raise ApiError("overloaded", f"over {MAX_PIPELINED} requests wait on one connection")
         self._site.admit(self, exchange)
         if float(exchange.headers.get(b"content-length", 0)) > MAX_BODY_BYTES:
             raise _body_too_large()
         expects = exchange.headers.get(b"expect", b"").lower() == b"100-continue"
-        if expects and not exchange.http_1_0 and not self._queue:
-            self._write(b"HTTP/1.1 100 Continue\r\n\r\n")
+        exchange.awaits_continue = expects and not exchange.http_1_0
+        self._ask_for_body()
 
     def on_body(self, body: bytes) -> None:
         if exchange := self._reading:
@@ -316,12 +347,24 @@ class Connection(asyncio.Protocol):
     def on_message_complete(self) -> None:
         if self._reading and not self._upgrading:
             self._queue.append(self._reading)
-            self._reading, self._unparsed_bytes = None, 0
+            self._reading = None
+            self._unparsed_bytes = 0
 
 
 @lru_cache(maxsize=1)
 def _date(unix_time: int) -> bytes:
     return b"Date: %b\r\n" % formatdate(unix_time, usegmt=True).encode()
+
+
+def _check_framing(exchange: Exchange) -> None:
+    host = exchange.headers.get(b"host", b"" if exchange.http_1_0 else None)
+    if host is None or not _HOST.fullmatch(host):
+        raise ApiError("malformed_request", "the request needs exactly one valid Host header")
+    coding = exchange.headers.get(b"transfer-encoding")
+    if coding is not None and coding.lower() != b"chunked":
+        raise ApiError("not_implemented", "the only Transfer-Encoding supported is chunked")
+    if coding and exchange.http_1_0:
+        exchange.keep_alive = False
 
 
 def _count_head(exchange: Exchange, size: int) -> None:

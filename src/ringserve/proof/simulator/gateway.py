@@ -19,6 +19,7 @@ from ringserve.proof.oracle import Body
 from ringserve.proof.simulator.network import Dialler
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import EPOCH_S, Args, Process
+from ringserve.protocol import usage
 from ringserve.protocol.control import SILENT_S, Assignment, Bound, Load, LoaderToGateway, Restored
 from ringserve.protocol.keys import Offer
 from ringserve.protocol.sessions import Ended, HeadToGateway
@@ -171,6 +172,7 @@ class Gateway(Process):
     def _feed(self, event: Callable[[*Args], None], *args: *Args) -> None:
         """Give the core an event, and carry out its instructions."""
         event(*args)
+        self.core.check_invariants()
         orders = self.core.out[:]
         self.core.out.clear()
         for order in orders:
@@ -187,6 +189,8 @@ class Gateway(Process):
                     self._loader.send(message)
                 case do.Dial(host, address):
                     self._dial(host, address)
+                case usage.Outcome():
+                    self._site.usage.add(self, order)
                 case do.LoadTokenizer(load):
                     delay_s = self.world.random.choice([0.001, 0.7])
                     self.after(delay_s, partial(self._load_tokenizer, load))

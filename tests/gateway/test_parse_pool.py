@@ -3,19 +3,19 @@
 import asyncio
 
 from ringserve.api.errors import ApiError
-from ringserve.gateway.chores import Chores
+from ringserve.gateway.parse_pool import ParsePool
 
 
-def test_tenants_take_turns_and_dropped_chores_never_run():
+def test_tenants_take_turns_and_dropped_jobs_never_run():
     def refuse():
         raise ApiError("invalid_value", "no")
 
     async def main():
-        chores, results = Chores(), asyncio.Queue()
+        pool, results = ParsePool(), asyncio.Queue()
         for name in ("a1", "a2", "a3", "a4", "b1", "b2"):
-            chores.add(name[0], name, refuse if name == "a3" else name.upper, results.put_nowait)
-        chores.drop("a", "a2")
-        running = asyncio.create_task(chores.run())
+            pool.add(name[0], name, refuse if name == "a3" else name.upper, results.put_nowait)
+        pool.drop("a", "a2")
+        running = asyncio.create_task(pool.run())
         done = [str(await results.get()) for _ in range(5)]
         running.cancel()
         return done

@@ -1,0 +1,79 @@
+"""What the metrics say, and to whom."""
+
+import asyncio
+from unittest.mock import Mock
+
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from ringserve.answer import Finish
+from ringserve.api.errors import ApiError
+from ringserve.gateway import metrics
+from ringserve.gateway.origins import Origins
+from ringserve.gateway.site import Access, Site
+from ringserve.gateway.tenants import ApiKeys
+from ringserve.web.connection import Connection
+from ringserve.web.output import Flusher
+from tests.gateway.rig import SERVING, Rig, load
+
+
+def samples(page, name):
+    families = text_string_to_metric_families(page.decode())
+    found = (sample for family in families for sample in family.samples if sample.name == name)
+    return {tuple(sample.labels.values()): sample.value for sample in found if sample.value}
+
+
+def scrape(rig, access, peer, key):
+    """The response to a scraper at `peer`. The socket is a mock, so that it can be anywhere."""
+
+    async def main():
+        transport = Mock(**{"is_closing.return_value": False})
+        transport.get_extra_info.return_value = (peer, 1)
+        connection = Connection(Site(rig.core, rig.drain, access, 10), Flusher())
+        connection.connection_made(transport)
+        authorization = f"Authorization: Bearer {key}\r\n" if key else ""
+        request = f"GET /metrics HTTP/1.1\r\nHost: x\r\n{authorization}\r\n"
+        connection.data_received(request.encode())
+        await asyncio.sleep(0)
+        return b"".join(call.args[0] for call in transport.write.call_args_list)
+
+    return asyncio.run(main())
+
+
+@pytest.mark.parametrize(
+    ("peer", "key", "public", "tenants"),
+    [
+        ("192.0.2.1", "", False, None),
+        ("192.0.2.1", "", True, set()),
+        ("192.0.2.1", "a", False, {"ann"}),
+        ("192.0.2.1", "o", False, {"ann", "bob"}),
+        ("192.0.2.1", "o", True, {"ann", "bob"}),
+        ("::ffff:127.0.0.1", "", False, {"ann", "bob"}),
+    ],
+)
+def test_who_may_read_the_metrics_and_which_tenants_they_see(tmp_path, peer, key, public, tenants):
+    (path := tmp_path / "keys.toml").write_text('ann="a"\nbob="b"\nops={key="o", monitor=true}')
+    rig = Rig(load(1, a=SERVING))
+    for tenant in ("ann", "bob"):
+        rig.core.tally.refused(rig.now, 1, tenant, ApiError("overloaded", "busy"))
+    response = scrape(rig, Access(ApiKeys(path), Origins(keys=True), public), peer, key)
+    head, _, page = response.partition(b"\r\n\r\n")
+    assert head.split()[1] == (b"401" if tenants is None else b"200")
+    if tenants is not None:
+        refusals = samples(page, "ringserve_gateway_refusals_total")
+        assert {label for labels in refusals for label in labels} - {"overloaded"} == tenants
+
+
+def test_a_canary_s_latency_and_errors_are_apart():
+    rig = Rig(load(1, a=SERVING), load(2, share=0.0, b=SERVING))
+    for generation, wait_s in ((1, 0.25), (2, 3), (2, 0.25)):
+        rig.ask(generation=generation)
+        rig.wait(wait_s)
+        rig.give(rig.opens[-1], 0, finish=Finish.LENGTH)
+    rig.core.tally.cut(rig.now, 2, ApiError("stalled", "no token"))
+    rig.core.tally.refused(rig.now, 2, "t", ApiError("invalid_value", "the client's mistake"))
+    page, name = metrics.render(rig.core, 0, 0, None), "ringserve_gateway_generation"
+    ended = {("1", "completed"): 1, ("2", "completed"): 2, ("2", "cut"): 1}
+    assert samples(page, f"{name}_requests_total") == ended
+    assert samples(page, f"{name}_late_answers_total") == {("2",): 1}
+    assert samples(page, f"{name}_first_token_seconds_sum") == {("1",): 0.25, ("2",): 3.25}

@@ -1,0 +1,41 @@
+"""Only pages of the origins that the operator names can read an answer."""
+
+import pytest
+
+from ringserve.api.errors import ApiError
+from ringserve.errors import RingserveError
+from ringserve.gateway.origins import Origins
+
+ALLOWED = b"Access-Control-Allow-Origin"
+
+
+@pytest.mark.parametrize(
+    "typed", ["https://a.example", " HTTPS://A.example/", "https://a.example:443"]
+)
+def test_an_origin_as_people_type_it(typed):
+    headers = Origins([typed], keys=False).headers(b"https://a.example", preflight=True)
+    assert ALLOWED + b": https://a.example\r\n" in headers
+
+
+@pytest.mark.parametrize(
+    "typed", ["a.example", "https://a.example/app", "https://*.example", "null", "*"]
+)
+def test_what_is_no_safe_origin_is_refused_by_name(typed):
+    with pytest.raises(RingserveError, match="--allow-origin"):
+        Origins([typed], keys=False)
+
+
+@pytest.mark.parametrize("origin", [b"http://a.example", b"https://a.example.org", b"null"])
+def test_another_origin_can_read_nothing_and_without_keys_can_send_nothing(origin):
+    with_keys = Origins(["https://a.example"], keys=True)
+    assert ALLOWED not in with_keys.headers(origin, preflight=False)
+    with pytest.raises(ApiError):
+        with_keys.headers(origin, preflight=True)
+    with pytest.raises(ApiError):
+        Origins(["https://a.example"], keys=False).headers(origin, preflight=False)
+
+
+def test_any_origin_may_be_allowed_with_keys():
+    assert ALLOWED + b": *" in Origins(["*"], keys=True).headers(
+        b"https://b.example", preflight=True
+    )

@@ -1,0 +1,180 @@
+"""How long a request waits, and where it goes on, when a link, a stage or a host is lost."""
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.answer import Finish
+from ringserve.gateway.answers import RECOVERY_GAP_S
+from ringserve.gateway.instructions import Dial
+from ringserve.plan.schema import Reload, Ring, Stage
+from ringserve.proof.simulator.loader import SIGNER
+from ringserve.protocol.control import Assignment, Bind, Bound, Current, Unreachable
+from ringserve.protocol.fence import Move, Tombstones
+from ringserve.protocol.sessions import Cancel, Ended, Progress, RingReport, Tokens
+from ringserve.protocol.signing import refusal
+from ringserve.protocol.usage import Outcome
+from tests.gateway.rig import DRAINING, LIMITS, SERVING, Rig, load, ring_id
+from tests.gateway.test_answers import END, begun
+
+MOVE = Move(1, "a", 1, ("spare",))
+
+
+def reset(rig, name):
+    rig.silence(1, name)
+    rig.call("head_lost", name)
+
+
+def test_after_a_reset_link_requests_return_to_the_ring_that_has_their_cache():
+    rig = Rig(load(1, a=SERVING, b=SERVING))
+    client, first = begun(rig)
+    name = first.ring.ring
+    reset(rig, name)
+    rig.wait(0.5)
+    assert rig.opens == [first]
+    rig.call("head_linked", name)
+    rig.report(1, name, wait_s=9)
+    again = rig.opens[1]
+    assert (again.ring, again.generated, again.resumed) == (first.ring, 2, True)
+    rig.give(again, 2, finish=END)
+    assert client.text == " t0 t1 t2"
+
+
+def test_a_failed_dial_ends_the_wait_for_the_link():
+    rig = Rig(load(1, a=SERVING, b=SERVING))
+    rig.ask()
+    [first] = rig.opens
+    reset(rig, first.ring.ring)
+    rig.call("dial_failed", Unreachable(first.ring.ring, "there:1", "connection refused"))
+    assert rig.opens[1].ring != first.ring and rig.opens[1].resumed and not first.resumed
+
+
+def test_a_key_s_generation_wins_over_the_ring_that_has_the_cache():
+    rig = Rig(load(1, a=SERVING), load(2, b=SERVING))
+    begun(rig, key="k")
+    rig.silence(2, "b")
+    rig.call("head_lost", "b")
+    [bind] = rig.sent[Bind]
+    rig.silence(1, "a")
+    rig.call("head_lost", "a")
+    rig.call("from_loader", Bound(bind.question, bind.input_hash, 1))
+    rig.report(2, "b")
+    rig.report(1, "a")
+    assert [opened.ring.generation for opened in rig.opens] == [2, 1]
+
+
+def test_steady_progress_is_no_stall():
+    rig = Rig(load(1, a=SERVING))
+    client, forgotten = rig.ask(), rig.ask()
+    opened = rig.opens[0]
+    for _ in range(10):
+        rig.wait(LIMITS.stall_s / 2)
+        rig.hear(Progress(opened.ring, [opened.session]))
+    assert (client.code, forgotten.code) == (None, "stalled")
+    rig.wait(LIMITS.stall_s + 1)
+    assert client.code == "stalled"
+
+
+def recover(rig, witness, seconds):
+    for _ in range(int(seconds)):
+        if witness == "loader":
+            rig.call("from_loader", Current(rig.now, (ring_id(1, "a"),)))
+        rig.report(1, "a", healthy=False, recovering=witness == "head")
+        rig.wait(1)
+
+
+@pytest.mark.parametrize("witness", ["loader", "head"])
+def test_a_stream_waits_for_a_recovery_within_a_limit_that_allows_for_the_load_time(witness):
+    assigned = load(1, a=SERVING)
+    pin = replace(assigned.load.pin, load_s=100)
+    rig = Rig(replace(assigned, load=replace(assigned.load, pin=pin)))
+    client, _ = begun(rig)
+    recover(rig, witness, LIMITS.stall_s + Reload().place_s + 200 - 1)
+    assert client.code is None
+    recover(rig, witness, 2)
+    assert client.code == "stalled"
+
+
+def test_a_recovery_that_stops_holds_no_stream():
+    rig = Rig(load(1, a=SERVING))
+    client, _ = begun(rig)
+    recover(rig, "loader", LIMITS.stall_s + 5)
+    assert client.code is None
+    rig.wait(RECOVERY_GAP_S)
+    assert client.code == "stalled"
+
+
+def moved(assigned):
+    plan = replace(assigned.load.plan, rings=(Ring("a", (Stage("spare", 0, 0),)),))
+    return replace(assigned, load=replace(assigned.load, plan=plan, placements={"a": 1}))
+
+
+def finish_on_the_spare(rig, assigned, client):
+    rig.reports = {ring_id(1, "a"): None, (new := moved(assigned).load.ring_id("a")): None}
+    rig.assign(moved(assigned), addresses={"spare": "spare:1"}, moves=[MOVE])
+    assert rig.sent[Dial][-2:] == [Dial("a", None), Dial("spare", "spare:1")]
+    rig.call("from_head", "spare", RingReport(new, 0, healthy=True))
+    again = rig.opens[-1]
+    rig.call("from_head", "spare", Tokens(new, [(again.session, 2, 7, b" t2", END)], {}))
+    assert (again.ring, client.text, client.finish) == (new, " t0 t1 t2", END)
+
+
+@pytest.mark.parametrize("state", [SERVING, DRAINING])
+def test_a_stream_follows_its_ring_s_head_to_another_host(state):
+    rig = Rig(load(1, a=SERVING))
+    client, _ = begun(rig)
+    rig.assign(load(1, a=state))
+    finish_on_the_spare(rig, load(1, a=state), client)
+
+
+def test_news_of_a_move_may_come_before_its_assignment():
+    rig = Rig(load(1, a=SERVING))
+    client, opened = begun(rig)
+    told = SIGNER.sign(Assignment(1, 9, 1, (), Tombstones(moves=frozenset([MOVE])), {}))
+    rig.hear(refusal(told, opened.ring))
+    rig.wait(1)
+    rig.assign(load(1, a=SERVING))
+    rig.wait(1)
+    assert client.code is None and rig.opens == [opened] and not rig.core.healthy
+    rig.call("from_head", "a", Tokens(opened.ring, [(opened.session, 2, 7, b" stale", 0)], {}))
+    assert client.text == " t0 t1"
+    rig.sent[Dial].append(Dial("a", None))
+    finish_on_the_spare(rig, load(1, a=SERVING), client)
+
+
+def test_every_session_and_every_draft_leaves_an_outcome():
+    rig = Rig(load(1, a=SERVING))
+    _, first = begun(rig, stream=False)
+    rig.hear(Ended(first.ring, first.session, "lost"))
+    rig.wait(0.5)
+    rig.assign(load(2, a=SERVING), retired=[1])
+    rig.give(rig.opens[-1], 0, finish=Finish.LENGTH)
+    outcomes = rig.sent[Outcome]
+    assert [
+        (o.generation, o.result, o.completion_tokens, o.attempts, o.final) for o in outcomes
+    ] == [
+        (1, "unknown", 2, 1, False),
+        (1, "unknown", 2, 2, False),
+        (1, "unknown", 2, 2, True),
+        (2, "completed", 1, 3, True),
+    ]
+    assert {each.exchange for each in outcomes} == {first.outcome.exchange}
+    assert rig.sent[Cancel][-1].outcome == outcomes[2]
+
+
+def test_a_request_that_every_head_refused_leaves_no_outcome():
+    rig = Rig(load(1, a=SERVING))
+    client = rig.ask()
+    rig.hear(Ended(rig.opens[0].ring, rig.opens[0].session, "overloaded", 2))
+    assert client.code == "overloaded" and not rig.sent[Outcome]
+
+
+def test_a_prompt_in_prefill_is_not_counted_as_waiting():
+    rig = Rig(load(1, a=SERVING))
+    for _ in range(5):
+        rig.ask()
+    rig.report(1, "a", running=5)
+    assert rig.core.answers.queued() == 0
+    rig.report(1, "a", running=3, waiting=2)
+    assert rig.core.answers.queued() == 2
+    rig.report(1, "a", healthy=False)
+    assert rig.core.answers.queued() == 5
