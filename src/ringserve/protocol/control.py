@@ -79,6 +79,9 @@ class AssignedLoad(Struct, frozen=True):
     incoming: dict[str, Ring] = {}
     """For an agent: the next placement of each ring that is about to move. A host loads the stages
     that it would gain, and reports them under the next placement number. They run nothing yet."""
+    outgoing: dict[str, Ring] = {}
+    """The previous placement of each ring that has moved while it served. It finishes its answers
+    and takes no new ones, until the move's tombstone retires it."""
     on_trial: frozenset[str] = frozenset()
     """For a gateway: the rings through which it is to send a chat of its own. See `Trial`."""
 
