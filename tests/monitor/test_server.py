@@ -50,9 +50,9 @@ def test_bad_requests_and_idle_connections_do_not_keep_a_scrape_out(served):
     with ExitStack() as stack:
         for request, status in (
             (b"nonsense\r\n\r\n", b"400"),
-            (b"POST /metrics HTTP/1.1\r\nContent-Length: 1\r\n\r\nx", b"405"),
-            (b"GET /metrics HTTP/1.1\r\nX: " + b"x" * 40_000 + b"\r\n\r\n", b"431"),
-            (b"GET / HTTP/1.1\r\nContent-Length: 99999\r\n\r\n" + b"x" * 70_000, b"413"),
+            (b"POST /metrics HTTP/1.1\r\nHost: x\r\nContent-Length: 1\r\n\r\nx", b"405"),
+            (b"GET /metrics HTTP/1.1\r\nHost: x\r\nX: " + b"x" * 40_000 + b"\r\n\r\n", b"431"),
+            (b"GET / HTTP/1.1\r\nHost: x\r\nContent-Length: 99999\r\n\r\n" + b"x" * 70_000, b"413"),
         ):
             client = connect()
             client.sendall(request)

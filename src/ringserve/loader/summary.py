@@ -70,8 +70,8 @@ def _ring(state: State, fleet: Fleet, ring: LiveRing) -> RingRow:
     known = ring.id.generation, ring.id.ring, name, fleet.healthy(ring), state.rests(ring)
     if report := fleet.report(ring):
         load = report.running, report.waiting, report.wait_s, report.lap_s, report.cache_used
-        return RingRow(*known, *load)
-    return RingRow(*known)
+        return RingRow(*known, *load, ring.id.placement)
+    return RingRow(*known, placement=ring.id.placement)
 
 
 def _stages(fleet: Fleet, ring: LiveRing) -> Iterator[StageRow]:
@@ -90,7 +90,7 @@ def _lingering(state: State, fleet: Fleet) -> Iterator[StageRow]:
     """Processes of retired rings that their hosts still report."""
     for host, agent in fleet.agents.items():
         for (ring, index), seen in agent.stages.items():
-            if state.tombstones.covers(ring):
+            if state.tombstones.covers_ring(ring.generation, ring.ring):
                 load = state.live.get(ring.generation) or state.recent.get(ring.generation)
                 kept = load.rings.get(ring.ring) if load else None
                 stages = kept.ring.stages[index : index + 1] if kept else ()

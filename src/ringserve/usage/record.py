@@ -134,9 +134,10 @@ class Record:
 
     def add(self, table: Table) -> None:
         """Record a batch that has been computed, before its output can leave."""
+        probes = table["flags"] & PROBE
         # Safeguard: probes count for nothing
-        if table["flags"][0] & PROBE:
-            return
+        if np.count_nonzero(probes):
+            table = table[probes == 0]
         seats = table["seat"].astype(np.intp)
         strangers = self._sessions[seats] != table["session"]
         if np.count_nonzero(strangers):

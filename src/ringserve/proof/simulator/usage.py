@@ -31,8 +31,7 @@ class Usage:
         """What each machine's records hold for the ledger."""
 
     def record(self, machine: str, ring_id: RingId, ring: Ring, index: int, table: Table) -> None:
-        if table["flags"][0] & PROBE:
-            return
+        table = table[table["flags"] & PROBE == 0]
         stage, generation = ring.stages[index], ring_id.generation
         self._rings[generation, ring.name] = ring
         requests = table["request"].copy().view("V16").ravel().tolist()

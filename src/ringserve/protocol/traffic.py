@@ -1,0 +1,99 @@
+"""How requests have lately ended at a gateway, by generation. It has no I/O.
+
+- Counts and histograms add up across gateways. Percentiles would not, so the loader takes those.
+- Problems come from the short window, so that they show and clear within seconds. A canary is
+  judged by the long one, which holds enough of its few requests.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from typing import Literal
+
+from msgspec import Struct, field
+
+SLICE_S = 2
+SHORT_S = 10
+LONG_S = 300
+BIN_RATIO = 1.05
+"""Each bin of a histogram is this much wider than the one before."""
+
+Ending = Literal["completed", "cancelled", "refused", "cut"]
+"""`refused`: an error of the cluster's before any token. `cut`: one after a token."""
+
+
+class Window(Struct):
+    endings: dict[str, int] = field(default_factory=Counter)
+    """By `Ending`, and under `late` the completed ones that missed a latency aim."""
+    errors: dict[str, int] = field(default_factory=Counter)
+    """By ending and error code, such as `refused overloaded`."""
+    first_token: dict[int, int] = field(default_factory=Counter)
+    token_gap: dict[int, int] = field(default_factory=Counter)
+
+
+class Traffic(Struct, frozen=True):
+    generation: int
+    """0 for requests that were refused before they had one."""
+    short: Window
+    long: Window
+
+
+class RecentTraffic:
+    def __init__(self) -> None:
+        self._slices: defaultdict[tuple[int, int], Window] = defaultdict(Window)
+
+    def ended(self, now: float, generation: int, ending: Ending, code: str = "") -> None:
+        window = self._slices[generation, int(now // SLICE_S)]
+        window.endings[ending] += 1
+        if code:
+            window.errors[f"{ending} {code}"] += 1
+
+    def completed(
+        self, now: float, generation: int, first_token_s: float, token_gap_s: float, *, late: bool
+    ) -> None:
+        """`token_gap_s` is the answer's mean gap, or 0 if it had one token."""
+        window = self._slices[generation, int(now // SLICE_S)]
+        window.endings["completed"] += 1
+        window.endings["late"] += late
+        window.first_token[_bin(first_token_s)] += 1
+        if token_gap_s:
+            window.token_gap[_bin(token_gap_s)] += 1
+
+    def report(self, now: float) -> tuple[Traffic, ...]:
+        ages: defaultdict[int, list[tuple[float, Window]]] = defaultdict(list)
+        for (generation, number), window in list(self._slices.items()):
+            age_s = now - number * SLICE_S
+            if age_s > LONG_S:
+                del self._slices[generation, number]
+            else:
+                ages[generation].append((age_s, window))
+        return tuple(
+            Traffic(
+                generation,
+                merged(window for age_s, window in windows if age_s <= SHORT_S),
+                merged(window for _, window in windows),
+            )
+            for generation, windows in sorted(ages.items())
+        )
+
+
+def merged(windows: Iterable[Window]) -> Window:
+    total = Window()
+    for window in windows:
+        for name in Window.__struct_fields__:
+            getattr(total, name).update(getattr(window, name))
+    return total
+
+
+def percentile(histogram: dict[int, int], share: float) -> float | None:
+    """The upper edge of the bin that holds it, in seconds."""
+    left = share * sum(histogram.values())
+    for number, count in sorted(histogram.items()):
+        left -= count
+        if left <= 0:
+            return BIN_RATIO**number
+    return None
+
+
+def _bin(seconds: float) -> int:
+    return math.ceil(math.log(max(seconds, 1e-4), BIN_RATIO))
