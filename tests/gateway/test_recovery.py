@@ -141,6 +141,27 @@ def test_news_of_a_move_may_come_before_its_assignment():
     finish_on_the_spare(rig, load(1, a=SERVING), client)
 
 
+def test_an_outgoing_placement_finishes_its_streams_and_takes_nothing_new():
+    before = load(1, a=SERVING)
+    rig = Rig(before)
+    kept, opened = begun(rig)
+    _, lost = begun(rig)
+    after = replace(moved(before), outgoing={"a": before.load.plan.rings[0]})
+    rig.reports[new := after.load.ring_id("a")] = None
+    for _ in range(2):
+        rig.assign(after, addresses={"a": "a:1", "spare": "spare:1"})
+    rig.ask()
+    rig.hear(Ended(lost.ring, lost.session, "lost"))
+    rig.wait(1)
+    assert len(rig.opens) == 2 and not rig.status.drained
+    rig.give(opened, 2, finish=END)
+    assert kept.text == " t0 t1 t2" and rig.status.drained == (opened.ring,)
+    rig.call("from_head", "spare", RingReport(new, 0, healthy=True))
+    assert [(each.ring, each.generated) for each in rig.opens[2:]] == [(new, 2), (new, 0)]
+    rig.assign(moved(before), addresses={"spare": "spare:1"}, moves=[MOVE])
+    assert rig.core.healthy and list(rig.core.rings.views) == [new]
+
+
 def test_every_session_and_every_draft_leaves_an_outcome():
     rig = Rig(load(1, a=SERVING))
     _, first = begun(rig, stream=False)

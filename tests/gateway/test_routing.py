@@ -8,7 +8,7 @@ from ringserve.answer import Finish
 from ringserve.backends.stand_in.tokens import StandInTokenizer
 from ringserve.gateway.rings import Rings
 from ringserve.gateway.routing import Homes
-from tests.gateway.rig import DRAINING, PLACING, SERVING, Rig, load, ring_id
+from tests.gateway.rig import DRAINING, PLACING, SERVING, WAITING, Rig, load, ring_id
 from tests.safeguards.rig import RING, assignment
 
 FOUR = dict.fromkeys("abcd", SERVING)
@@ -183,6 +183,22 @@ def test_a_long_answer_stays_on_a_draining_ring_if_it_could_also_wait_out_the_qu
     rig.report(2, "a", wait_s=1.5)
     assert route(rig, "w" + LONG, "answer", "more", max_tokens=600).generation == 1
     assert route(rig, "x" + LONG, "answer", "more", max_tokens=660).generation == 2
+
+
+def test_during_a_swap_a_draining_ring_takes_what_will_not_prolong_the_drain():
+    rig = Rig(load(1, a=SERVING))
+    route(rig, end=False, max_tokens=300)
+    rig.assign(load(1, a=DRAINING), load(2, a=WAITING))
+    assert route(rig, max_tokens=200).generation == 1
+    for index in range(100):
+        rig.give(rig.opens[0], index)
+    rig.wait(0.25)
+    assert route(rig, max_tokens=100).generation == 1
+    for max_tokens in (200, None):
+        rig.ask(max_tokens=max_tokens)
+    assert len(rig.opens) == 3
+    rig.assign(load(1, a=DRAINING))
+    assert rig.ask(max_tokens=5).code == "no_ring"
 
 
 def test_a_drained_ring_is_never_used_again():

@@ -213,8 +213,7 @@ class Answers:
 
     def strand(self, ring: RingView, *, lost: bool) -> None:
         """Have a broken ring's requests look for another. `lost`: its sessions are gone."""
-        for session in list(ring.sessions):
-            request = self._sessions[session]
+        for request in list(ring.sessions.values()):
             self.waiting[request.arrival.client] = request
             request.resumed = True
             if lost:
@@ -260,7 +259,7 @@ class Answers:
         count = len(self.waiting)
         for view in self._rings.views.values():
             if view.healthy and view.report.waiting:
-                unanswered = sum(not self._sessions[session].made for session in view.sessions)
+                unanswered = sum(not request.made for request in view.sessions.values())
                 count += min(unanswered, view.report.waiting)
         return min(count, len(self.requests))
 
@@ -352,7 +351,7 @@ class Answers:
         request.attempts += 1
         request.session = self._random.randrange(1, 1 << 63)
         self._sessions[request.session] = request
-        ring.sessions[request.session] = None
+        ring.sessions[request.session] = request
         rows = len(prompt.tokens) + len(draft.tokens)
         ring.unreported_rows += rows
         ring.unreported_sessions += 1

@@ -269,7 +269,7 @@ class Gateway:
         self.answers.emptied = False
         wanted = {request.wanted for request in self.answers.waiting.values()}
         for view in self.rings.views.values():
-            unused = not view.sessions and view.id.generation not in wanted
+            unused = not view.sessions and (view.outgoing or view.id.generation not in wanted)
             if view.leaving and unused and not self.router.expects_turns(now, view):
                 view.drained = True
         self._send_status(now, only_news=True)

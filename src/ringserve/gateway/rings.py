@@ -4,10 +4,13 @@
 - A ring that has been reported as drained is never used again, as the loader may have retired it.
 - A ring that has moved is a new ring with the old one's state. News of the move may come before the
   assignment, and the generation must not be taken for ended meanwhile, or its streams would fail.
+- When a live host is replaced, the outgoing placement finishes its sessions and is given no others.
 """
 
 from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from ringserve.backends.interface import Pin, Tokenizer
@@ -16,6 +19,9 @@ from ringserve.protocol import signing
 from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
 from ringserve.protocol.fence import Refused, RingId, Tombstones
 from ringserve.protocol.sessions import RingReport
+
+if TYPE_CHECKING:
+    from ringserve.gateway.requests import Request
 
 UNMEASURED_ROWS_PER_S = 10_000
 """Ranks a ring that has not timed its stages yet."""
@@ -69,6 +75,8 @@ class RingView:
     report: RingReport
     state: RingState = RingState.WAITING
     resting: bool = False
+    outgoing: bool = False
+    """A later placement of this ring is in force."""
     on_trial: bool = False
     drained: bool = False
     draining_since: float = 0
@@ -78,7 +86,9 @@ class RingView:
     """The link to its head has just closed. Until this time its requests wait for a new link."""
     first_turns: float = 0
     """How many new conversations this gateway has lately sent here."""
-    sessions: dict[int, None] = field(default_factory=dict)
+    sessions: dict[int, "Request"] = field(default_factory=dict)
+    most_tokens_left: tuple[float, int] = (float("-inf"), 0)
+    """When the answers here were last counted, and how many more tokens the longest might have."""
     unreported_rows: int = 0
     unreported_sessions: int = 0
     """What this gateway has sent since the report, so that a burst does not all go one way."""
@@ -95,6 +105,7 @@ class RingView:
             and self.state >= RingState.SERVING
             # Safeguard: a drained ring is never used again
             and not self.drained
+            and not self.outgoing
             and self.generation.tokenizer is not None
         )
 
@@ -205,7 +216,7 @@ class Rings:
         gone = [view for view in self.views.values() if known.tombstones.covers(view.id)]
         for view in gone:
             del self.views[view.id]
-            if known.tombstones.covers_ring(view.id.generation, view.id.ring):
+            if view.outgoing or known.tombstones.covers_ring(view.id.generation, view.id.ring):
                 view.generation.rings.remove(view)
         return gone
 
@@ -213,7 +224,8 @@ class Rings:
         self, generation: Generation, assigned: AssignedLoad, current_at: float
     ) -> None:
         generation.load = load = assigned.load
-        earlier = {view.id.ring: view for view in generation.rings}
+        earlier = {view.id: view for view in generation.rings}
+        in_force = {view.id.ring: view for view in generation.rings if not view.outgoing}
         generation.rings = []
         for ring in load.plan.rings:
             ring_id = load.ring_id(ring.name)
@@ -223,7 +235,7 @@ class Rings:
                 load.generation, ring.name
             ):
                 continue
-            view = earlier.get(ring.name)
+            view = in_force.get(ring.name)
             if view is None or view.id != ring_id:
                 view = _new_view(ring_id, generation, ring.head, view)
             if view.state < RingState.DRAINING:
@@ -238,6 +250,19 @@ class Rings:
             # Safeguard: a move overrules an assignment (gateway rings)
             if not self.tombstones.covers(ring_id):
                 self.views[ring_id] = view
+            if old := assigned.outgoing.get(ring.name):
+                old_id = replace(ring_id, placement=ring_id.placement - 1)
+                old_view = earlier.get(old_id) or _new_view(old_id, generation, old.head, None)
+                self._keep_outgoing(old_view, load.plan.lease_s(old))
+
+    def _keep_outgoing(self, view: RingView, lease_s: float) -> None:
+        if not self.tombstones.covers(view.id):
+            view.outgoing = True
+            view.on_trial = False
+            view.state = RingState.DRAINING
+            view.lease_s = lease_s
+            view.generation.rings.append(view)
+            self.views[view.id] = view
 
 
 def _new_view(

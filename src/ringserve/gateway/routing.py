@@ -35,6 +35,7 @@ FIRST_TURNS_WINDOW = 64
 """Counts of new conversations are halved once a pool has had this many for each ring."""
 BUSY_SHARE = 0.7
 """A ring whose gap between tokens is this near its aim has no time to spare for moves."""
+RECOUNT_S = 0.2
 GAP_SLACK = 1.3
 """A turn stays on a draining ring only if it would end in time even with gaps this much longer,
 after the longest wait that a prompt can have."""
@@ -137,7 +138,7 @@ class Router:
         if draft:
             return _soonest(now, request, pool.rings)
         if not pool.rings:
-            return None
+            return self._before_swap(now, request)
         ring = self._pick(request, pool)
         return self._draining_home(now, request, ring) or ring
 
@@ -277,9 +278,34 @@ class Router:
         move_s = new.wait_s + new.seconds_for(rows)
         if not busy and move_s <= WAIT_SHARE * target_s:
             return None
-        gap_s = GAP_SLACK * max(old.report.lap_s, limits.token_gap_ms / 1000)
-        in_time = now + target_s + ask.max_tokens * gap_s < self._last_start(old)
+        in_time = now + target_s + ask.max_tokens * _slow_gap_s(old) < self._last_start(old)
         return old if in_time and old.wait_s < move_s + busy * target_s else None
+
+    def _before_swap(self, now: float, request: Request) -> RingView | None:
+        """With no other ring up, a draining one takes a request that will not prolong the drain."""
+        ask = request.arrival.ask
+        if not ask.max_tokens:
+            return None
+        candidates = []
+        for ring in self._rings.views.values():
+            if self._keeps_conversations(ring) and ask.model in (
+                None,
+                ring.generation.load.plan.name,
+            ):
+                limits = ring.generation.limits
+                tokens = ask.max_tokens + limits.first_token_s / (limits.token_gap_ms / 1000)
+                in_time = now + tokens * _slow_gap_s(ring) < self._last_start(ring)
+                if in_time and tokens <= self._most_tokens_left(now, ring):
+                    candidates.append(ring)
+        return _soonest(now, request, candidates)
+
+    def _most_tokens_left(self, now: float, ring: RingView) -> int:
+        counted_at, tokens = ring.most_tokens_left
+        if now - counted_at > RECOUNT_S:
+            drafts = (request.draft for request in ring.sessions.values() if request.draft)
+            tokens = max((d.prompt.options.max_tokens - len(d.tokens) for d in drafts), default=0)
+            ring.most_tokens_left = now, tokens
+        return tokens
 
     def expects_turns(self, now: float, ring: RingView) -> bool:
         """Whether a draining ring is kept for later turns, though this gateway has none there.
@@ -308,6 +334,10 @@ class Router:
         plans = (each.load.plan for each in self._rings.generations.values())
         drain_s = min(plan.reload.drain_s for plan in plans)
         return ring.draining_since + drain_s - ring.generation.limits.queue_s
+
+
+def _slow_gap_s(ring: RingView) -> float:
+    return GAP_SLACK * max(ring.report.lap_s, ring.generation.limits.token_gap_ms / 1000)
 
 
 def _is_busy(ring: RingView) -> bool:
