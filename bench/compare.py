@@ -1,7 +1,7 @@
 """Run one workload on several contenders in turn, on the same cores, and print their medians.
 
 A contender is `ringserve` (this installation), `ringserve=PATH` (another one's executable), or a
-peer as `NAME:BUDGET:IN_FLIGHT[:CONGESTION]`. Other options, such as `--link`, go to them all.
+peer as `NAME:BUDGET:IN_FLIGHT[:SPREAD[:CONGESTION]]`. Other options go to them all.
 """
 
 import argparse
@@ -18,6 +18,7 @@ TUNED_PEERS = {
     "streams": ["ray-graph:320:12", "gloo:288:14"],
     "single": ["ray-graph:32:12", "gloo:32:12"],
 }
+PEER_SETTINGS = ("budget", "in-flight", "spread", "congestion")
 COLUMNS = ("tokens_per_s", "rows_per_s", "cpu_us_per_row", "gap_p50_ms", "good_share", "failed")
 COLUMNS += ("offered_tokens_per_s", "steal")
 
@@ -29,12 +30,11 @@ def command(contender: str, workload: str, options: list[str]) -> list[str]:
     if name == "ringserve":
         other = ["--command", executable] if executable else []
         return [sys.executable, "-m", "ringserve", "bench", workload, "--json", *other, *options]
-    peer, budget, in_flight, *congestion = contender.split(":")
+    peer, *values = contender.split(":")
     # gloo's threads wake each other less often under the batch policy.
     policy = ["chrt", "--batch", "0"] if peer == "gloo" else []
     script = str(Path(__file__).parent / "peers" / "run.sh")
-    settings = ["--budget", budget, "--in-flight", in_flight]
-    settings += ["--congestion", *congestion] if congestion else []
+    settings = [f"--{name}={value}" for name, value in zip(PEER_SETTINGS, values, strict=False)]
     return [*policy, script, peer, workload, *settings, *options]
 
 

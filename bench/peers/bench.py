@@ -160,6 +160,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--budget", type=int, default=320, help="the most rows in a batch")
     add("--stages", type=int, default=12)
     add("--in-flight", type=int, help="batches in flight (default: one a stage)")
+    add("--spread", type=int, default=1, help="batches to spread the waiting prompts over")
     add("--link", type=speeds, help="shaped hosts of two stages each, as in `ringserve bench`")
     add("--congestion", help="with --link: TCP's congestion control (default: the system's)")
     add("--warm", type=float)
@@ -184,7 +185,9 @@ def main() -> None:
     hosts = Hosts(args.stages, args.link, args.congestion)
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
         delays = (scenario.batch_ms, scenario.row_us)
-        plan = Plan(Path(folder), args.stages, layers, *delays, args.budget, args.in_flight)
+        plan = Plan(
+            Path(folder), args.stages, layers, *delays, args.budget, args.in_flight, args.spread
+        )
         for copy in range(2):
             write_model(plan.model(copy), layers, copy + 1)
         start = time.perf_counter()
@@ -200,14 +203,17 @@ def main() -> None:
             measured, answered = kill_stage(driver, scenario)
         else:
             measured, answered = measure(driver, scenario)
-        settings = ("peer", "scenario", "stages", "budget", "in_flight", "link", "congestion")
+        settings = ("peer", "scenario", "stages", "budget", "in_flight", "spread", "link")
+        settings += ("congestion",)
         figures = {name: getattr(args, name) for name in settings}
         figures |= {"ready_s": ready_s, **measured, "machine": machine.shares()}
-        ring.close()
         figures |= {"checked": len(answered), "wrong": count_wrong(plan, answered)}
-    print(json.dumps({k: round(v, 4) if isinstance(v, float) else v for k, v in figures.items()}))
+    rounded = {k: round(v, 4) if isinstance(v, float) else v for k, v in figures.items()}
+    print(json.dumps(rounded), flush=True)
     if figures["wrong"]:
-        sys.exit(f"{figures['wrong']} answers are wrong")
+        print(f"{figures['wrong']} answers are wrong", file=sys.stderr, flush=True)
+    # A graph across hosts does not shut down cleanly. The end of run.sh's namespace ends it all.
+    os._exit(bool(figures["wrong"]))
 
 
 if __name__ == "__main__":

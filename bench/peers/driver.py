@@ -1,8 +1,8 @@
 """What published engines do: continuous batching, equal batches, chunked prefill, a prefix cache.
 
-Decode rows go first and are spread evenly over the batches in flight, as in gLLM. Prefill chunks
-fill each batch up to a budget of rows, as in Sarathi. A batch has one copy of the weights, and the
-copies share the batches in flight, so that a reload does not deepen the pipeline.
+Decode rows go first. They are spread evenly over the batches in flight, and waiting prompts over the
+next few, as in gLLM, within a budget of rows a batch, as in Sarathi. A batch has one copy of the
+weights. After a reload the old copy's requests are packed into as few batches as can hold them.
 """
 
 import time
@@ -16,6 +16,7 @@ import xxhash
 from stand_in import BLOCKS, COLUMNS, HEAD, Lanes, Plan
 
 BLOCK_ROWS = 16
+LEAST_PREFILL_ROWS = 32
 
 
 class Ring(Protocol):
@@ -30,8 +31,6 @@ class Ring(Protocol):
 
     def recover(self) -> None:
         """Become usable again after a stage died. Batches in flight are lost."""
-
-    def close(self) -> None: ...
 
 
 @dataclass(slots=True)
@@ -57,13 +56,14 @@ class Copy:
 
     prefilling: deque[Request] = field(default_factory=deque)
     decodable: deque[Request] = field(default_factory=deque)
+    prefill_rows: int = 0
     cache: dict[int, int] = field(default_factory=dict)
     """The block that ends each prefix, by the prefix's hash."""
+    decoding: int = 0
+    in_flight: int = 0
 
-    def waiting_since(self) -> float:
-        if self.decodable:
-            return self.decodable[0].times[-1]
-        return self.prefilling[0].due if self.prefilling else float("inf")
+    def has_work(self) -> bool:
+        return bool(self.decodable or self.prefilling)
 
 
 @dataclass
@@ -90,8 +90,7 @@ class Driver:
         """The copy that takes new requests."""
         self._caches = caches
         self._copies = (Copy(), Copy())
-        self._in_flight: deque[tuple[int, list[Request]]] = deque()
-        self._decoding = 0
+        self._in_flight: deque[tuple[Copy, int, list[Request]]] = deque()
         self._blocks_used = 0
 
     def open(self, request: Request) -> None:
@@ -108,6 +107,7 @@ class Driver:
         request.blocks += range(self._blocks_used, self._blocks_used + wanted)
         self._blocks_used += wanted
         copy.prefilling.append(request)
+        copy.prefill_rows += len(request.prompt) - request.cached_tokens
 
     def run(self, seconds: float) -> Tally:
         """Serve for this long, and for one batch at least."""
@@ -119,11 +119,14 @@ class Driver:
 
     def step(self, tally: Tally) -> bool:
         """Fill the pipeline, and wait for one batch. Say whether there was any."""
-        while len(self._in_flight) < self.plan.in_flight:
-            copy = min(self._copies, key=Copy.waiting_since)
-            if not (copy.decodable or copy.prefilling):
-                break
-            self._submit(copy)
+        serving, draining = self._copies[self.serving], self._copies[1 - self.serving]
+        few = -(-(draining.decoding + draining.prefill_rows) // self.plan.budget)
+        rest = max(1, self.plan.in_flight - few)
+        for copy, batches in ((draining, few), (serving, rest)):
+            while copy.has_work() and copy.in_flight < batches:
+                if len(self._in_flight) == self.plan.in_flight:
+                    break
+                self._submit(copy, batches)
         if not self._in_flight:
             return False
         self._collect(tally)
@@ -132,29 +135,33 @@ class Driver:
     def unfinished(self) -> list[Request]:
         """Return the open requests that have some of their answer."""
         requests = [request for copy in self._copies for request in copy.decodable]
-        requests += [request for _, sampled in self._in_flight for request in sampled]
+        requests += [request for *_, sampled in self._in_flight for request in sampled]
         return [request for request in requests if request.codes]
 
-    def _submit(self, copy: Copy) -> None:
+    def _submit(self, copy: Copy, batches: int) -> None:
         budget = self.plan.budget
-        even_share = -(-self._decoding // self.plan.in_flight)
+        even_share = -(-copy.decoding // batches)
         count = min(even_share, budget, len(copy.decodable))
         sampled = [copy.decodable.popleft() for _ in range(count)]
         frame = np.zeros(HEAD + COLUMNS * budget, np.uint32)
         table = frame[HEAD:].reshape(budget, COLUMNS)
         if sampled:
             table[:count] = [_decode_row(request) for request in sampled]
+        budget = min(budget, count + max(LEAST_PREFILL_ROWS, copy.prefill_rows // self.plan.spread))
         while copy.prefilling and count < budget:
             request = copy.prefilling[0]
-            count += _prefill_rows(request, table[count:])
+            rows = _prefill_rows(request, table[count:budget])
+            count += rows
+            copy.prefill_rows -= rows
             if request.position == len(request.prompt):
                 table[count - 1, 3] = 1
                 sampled.append(copy.prefilling.popleft())
-                self._decoding += 1
+                copy.decoding += 1
                 self._remember(request)
-        frame[:HEAD] = (count, 0, sampled[0].copy if sampled else copy.prefilling[0].copy)
+        frame[:HEAD] = (count, 0, copy is self._copies[1])
         self.ring.submit(frame[: HEAD + COLUMNS * count])
-        self._in_flight.append((count, sampled))
+        self._in_flight.append((copy, count, sampled))
+        copy.in_flight += 1
 
     def _remember(self, request: Request) -> None:
         """Batches keep their order, so a block may be used as soon as its rows are on their way."""
@@ -166,7 +173,8 @@ class Driver:
     def _collect(self, tally: Tally) -> None:
         frame = self.ring.collect()
         now = time.perf_counter()
-        count, sampled = self._in_flight.popleft()
+        copy, count, sampled = self._in_flight.popleft()
+        copy.in_flight -= 1
         tally.rows += count
         tally.busy_s += frame[1] / 1e6
         for request, code, token in zip(sampled, frame[HEAD::2], frame[HEAD + 1 :: 2], strict=True):
@@ -178,9 +186,9 @@ class Driver:
             request.ids.append(token)
             request.times.append(now)
             if len(request.codes) < request.max_tokens:
-                self._copies[request.copy].decodable.append(request)
+                copy.decodable.append(request)
             else:
-                self._decoding -= 1
+                copy.decoding -= 1
                 self._remember(request)
                 tally.finished.append(request)
                 request.on_end(request)

@@ -89,10 +89,10 @@ class GlooRing:
 
     def recover(self) -> None:
         """A gloo group cannot replace a member, so every rank starts again."""
-        self.close()
+        self._stop()
         self._start()
 
-    def close(self) -> None:
+    def _stop(self) -> None:
         for process in self.processes:
             process.kill()
         for process in self.processes:

@@ -62,12 +62,12 @@ class RayRing:
         self.compiled = compiled
         # Without this file in the home folder Ray probes the clouds' metadata addresses,
         # even when usage statistics are off.
-        os.environ["HOME"] = str(plan.folder)
+        os.environ["HOME"] = os.environ["RAY_TMPDIR"] = str(plan.folder)
         (plan.folder / "ray_bootstrap_config.yaml").write_text("{}")
-        self.nodes = Cluster()
+        nodes = Cluster(shutdown_at_exit=False)
         for number, address in enumerate(hosts.addresses):
             with hosts.on(number):
-                self.nodes.add_node(
+                nodes.add_node(
                     wait=False,
                     node_ip_address=address,
                     num_cpus=plan.stages // len(hosts.addresses),
@@ -75,10 +75,10 @@ class RayRing:
                     resources={"TPU": 0, f"host{number}": plan.stages},
                     include_dashboard=False,
                     object_store_memory=8 * 2**30 // len(hosts.addresses),
-                    temp_dir=str(plan.folder),
                 )
         hosts.move_to(0)
-        ray.init(self.nodes.address, log_to_driver=False, _node_ip_address=hosts.addresses[0])
+        ray.init(nodes.address, log_to_driver=False, _node_ip_address=hosts.addresses[0])
+        self.nodes = nodes
         self.actors = [self._spawn(index) for index in range(plan.stages)]
         self._connect()
 
@@ -129,11 +129,6 @@ class RayRing:
             except RayActorError:
                 self.actors[index] = self._spawn(index)
         self._connect()
-
-    def close(self) -> None:
-        self._stop()
-        ray.shutdown()
-        self.nodes.shutdown()
 
     def _stop(self) -> None:
         for actor in self.actors:

@@ -36,6 +36,8 @@ class Plan:
     row_us: float
     budget: int
     in_flight: int
+    spread: int
+    """Waiting prompts are spread over this many batches, within the budget."""
 
     def model(self, copy: int) -> Path:
         return self.folder / f"copy-{copy}"
