@@ -1,8 +1,8 @@
 """What published engines do: continuous batching, equal batches, chunked prefill, a prefix cache.
 
-Decode rows go first. They are spread evenly over the batches in flight, and waiting prompts over the
-next few, as in gLLM, within a budget of rows a batch, as in Sarathi. A batch has one copy of the
-weights. After a reload the old copy's requests are packed into as few batches as can hold them.
+Decode rows go first. They are spread evenly over the batches in flight, and waiting prompts over
+the next few, as in gLLM, within a budget of rows a batch, as in Sarathi. A batch has one copy of
+the weights. After a reload, the old copy's requests are packed into as few batches as hold them.
 """
 
 import time
