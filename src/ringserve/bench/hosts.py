@@ -41,7 +41,8 @@ class LinkMeter:
         self._before = {host: (time.monotonic(), *network.sent(host)) for host in hosts}
 
     def figures(self) -> Mapping[str, Any]:
-        speeds, dropped = {}, 0
+        speeds = {}
+        dropped = 0
         for host, (since, bytes_before, drops_before) in self._before.items():
             sent, drops = self._network.sent(host)
             speeds[host] = (sent - bytes_before) * 8e-9 / (time.monotonic() - since)

@@ -37,11 +37,13 @@ class Meter:
         self._nodes = nodes
 
     def start_cpu(self) -> None:
-        self._cpu_before, self._began = self._read(_cpu_s), time.monotonic()
+        self._cpu_before = self._read(_cpu_s)
+        self._began = time.monotonic()
 
     def cores(self) -> dict[str, float]:
         """The mean cores in use since `start_cpu`. A process that has gone since is left out."""
-        after, elapsed = self._read(_cpu_s), time.monotonic() - self._began
+        after = self._read(_cpu_s)
+        elapsed = time.monotonic() - self._began
         used = {key: cpu_s - self._cpu_before.get(key, 0) for key, cpu_s in after.items()}
         return _by_role(used, 1 / elapsed)
 

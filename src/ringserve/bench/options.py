@@ -42,7 +42,9 @@ def _at_least(least: float, kind: Callable[[str], _Number]) -> Callable[[str], _
     return number
 
 
-_count, _amount, _positive = _at_least(1, int), _at_least(0, float), _at_least(0.1, float)
+_count = _at_least(1, int)
+_amount = _at_least(0, float)
+_positive = _at_least(0.1, float)
 
 
 def split(text: str) -> tuple[int, ...]:

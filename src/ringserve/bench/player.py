@@ -83,9 +83,13 @@ def _buckets(seconds: npt.ArrayLike) -> list[int]:
 
 class _Player:
     def __init__(self, part: Part, origin: float, spool: BinaryIO) -> None:
-        self._part, self._traffic, self._origin, self._spool = part, part.traffic, origin, spool
+        self._part = part
+        self._traffic = part.traffic
+        self._origin = origin
+        self._spool = spool
         self._rng = Random(f"{part.traffic.seed}/gateways/{part.first}")
-        self._load, self._progress = Load(), Progress()
+        self._load = Load()
+        self._progress = Progress()
         self._seconds: Counter[int] = Counter()
         self._gaps: Counter[int] = Counter()
         self._client = client.Client(reuse_connections=True)
@@ -104,7 +108,8 @@ class _Player:
             await self._watch(pipe)
             for task in self._tasks:
                 task.cancel()
-        self._load.tokens_by_second, self._load.gaps = dict(self._seconds), dict(self._gaps)
+        self._load.tokens_by_second = dict(self._seconds)
+        self._load.gaps = dict(self._gaps)
         return self._load
 
     def _start(self, work: Coroutine[Any, Any, object]) -> None:
@@ -121,7 +126,8 @@ class _Player:
     async def _watch(self, pipe: Connection) -> None:
         lags = []
         for tick in itertools.count():
-            due, cpu_s = self._now() + TICK_S, time.process_time()
+            due = self._now() + TICK_S
+            cpu_s = time.process_time()
             await asyncio.sleep(TICK_S)
             if self._scored(due):
                 lags.append(self._now() - due)

@@ -16,7 +16,8 @@ from ringserve.proof import history
 def started(parts: Sequence[Part]) -> Iterator[list[Connection]]:
     """Start a process for each part, and give their pipes once all are ready."""
     context = multiprocessing.get_context("spawn")
-    pipes, processes = [], []
+    pipes = []
+    processes = []
     try:
         for part in parts:
             near, far = context.Pipe()
@@ -47,7 +48,8 @@ def conduct(
     while True:
         ready = wait(pipes)
         latest.update({pipe: pipe.recv() for pipe in pipes if pipe in ready})
-        now, states = history.now() - origin, latest.values()
+        now = history.now() - origin
+        states = latest.values()
         settled = all(state.settled for state in states) or now > traffic.end_s + traffic.tail_s
         if may_stop() and settled:
             break

@@ -64,7 +64,8 @@ def _traffic(figures: Figures) -> Iterator[tuple[str, str]]:
     if "possible_share" in figures:
         rows += f" ({figures['possible_share']:.0%} of the possible)"
     yield "rows/s", rows
-    cached, lost = _percent(figures["cached_share"]), _percent(figures["lost_cache_share"])
+    cached = _percent(figures["cached_share"])
+    lost = _percent(figures["lost_cache_share"])
     yield "cache", f"prompt tokens cached: {cached}; later turns that lost theirs: {lost}"
     yield (
         "sessions",

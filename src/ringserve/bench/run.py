@@ -47,7 +47,8 @@ class Settings:
 
 class Run:
     def __init__(self, settings: Settings, target: Target, work: Path) -> None:
-        self._settings, self._target = settings, target
+        self._settings = settings
+        self._target = target
         self._spools = [work / f"answers-{n}.jsonl" for n in range(settings.processes)]
         self._nodes = target.cluster.nodes
         self._hosts = [node.name for node in target.cluster.role("agent")]
@@ -116,8 +117,10 @@ class Run:
         return time.monotonic() - began, json.loads(output)
 
     def _play(self) -> list[Load]:
-        settings, target = self._settings, self._target
-        traffic, shards = settings.traffic, settings.shard_count
+        settings = self._settings
+        target = self._target
+        traffic = settings.traffic
+        shards = settings.shard_count
         step = shards * settings.processes
         parts = [
             Part(traffic, target.urls, target.model, target.keys, first, step, spool)

@@ -57,7 +57,8 @@ def miss(request: Request) -> str | None:
 
 
 def score(record: Record) -> Figures:
-    traffic, loads = record.traffic, record.loads
+    traffic = record.traffic
+    loads = record.loads
     requests = [request for load in loads for request in load.requests]
     scored = [request for request in requests if traffic.warm_s <= request.due < traffic.end_s]
     answered = [request for request in scored if request.tokens]

@@ -46,7 +46,8 @@ def _entries(text: str) -> list[Entry]:
 def _spread_times(entries: list[Entry]) -> list[float]:
     """Seconds from the first entry, and then the end. A coarse clock's steps are filled evenly."""
     steps = [(at, len(list(same))) for at, same in itertools.groupby(e.timestamp for e in entries)]
-    first, last = steps[0][0], steps[-1][0]
+    first = steps[0][0]
+    last = steps[-1][0]
     end = last + (last - first) / (len(steps) - 1)
     times = []
     for (at, count), (following, _) in itertools.pairwise([*steps, (end, 0)]):

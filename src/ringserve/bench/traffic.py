@@ -33,7 +33,8 @@ class LogNormal:
 
     @property
     def mean(self) -> float:
-        z, cdf = math.log(self.most / self.median) / self.sigma, NormalDist().cdf
+        z = math.log(self.most / self.median) / self.sigma
+        cdf = NormalDist().cdf
         below = self.median * math.exp(self.sigma**2 / 2) * cdf(z - self.sigma)
         return below + self.most * (1 - cdf(z))
 
@@ -104,14 +105,17 @@ class ChatTraffic:
     """Numbered conversations. Every process that has the seed sees the same ones."""
 
     def __init__(self, seed: int, mix: Mix = MIXES["chat"]) -> None:
-        self._seed, self._mix = seed, mix
+        self._seed = seed
+        self._mix = mix
         rng = Random(f"{seed}/system")
         self._systems = [words(rng, mix.system.tokens(rng)) for _ in range(mix.systems)]
         self._weights = list(itertools.accumulate(1 / k for k in range(1, mix.systems + 1)))
 
     def arrivals(self, tokens_per_s: float) -> Iterator[float]:
         """When each conversation starts, for an offered load in output tokens a second."""
-        mix, rng, now = self._mix, Random(f"{self._seed}/arrivals"), 0.0
+        mix = self._mix
+        rng = Random(f"{self._seed}/arrivals")
+        now = 0.0
         mean_rate = tokens_per_s / (MEAN_TURNS * mix.answer.mean)
         calm_s = BURST_EVERY_S - BURST_S
         calm = (BURST_EVERY_S - mix.burst * BURST_S) / calm_s
@@ -121,7 +125,8 @@ class ChatTraffic:
                 yield now
 
     def conversation(self, number: int) -> Conversation:
-        mix, rng = self._mix, Random(f"{self._seed}/{number}")
+        mix = self._mix
+        rng = Random(f"{self._seed}/{number}")
         topic = rng.choices(range(mix.systems), cum_weights=self._weights)[0]
         system = self._systems[topic]
         used = count_tokens([{"content": system}])
@@ -131,7 +136,8 @@ class ChatTraffic:
             return Conversation(topic, system, (turn,))
         turns: list[Turn] = []
         while not turns or rng.random() >= 1 / MEAN_TURNS:
-            user, answer = mix.user.tokens(rng), mix.answer.tokens(rng)
+            user = mix.user.tokens(rng)
+            answer = mix.answer.tokens(rng)
             used += user + answer + 2
             if used > CONTEXT_TOKENS:
                 break

@@ -44,7 +44,9 @@ def verify(
     """Return how many answers were checked, and a line for each wrong one."""
     portions = [portion for spool in spools for portion in _portions(spool)]
     processes = max(1, min(len(portions), len(os.sched_getaffinity(0))))
-    checked, wrong, shown = 0, [], time.monotonic()
+    checked = 0
+    wrong = []
+    shown = time.monotonic()
     pool = ProcessPoolExecutor(
         processes, multiprocessing.get_context("spawn"), _give_way if idly else None
     )

@@ -33,11 +33,13 @@ from ringserve.usage.ledger import MIN_RETENTION_S
 from ringserve.usage.losses import RETENTION_S
 
 MERGED_SKEW_S = 0.25
-DRILL_S, SOAK_S = 120, 1800
+DRILL_S = 120
+SOAK_S = 1800
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    add, number = parser.add_argument, options.whole_number
+    add = parser.add_argument
+    number = options.whole_number
     add("plan", type=Path, nargs="?", metavar="PLAN", help="default: two small rings")
     add("--seconds", type=number(1, 86_400), help=f"default: {DRILL_S}, or {SOAK_S} for a soak")
     add("--seed", type=number(0, 2**63), help="decides faults and requests (default: a fresh one)")
@@ -146,7 +148,8 @@ def _record_traffic(args: argparse.Namespace) -> None:
 def _with_models(events: list[Event], models: list[str]) -> list[Event]:
     if not events:
         raise RingserveError("the history has no events")
-    at, loads = events[0].at, []
+    at = events[0].at
+    loads = []
     for text in models:
         number, _, folder = text.partition("=")
         generation, folder = (
@@ -174,13 +177,15 @@ def _drill(args: argparse.Namespace) -> None:
         say(f"{at_s:6.1f} s  {strike.kind} {strike.victim}".rstrip() + length)
 
     say(f"Drilling for {args.seconds} s with seed {args.seed}; the logs are under {cluster.root}")
-    problems, found = [], []
+    problems = []
+    found = []
     try:
         drill = Drill(cluster, plan, pin, args.seed, up)
         with closing(drill.trial):
             try:
                 if args.soak:
-                    kinds, told = [], "generation {} serves"
+                    kinds = []
+                    told = "generation {} serves"
                     samples = drill.soak(args.seconds, args.clients, lambda g: say(told.format(g)))
                     found = levels.judge(samples)
                 else:

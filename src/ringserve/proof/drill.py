@@ -43,7 +43,10 @@ class Drill:
         self, cluster: LocalCluster, plan: Plan, pin: Pin, seed: int, options: Sequence[object]
     ) -> None:
         """Bring the cluster up, with these options for `ringserve up`."""
-        self.cluster, self._plan, self._pin, self._seed = cluster, plan, pin, seed
+        self.cluster = cluster
+        self._plan = plan
+        self._pin = pin
+        self._seed = seed
         self.reached: Counter[str] = Counter()
         """The faults that were injected while requests were in flight, by kind."""
         self._models = [Path(plan.model)]
@@ -83,7 +86,8 @@ class Drill:
                 cluster.relay(agent)
             settle(cluster, self._load_s)
         self.trial.traffic.start_clients(clients, Mix())
-        began_at, sampled_at = now(), 0.0
+        began_at = now()
+        sampled_at = 0.0
         threading.Thread(target=self._audit, daemon=True).start()
         running: list[tuple[Strike, Future[None]]] = []
         pool = ThreadPoolExecutor(64)
@@ -112,9 +116,11 @@ class Drill:
 
     def soak(self, seconds: float, clients: int, tell: Callable[[int], None]) -> list[Resources]:
         """Reload at even intervals and restart nothing, which would hide a leak. Give samples."""
-        cluster, samples = self.cluster, []
+        cluster = self.cluster
+        samples = []
         self.trial.traffic.start_clients(clients, SOAK_MIX)
-        began_at, period_s = now(), seconds / SOAK_RELOADS
+        began_at = now()
+        period_s = seconds / SOAK_RELOADS
         with ThreadPoolExecutor(1) as pool:
             for number in range(1, SOAK_RELOADS + 1):
                 model = self._models[number % len(self._models)]
@@ -146,7 +152,8 @@ class Drill:
 
     def _audit(self) -> None:
         """Ask for usage in the midst of the faults: the totals, and the latest slowest request."""
-        exchanges, seen = self.trial.traffic.exchanges, 0
+        exchanges = self.trial.traffic.exchanges
+        seen = 0
         while not self._stop.wait(AUDIT_S):
             answered = [each for each in exchanges[seen:] if each.chunks]
             seen = len(exchanges)
@@ -165,7 +172,8 @@ class Drill:
         return self.cluster.plan(*rings, model=model, name=plan.name, **tables)
 
     def _strike(self, strike: Strike) -> None:
-        cluster, victim = self.cluster, strike.victim
+        cluster = self.cluster
+        victim = strike.victim
         what, _, whom = strike.kind.rpartition("-")
         under_load = bool(self.trial.traffic.calls)
         if whom == "stage":
@@ -198,7 +206,8 @@ class Drill:
         self.reached[strike.kind] += under_load
 
     def _restart(self, strike: Strike, what: str, *, whole_host: bool) -> None:
-        cluster, victim = self.cluster, strike.victim
+        cluster = self.cluster
+        victim = strike.victim
         cluster.kill(victim, whole_host=whole_host)
         old_disk = self._disks[victim]
         if strike.choice % 2:
@@ -216,7 +225,8 @@ class Drill:
 
     def _reload(self, strike: Strike) -> None:
         """Load other weights, at times by the other strategy, or with one host replaced."""
-        cluster, random = self.cluster, Random(strike.choice)
+        cluster = self.cluster
+        random = Random(strike.choice)
         if strike.kind == "unload":
             while (status := cluster.run("status", "--json", check=False)).returncode:
                 if self._stop.wait(0.5):  # The loader is down.

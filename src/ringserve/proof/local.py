@@ -64,7 +64,8 @@ class Node:
 
     @staticmethod
     def described(entry: Mapping[str, Any]) -> "Node":
-        state_dir, process = Path(entry["state_dir"]), psutil.Process(entry["pid"])
+        state_dir = Path(entry["state_dir"])
+        process = psutil.Process(entry["pid"])
         return Node(
             entry["role"], entry["name"], entry["address"], state_dir, entry["argv"], process
         )
@@ -156,7 +157,8 @@ class LocalCluster:
 
     def up(self, plan: PlanFile, *options: object, within_s: float = HANG_S) -> None:
         """Run `ringserve up` with these further options, until the plan serves."""
-        at, listing = now(), self.folder / "nodes.json"
+        at = now()
+        listing = self.folder / "nodes.json"
         listing.unlink(missing_ok=True)
         with (self.root / "up.log").open("ab") as log:
             launcher = self.launcher = self.spawn(self.argv("up", plan, "--port", 0, *options), log)
@@ -222,7 +224,8 @@ class LocalCluster:
         error = (done.stderr or "failed") if done.returncode else ""
         complete = not error and not {"--no-wait", "--hold"} & set(options)
         saved = [None, *map(int, re.findall(r"generation (\d+) is saved", done.stderr))]
-        generation, amends = said.get("generation", saved[-1]), "--amend" in options
+        generation = said.get("generation", saved[-1])
+        amends = "--amend" in options
         command = LoadCommand(
             at, now(), str(plan.model), plan.rings, generation, complete, error, amends
         )
@@ -288,7 +291,8 @@ class LocalCluster:
 
     def copy_disk(self, which: Node | str) -> Path:
         """Copy a node's state folder as a crash would have left it."""
-        node, copy = self.node(which), self.root / f"disk-{next(self._numbers)}"
+        node = self.node(which)
+        copy = self.root / f"disk-{next(self._numbers)}"
         self._copied_at[copy] = now()
         with nullcontext() if "kill" in node.faults else self.paused(node):
             shutil.copytree(node.state_dir, copy, ignore=_no_state, ignore_dangling_symlinks=True)
@@ -327,7 +331,8 @@ class LocalCluster:
     @contextmanager
     def cut(self, which: Node | str, *directions: str) -> Iterator[None]:
         """Stall the links into an agent that has a `relay`. The links that it dials stay up."""
-        node, relay = self.node(which), self.relay(which)
+        node = self.node(which)
+        relay = self.relay(which)
         node.faults["cut"] = now()
         relay.stall(*directions)
         try:

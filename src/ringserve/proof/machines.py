@@ -44,7 +44,8 @@ def _checked(result: int) -> None:
 def _leave_the_real_network() -> None:
     if _libc.unshare(_CLONE_NEWNET) == 0:
         return
-    user, group = os.geteuid(), os.getegid()
+    user = os.geteuid()
+    group = os.getegid()
     _checked(_libc.unshare(_CLONE_NEWUSER | _CLONE_NEWNET))
     Path("/proc/self/setgroups").write_text("deny")
     Path("/proc/self/uid_map").write_text(f"0 {user} 1")

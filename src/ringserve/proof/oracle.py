@@ -59,10 +59,8 @@ class Oracle:
         """The answer, or at least enough of it to judge a reply of that many characters."""
         options = _options(body)
         enough = characters + sum(map(len, options.stop))
-        text, tokens = (
-            bytearray(),
-            self._reference(model).generate(self.prompt(model, body), options),
-        )
+        text = bytearray()
+        tokens = self._reference(model).generate(self.prompt(model, body), options)
         for count, (_, piece, finish) in enumerate(tokens, 1):
             before = len(text)
             text += piece

@@ -52,7 +52,8 @@ class Family:
         with self._lock:
             # A process that was just forked has yet to change directory, so one look is too few.
             self._looks = {pid: self._looks.get(pid, 0) + 1 for pid in psutil.pids()}
-            known, self._members = self._members, {}
+            known = self._members
+            self._members = {}
             for pid, looks in self._looks.items():
                 if (thorough or looks <= 5 or pid in known) and self._lives_here(pid):
                     with suppress(psutil.Error):

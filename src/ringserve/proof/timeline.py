@@ -10,8 +10,11 @@ from ringserve.proof.check import Verdict
 from ringserve.proof.check.verdict import PROMISES
 from ringserve.proof.history import Event, Exchange, Fault, Processes, Resources, UnloadCommand
 
-WIDTH, LEFT, RIGHT = 1280, 130, 30
-PANEL, LANE = 80, 13
+WIDTH = 1280
+LEFT = 130
+RIGHT = 30
+PANEL = 80
+LANE = 13
 BUCKETS = 160
 COLOURS = ("#0072b2", "#e69f00", "#009e73", "#cc79a7", "#56b4e9", "#7a5195", "#999999")
 RED = "#d7191c"
@@ -109,7 +112,8 @@ def _draw_requests(picture: "_Picture", exchanges: Sequence[Exchange]) -> None:
 
 class _Picture:
     def __init__(self, start: float, end: float) -> None:
-        self.start, self.length = start, max(end - start, 1)
+        self.start = start
+        self.length = max(end - start, 1)
         self.step = self.length / BUCKETS
         self.y = 6.0
         self._parts: list[str] = []
@@ -157,7 +161,8 @@ class _Picture:
         for name, spans in lanes.items():
             self.text(LEFT - 8, self.y + LANE - 3, name[-18:], 'text-anchor="end"')
             for start, end, colour, tooltip in spans:
-                x, width = self.x(start), max(self.x(end) - self.x(start), 2)
+                x = self.x(start)
+                width = max(self.x(end) - self.x(start), 2)
                 self._box(x, self.y + 1, width, LANE - 2, colour, tooltip)
                 if tooltip.isdecimal() and width > 7 * len(tooltip) + 4:
                     self.text(x + 2, self.y + LANE - 3, tooltip, 'fill="white" font-size="10"')
@@ -171,7 +176,8 @@ class _Picture:
         self._panel(title, colours, PANEL)
         self.y += PANEL
         if logarithmic:
-            low, high = -2, max(0, math.ceil(math.log10(max(*values, 0.01))))
+            low = -2
+            high = max(0, math.ceil(math.log10(max(*values, 0.01))))
             marks = [10.0**power for power in range(low, high + 1)]
         else:
             unit = 10 ** math.floor(math.log10(max(*values, 1)))

@@ -35,7 +35,8 @@ class Traffic:
         api_keys: Mapping[str, str] | None = None,
     ) -> None:
         raise_file_limit()
-        self.gateways, self.model = list(gateways), model
+        self.gateways = list(gateways)
+        self.model = model
         self._http = Client(reuse_connections=False)
         self.calls = self._http.calls
         """The requests in flight, oldest first."""

@@ -40,7 +40,8 @@ class Trial:
 
     def answers(self, count: int = 20, generation: int | None = None) -> None:
         """Wait until this many requests that are sent from now on have been answered."""
-        since, exchanges = now(), self.traffic.exchanges
+        since = now()
+        exchanges = self.traffic.exchanges
         first = len(exchanges)
 
         def enough() -> bool:

@@ -34,7 +34,9 @@ class Watch:
         history: list[Event],
         hosts: tuple[str, ...] | None = None,
     ) -> None:
-        self._stages, self._history, self._hosts = stages, history, hosts
+        self._stages = stages
+        self._history = history
+        self._hosts = hosts
         self._stop = threading.Event()
         self._thread = threading.Thread(target=self._run, daemon=True)
         self._thread.start()

@@ -84,7 +84,8 @@ def _could_not_give_back(
 
 
 def _bad_ending(facts: Facts, exchange: Exchange) -> tuple[str, str] | None:
-    outcome, chunks = exchange.outcome, exchange.chunks
+    outcome = exchange.outcome
+    chunks = exchange.chunks
     if outcome == "cut":
         return "cut stream looks whole", "it ended with neither [DONE] nor an error"
     if outcome == "complete" and not exchange.finish_reason:

@@ -35,7 +35,8 @@ class Slack:
 class Facts:
     def __init__(self, events: Iterable[Event], oracle: Oracle, slack: Slack) -> None:
         self.events = sorted(events, key=lambda event: event.at)
-        self.oracle, self.slack = oracle, slack
+        self.oracle = oracle
+        self.slack = slack
         self.began_at = self.events[0].at if self.events else 0.0
         self.exchanges = self.all(Exchange)
         self.gateways = {exchange.gateway for exchange in self.exchanges}
@@ -106,7 +107,8 @@ class Facts:
 
     def missed(self, command: LoadCommand | UnloadCommand, exchange: Exchange) -> bool:
         """Whether the exchange's gateway was cut off during the command, and until just before."""
-        gateway, lately = exchange.gateway, self.slack.stop_s
+        gateway = exchange.gateway
+        lately = self.slack.stop_s
         return self.cut_off(gateway, command.at - lately, command.ended_at) and self.cut_off(
             gateway, exchange.at - lately, exchange.at
         )

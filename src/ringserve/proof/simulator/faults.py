@@ -25,10 +25,13 @@ Victim = tuple[Agent, tuple[RingId, int]]
 class Faults:
     def __init__(self, cluster: Cluster) -> None:
         self.stopped = False
-        self._cluster, self._world, self._site = cluster, cluster.world, cluster.site
+        self._cluster = cluster
+        self._world = cluster.world
+        self._site = cluster.site
         self._random = random = cluster.world.random
         self._active: dict[Action, None] = {}
-        self._old_journal, self._copied_at = cluster.store.backup(), cluster.world.now
+        self._old_journal = cluster.store.backup()
+        self._copied_at = cluster.world.now
         self._old_disks = {name: agent.disk.known for name, agent in cluster.agents.items()}
         kinds: dict[str, Callable[[], Injected]] = {
             "pause": partial(self._pause_host, frozen=False),
@@ -75,10 +78,12 @@ class Faults:
         self._world.after(gap_s, partial(self.start, mean_gap_s))
 
     def _strike(self, kind: str, inject: Callable[[], Injected]) -> None:
-        world, began_at = self._world, self._world.now
+        world = self._world
+        began_at = self._world.now
         world.note(f"fault: {kind}")
         if self._world.chance(0.2):
-            self._old_journal, self._copied_at = self._cluster.store.backup(), world.now
+            self._old_journal = self._cluster.store.backup()
+            self._copied_at = world.now
             self._old_disks = {name: a.disk.known for name, a in self._cluster.agents.items()}
         if injected := inject():
             role, name, undo = injected
@@ -159,7 +164,8 @@ class Faults:
             victim[0].stages[victim[1]].after_notice = partial(strike, victim)
 
     def _kill(self, process: Process, *, loses_disk: bool = False) -> bool:
-        was_alive, silently = process.alive, self._world.chance(0.4)
+        was_alive = process.alive
+        silently = self._world.chance(0.4)
         if was_alive:
             self._world.reached["power loss"] += silently
             process.kill(silently=silently)
@@ -189,14 +195,17 @@ class Faults:
 
     def _replace_cut_off(self) -> Injected:
         """A gateway and the rest of a ring lose the loader too, and so go on using the old."""
-        cluster, random, network = self._cluster, self._random, self._site.network
+        cluster = self._cluster
+        random = self._random
+        network = self._site.network
         plan = cluster.operator.generations[max(cluster.operator.generations)]
         old, *others = (
             cluster.agents[host] for host in min((r.hosts for r in plan.rings), key=len)
         )
         if not old.alive:
             return None
-        gateway, began_at = random.choice(list(self._cluster.gateways)), self._world.now
+        gateway = random.choice(list(self._cluster.gateways))
+        began_at = self._world.now
         island = [old.machine, gateway, *(agent.machine for agent in others)]
         pairs = [(machine, loader) for machine in island for loader in self._site.loaders]
         network.cuts.update(pairs := pairs + [(loader, machine) for machine, loader in pairs])
@@ -263,7 +272,8 @@ class Faults:
             loader.kill()
         lost = self._world.chance(0.5)
         cluster.store.put_back(cluster.store.recovered() if lost else self._old_journal)
-        now, copied_at = self._world.now, 0 if lost else self._copied_at
+        now = self._world.now
+        copied_at = 0 if lost else self._copied_at
         cluster.store.keys = {r: key for r, key in cluster.store.keys.items() if key.at < copied_at}
         self._world.history.append(Fault(now, now, "lost-keys", "store", "store", copied_at))
         cluster.note_lost_retirements()
@@ -281,14 +291,16 @@ class Faults:
         return self._random.choice(machines)
 
     def _cut(self, *, both_ways: bool) -> Injected:
-        (role, name, machine), network = self._machine(), self._site.network
+        (role, name, machine) = self._machine()
+        network = self._site.network
         others = [
             other for other in (*network.listeners, *self._cluster.gateways) if other != machine
         ]
         others = self._random.sample(
             others, self._random.choice([1, len(others) // 2, len(others)])
         )
-        out, back = [(machine, other) for other in others], [(other, machine) for other in others]
+        out = [(machine, other) for other in others]
+        back = [(other, machine) for other in others]
         pairs = out + back if both_ways else self._random.choice([out, back])
         network.cuts.update(pairs)
         began_at = self._world.now
@@ -307,12 +319,14 @@ class Faults:
         return "loader", "", lambda: None
 
     def _delay(self) -> Injected:
-        (role, name, machine), lag_s = self._machine(), self._site.network.lag_s
+        (role, name, machine) = self._machine()
+        lag_s = self._site.network.lag_s
         lag_s[machine] = self._random.choice([0.02, 0.3, 2.5])
         return role, name, lambda: lag_s.pop(machine, None)
 
     def _slow(self) -> Injected:
-        ask, index = self._cluster.operator.ask, self._random.randrange(2)
+        ask = self._cluster.operator.ask
+        index = self._random.randrange(2)
         ask(operator.Slow("east", index, 5))
         return "stage", "", lambda: ask(operator.Slow("east", index, 1))
 
@@ -326,7 +340,8 @@ class Faults:
         return None
 
     def _drain(self) -> Injected:
-        ask, hosts = self._cluster.operator.ask, (self._agent().name,)
+        ask = self._cluster.operator.ask
+        hosts = (self._agent().name,)
         pause_s = self._random.choice(LENGTHS_S[:-1])
         undrain = partial(self._cluster.operator.undrain, hosts)
         ask(operator.Drain(hosts), lambda answer: self._world.after(pause_s, undrain))

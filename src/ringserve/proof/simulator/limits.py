@@ -52,7 +52,9 @@ class Limits:
             self._described.update((assigned.load.generation, name) for name in assigned.states)
 
     def journal_put_back(self, records: Iterable[Record]) -> None:
-        self.journal_forgot, self._joined, self._described = True, {}, set()
+        self.journal_forgot = True
+        self._joined = {}
+        self._described = set()
         self._first_joined = {}
         for record in records:
             self.journaled(record)

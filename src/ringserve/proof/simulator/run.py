@@ -52,8 +52,10 @@ def simulate(seed: int, models: list[Path], trace: Callable[[str], None] | None 
 
 
 def _play(world: World, models: list[Path]) -> list[Event]:
-    cluster, random = Cluster(world, models), world.random
-    operator, clients = cluster.operator, Clients(world, cluster.gateways, MIX)
+    cluster = Cluster(world, models)
+    random = world.random
+    operator = cluster.operator
+    clients = Clients(world, cluster.gateways, MIX)
     operator.load(operator.plan())
     world.run_until(lambda: operator.generations, SETTLE_S, "the first load is not saved")
     world.run_for(random.choice([0, 2]))
@@ -95,7 +97,8 @@ def _placed(cluster: Cluster, load: LoadCommand) -> LoadCommand:
 
 
 def _settle(cluster: Cluster) -> None:
-    world, deadline = cluster.world, cluster.world.now + SETTLE_S
+    world = cluster.world
+    deadline = cluster.world.now + SETTLE_S
     while problem := cluster.unsettled():
         world.require(world.now < deadline, f"{SETTLE_S} s after the last fault, {problem}")
         if world.now > deadline - SETTLE_S / 2:
@@ -110,7 +113,8 @@ def _settle(cluster: Cluster) -> None:
 
 def _abort_forgotten_canary(cluster: Cluster) -> None:
     """Its other rings rightly wait for an operator, whom a lost journal told that it was gone."""
-    status, operator = cluster.status(), cluster.operator
+    status = cluster.status()
+    operator = cluster.operator
     if status and cluster.site.limits.journal_forgot and not operator.open:
         serving = {ring.generation for ring in status.rings if ring.healthy}
         others = {
@@ -128,7 +132,8 @@ def _abort_forgotten_canary(cluster: Cluster) -> None:
 
 def _serve_afresh(cluster: Cluster, clients: Clients) -> None:
     """Whatever has happened, a new load must complete, and every gateway must answer from it."""
-    world, operator = cluster.world, cluster.operator
+    world = cluster.world
+    operator = cluster.operator
     world.run_for(7)  # Commands that operators had put off until later.
     _settle(cluster)
     status = cluster.status()

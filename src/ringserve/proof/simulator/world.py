@@ -34,7 +34,8 @@ class World:
         heapq.heappush(self._events, (self.now + max(0, delay_s), next(self._order), action))
 
     def run_for(self, seconds: float) -> None:
-        end, events = self.now + seconds, self._events
+        end = self.now + seconds
+        events = self._events
         while events and events[0][0] <= end:
             self.now, _, action = heapq.heappop(events)
             action()
@@ -96,7 +97,8 @@ class Process:
         """Overdue timers and waiting data then run in any order, as on a real event loop."""
         self.pauses -= 1
         self.frozen_s += frozen_s
-        waiting, self._waiting = self._waiting, []
+        waiting = self._waiting
+        self._waiting = []
         self.world.random.shuffle(waiting)
         for action in waiting:
             self.after(0, action)
