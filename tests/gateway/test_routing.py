@@ -4,10 +4,13 @@ import gc
 import weakref
 from collections import Counter
 
+import pytest
+
 from ringserve.answer import Finish
 from ringserve.backends.stand_in.tokens import StandInTokenizer
 from ringserve.gateway.rings import Rings
 from ringserve.gateway.routing import Homes
+from tests.gateway.fleet import Fleet, many_short_prompts, one_long_prompt
 from tests.gateway.rig import DRAINING, PLACING, SERVING, WAITING, Rig, load, ring_id
 from tests.safeguards.rig import RING, assignment
 
@@ -265,3 +268,14 @@ def test_only_the_newest_conversations_are_remembered(monkeypatch):
     for key in range(35):
         homes.note(key, RING, 1)
     assert [key for key in range(35) if homes.find(key)] == list(range(20, 35))
+
+
+@pytest.mark.parametrize("system", [many_short_prompts, one_long_prompt])
+def test_later_turns_find_their_cache_from_any_gateway_also_through_a_reload(system):
+    fleet = Fleet(gateways=12, rings=3, system=system)
+    fleet.run(70)
+    assert fleet.lost < 0.02 * fleet.later_turns and fleet.longest_wait_s < 2
+    fleet.lost = fleet.later_turns = 0
+    fleet.reload()
+    fleet.run(60)
+    assert fleet.lost < 0.05 * fleet.later_turns and fleet.longest_wait_s < 2

@@ -13,7 +13,8 @@ from prometheus_client.core import (
 )
 
 from ringserve.gateway.core import Gateway
-from ringserve.gateway.tally import Ending, GenerationTally, Histogram
+from ringserve.gateway.tally import GenerationTally, Histogram
+from ringserve.protocol.traffic import Ending
 from ringserve.rows import BLOCK_ROWS
 
 

@@ -3,13 +3,12 @@
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from typing import Literal
 
 from ringserve.api.errors import ApiError
 from ringserve.api.response import finish_reason
 from ringserve.gateway.requests import Draft, Request
+from ringserve.protocol.traffic import Ending, RecentTraffic
 
-Ending = Literal["completed", "cancelled", "refused", "cut"]
 SECONDS = (0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 1, 2, 3, 5, 10, 20, 40, 80, 160, 640)
 TOKENS = (1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 5000, 10_000, 20_000, 50_000)
 MAX_GENERATIONS = 16
@@ -57,6 +56,7 @@ class Tally:
         default_factory=lambda: defaultdict(GenerationTally)
     )
     """Generation 0 has the requests that ended before they had one."""
+    recent: RecentTraffic = field(default_factory=RecentTraffic)
     first_token_s: Histogram = field(default_factory=Histogram)
     token_gap_s: Histogram = field(default_factory=Histogram)
     mean_gap_s: Histogram = field(default_factory=Histogram)
@@ -85,6 +85,7 @@ class Tally:
         tally.late += late
         tally.first_token_s.observe(first_token_s)
         tally.mean_gap_s.observe(mean_gap_s)
+        self.recent.completed(now, draft.generation.number, first_token_s, mean_gap_s, late=late)
 
     def hung_up(self, now: float, generation: int) -> None:
         self.cancelled += 1
@@ -103,6 +104,7 @@ class Tally:
 
     def _ended(self, now: float, generation: int, ending: Ending, code: str = "") -> None:
         self._of(generation).endings[ending] += 1
+        self.recent.ended(now, generation, ending, code)
 
     def _of(self, generation: int) -> GenerationTally:
         if generation not in self.generations and len(self.generations) > MAX_GENERATIONS:
