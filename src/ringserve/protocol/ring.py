@@ -1,15 +1,18 @@
 """Messages between the agents of a ring.
 
-Batches go from stage to stage in two lanes, each on its own socket and in its own order, so that
-urgent rows can overtake bulky ones. Everything else goes over one link for each pair of hosts,
-where no queue of rows can delay it.
-
-An epoch is a period in which no stage of the ring has lost a batch or its cache. Only the head
-opens one, with a probe. Any agent that sees a loss closes it, and runs none of its batches again.
+- Batches go from stage to stage in two lanes, each in its own order, so that decode rows can
+  overtake prefill rows. Everything else goes over a message link, which no queue of rows delays.
+- An epoch is a period in which the ring has lost no batch. Only the head opens one, with a probe.
+  An agent that sees a loss closes it and runs none of its batches again, so no stage can run a row
+  whose predecessor was lost.
+- KV caches outlive epochs. A heartbeat tells the head separately whether batches or a cache were
+  lost, so a broken link costs only the batches in flight.
 """
 
 import math
+import struct
 from enum import IntEnum
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -20,31 +23,36 @@ MAX_BATCHES_IN_FLIGHT = 512
 """The head never has more than this in the ring. Each host has room for them all, so a full ring
 cannot deadlock."""
 
-NEVER = -1
-"""A gate that nobody opens."""
 LEAD_S = 0.002
 """How long before its rows a batch is handed on: enough to wake an agent and then a stage."""
 
-LapId = tuple[int, int]
+CALIBRATING_BATCHES = 2
+"""The first batches of each lane in an epoch are probes, by which a new stage is timed."""
+
+HeartbeatId = tuple[int, int]
 """The head's incarnation and a counter. It is never reused."""
+
+_COST = struct.Struct("<I5f")
 
 
 class Lane(IntEnum):
-    EXPRESS = 0
-    BULK = 1
+    DECODE = 0
+    PREFILL = 1
 
 
 class Hint(Struct, frozen=True, array_like=True):
-    """The head's timetable, as far as places need it. A wrong hint costs only time."""
+    """The head's timetable. Only scheduling code reads it, and a wrong one costs only time."""
 
-    car_rows: int = 0
-    """The size of the next express turn."""
-    bulk_turns: int = 1
-    """How many bulk turns a place should fit between two convoys."""
+    decode_rows: int = 0
+    """The size of the next decode step."""
+    prefill_steps: int = 1
+    """How many prefill steps a device slot should fit between two decode phases."""
     period_s: float = 0
+    next_s: float = math.inf
+    """How long after this batch arrives the ring's next decode step is due, if that is known."""
 
 
-class Batch(Struct, array_like=True, eq=False):
+class Batch(Struct, frozen=True, array_like=True):
     """The header of a batch. Its table and rows lie in a buffer of the host's shared memory."""
 
     ring: RingId
@@ -57,74 +65,71 @@ class Batch(Struct, array_like=True, eq=False):
     stage: int = 0
     """The stage that runs it next."""
     follows: int = 0
-    """How many batches of the same turn come after this one."""
+    """How many batches of the same step come after this one."""
     hint: Hint = Hint()
-    next_s: float = math.inf
-    """How long after this batch arrives the ring's next express turn is due, if that is known."""
-    buffer: int = -1
-    """Which buffer holds it on this host. Like `arrived_at`, it means nothing on the wire."""
-    arrived_at: float = 0
-    gate: int = 0
-    """Unless it is 0, the rows are not there until this gate opens (see `stage.gates`). The agent
-    clears it when it hears that they are, and sets `NEVER` if they will not come. On the wire it
-    only says that the header has come ahead of its rows."""
-    link_row_s: float = 0
-    """What a row has lately cost on the link that brought it."""
 
     @property
     def opens_epoch(self) -> bool:
-        return self.probe and self.lane == Lane.EXPRESS and self.number == 0
-
-
-class Route(Struct, frozen=True, tag=True):
-    """One lane of one hop between hosts. It is the first message on a link for rows."""
-
-    ring: RingId
-    stage: int
-    """The stage at the receiving end."""
-    lane: Lane
+        return self.probe and self.lane == Lane.DECODE and self.number == 0
 
 
 class Returned(Struct, frozen=True, tag=True, omit_defaults=True):
-    """The last stage's results for one turn, on their way to the head."""
+    """The last stage's results for one step, on their way to the head."""
 
     ring: RingId
     epoch: int
     batches: list[tuple[Lane, int, list[Token]]]
     """Each batch's lane, number and tokens."""
     tables: tuple[bytes, ...] = ()
-    """The batches' tables, on the way to a notary that is not the head (see `Ring.notary`)."""
+    """The batches' tables, on the way to a second recorder that is not the head."""
 
 
-class Lap(Struct, frozen=True, tag=True):
-    """Renews the ring's lease (see `agent.lease`), and gathers its condition on the way."""
+class StageCost(NamedTuple):
+    """What a step costs on one stage, and then on the link to the next one, if there is a link."""
+
+    stage: int
+    fixed_s: float
+    row_s: float
+    handover_s: float
+    link_fixed_s: float = 0
+    link_row_s: float = 0
+
+    def pack(self) -> bytes:
+        return _COST.pack(*self)
+
+
+class Heartbeat(Struct, frozen=True, tag=True):
+    """Renews the ring's lease (see `agent.lease`), and gathers its condition on the way round."""
 
     ring: RingId
-    id: LapId
-    after: LapId | None
-    """The newest lap that had returned to the head when this one left."""
+    id: HeartbeatId
+    after: HeartbeatId | None
+    """The newest heartbeat that had returned to the head when this one left."""
     ready: bool = True
     """Every stage and link so far is up."""
     busy: bool = False
     """Some stage holds a batch."""
-    fingerprint: int = 0
-    """Changes whenever an agent restarts or closes an epoch."""
+    flight_fingerprint: int = 0
+    """Changes whenever a batch may have been lost."""
+    cache_fingerprint: int = 0
+    """Changes whenever a stage has ended, or another head may have written to its KV cache."""
     highest_epoch: int = 0
     blocks: int = 2**32
-    """The smallest cache of any stage."""
+    """The smallest KV cache of any stage."""
     costs: bytes = b""
-    """Each stage's measured cost, as `head.costs` packs it."""
-    links: tuple[float, float] = (0, 0)
-    """What a row costs on the slowest link so far, and on all of them together."""
-    relayed: bool = False
-    """A notary that is not the head will take results. Agents before 0.4.0 do not say so."""
+    """Each stage's packed `StageCost`. A host on the way appends its own, and decodes none."""
+
+    def stage_costs(self) -> list[StageCost]:
+        """By stage index."""
+        return sorted(map(StageCost._make, _COST.iter_unpack(self.costs)))
 
 
 class Alarm(Struct, frozen=True, tag=True):
-    """An agent has closed the epoch. This goes on to the head, sooner than the next lap would."""
+    """An agent has closed the epoch. This goes on to the head, sooner than a heartbeat would."""
 
     ring: RingId
     epoch: int
+    cache_lost: bool = False
 
 
 class Ask(Struct, frozen=True, tag=True):
@@ -133,4 +138,4 @@ class Ask(Struct, frozen=True, tag=True):
     ring: RingId
 
 
-PeerMessage = Returned | Lap | Alarm | Ask | Refused
+PeerMessage = Returned | Heartbeat | Alarm | Ask | Refused

@@ -1,0 +1,26 @@
+"""A batch on this host: its header, and the buffer of shared memory that holds its rows.
+
+- A buffer has one owner at a time: a link's receiver, a queue, a stage's step or a link's sender.
+  The owner hands it on or gives it to `release`, so nothing counts references.
+- A buffer may be handed on before its rows are whole, with the ready flag that its writer will set.
+  It is freed only once that writer has finished, so late rows cannot land in another batch.
+
+Only the event loop touches these objects. Threads and stages get the header and two numbers.
+"""
+
+from dataclasses import dataclass
+
+from ringserve.protocol.ring import Batch
+
+
+@dataclass(slots=True, eq=False)
+class Buffer:
+    batch: Batch
+    index: int
+    """Its place in the ring's shared memory on this host."""
+    flag: int = 0
+    """The ready flag of a stage or link that is still writing the rows, or else 0."""
+    queued_at: float = 0
+    """When it joined its present queue."""
+    released: bool = False
+    """Its owner has finished with it. If it has a flag, it is freed when the writer ends."""
