@@ -22,5 +22,7 @@ class Buffer:
     """The ready flag of a stage or link that is still writing the rows, or else 0."""
     queued_at: float = 0
     """When it joined its present queue."""
+    void: bool = False
+    """The writer has ended, perhaps without setting the flag."""
     released: bool = False
     """Its owner has finished with it. If it has a flag, it is freed when the writer ends."""

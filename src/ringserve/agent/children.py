@@ -29,7 +29,9 @@ class Child:
         exited: Callable[[], None],
     ) -> None:
         self._channel = channel
-        self._spawned, self._said, self._exited = spawned, said, exited
+        self._spawned = spawned
+        self._said = said
+        self._exited = exited
         self._loop = asyncio.get_running_loop()
         self._pidfd: int | None = None
         self._doomed = False
@@ -37,7 +39,7 @@ class Child:
         channel.setblocking(False)
 
     def send(self, message: object) -> None:
-        """A stage has two small turns at most, so this never waits. If it has died, so be it."""
+        """A stage has two small steps at most, so this never waits. If it has died, so be it."""
         with suppress(OSError):
             self._channel.sendall(frame(message))
 

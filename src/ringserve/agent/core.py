@@ -1,36 +1,34 @@
-"""The agent's decisions: which rings this host takes part in, and the fence in front of them.
+"""The agent's decisions: which stages and rings this host has, and the fence in front of them.
 
-- Nothing runs until a loader has answered this incarnation. The disk only informs the loader.
-- The assignment is the whole desired state. A ring that it lacks is stopped.
-- Tombstones only grow, so no late or replayed assignment revives a ring. A peer's must be signed.
-- Every message about a ring passes `_member` first. A stranger's is refused, and disturbs nothing.
+- Nothing runs until a loader has answered this incarnation, so an old disk revives nothing. The
+  disk only informs the loader.
+- The assignment is the whole desired state. A stage that it lacks is stopped, and a stage that it
+  still names keeps its process, whatever the ring's placement.
+- Tombstones only grow, so no late or replayed assignment revives a ring or an old placement. A
+  peer's tombstone must be signed.
+- Every message about a ring passes the fence first. A stranger's is refused, and disturbs nothing.
+
+The work itself is done by one `Pipeline` for each ring, with a `Supervisor` for each of its stages
+and a `Membership` of its placement. Generations share `DeviceSlot`s and `Links`.
 """
 
+from collections.abc import Iterator
 from typing import assert_never
 
-from ringserve.agent.instructions import (
-    CloseRing,
-    Connect,
-    Discard,
-    Instruction,
-    KillStage,
-    Log,
-    RecordReturned,
-    Rejoin,
-    SetLease,
-    Store,
-    ToGateway,
-    ToLoader,
-    ToPeer,
-)
-from ringserve.agent.member import Member
-from ringserve.agent.place import Place
-from ringserve.agent.worker import Worker
+from msgspec.structs import replace
+
+from ringserve.agent import instructions as do
+from ringserve.agent.buffer import Buffer
+from ringserve.agent.link import Links
+from ringserve.agent.membership import Connection, Membership, Way
+from ringserve.agent.pipeline import Pipeline
+from ringserve.agent.slot import DeviceSlot, StageQueue
+from ringserve.agent.supervisor import State, Supervisor
 from ringserve.plan.schema import Ring
 from ringserve.protocol import signing
-from ringserve.protocol.control import STATUS_S, AgentStatus, Assignment, Load
+from ringserve.protocol.control import STATUS_S, AgentStatus, Assignment, Load, Unreachable
 from ringserve.protocol.fence import Refused, RingId, admits
-from ringserve.protocol.ring import Alarm, Ask, Batch, Lap, PeerMessage, Returned, Route
+from ringserve.protocol.ring import Alarm, Ask, Heartbeat, PeerMessage, Returned
 from ringserve.protocol.sessions import Cancel, Confirm, GatewayToHead, Open
 from ringserve.stage.messages import Done, NearlyDone, StageMessage
 
@@ -39,26 +37,31 @@ TICK_S = 0.25
 
 class AgentCore:
     def __init__(self, host: str, incarnation: int, known: Assignment | None) -> None:
-        self.out: list[Instruction] = []
+        self.out: list[do.Instruction] = []
         self.known = known
-        self.members: dict[tuple[int, str], Member] = {}
+        self.pipelines: dict[RingId, Pipeline] = {}
+        """By ring id without a placement."""
+        self.links = Links(self.out, self._release)
         self._host = host
         self._incarnation = incarnation
+        self._slots: dict[tuple[str, int], DeviceSlot] = {}
+        self._connections_up: set[Connection] = set()
+        self._unreachable: dict[str, Unreachable] = {}
+        self._gateways: list[int] = []
         self._stored_sequence = 0
         self._problem = ""
-        self._places: dict[tuple[str, int], Place] = {}
-        self._stopping: dict[tuple[RingId, int], Worker] = {}
-        """Stages of rings that have been left, until their processes are gone."""
-        self._peers_up: set[str] = set()
-        self._gateways: list[int] = []
-        self._health: dict[RingId, tuple[bool, bool]] = {}
         self._ticked_at: float | None = None
         self._status_at = 0.0
 
+    @property
+    def members(self) -> list[Membership]:
+        return [pipeline.member for pipeline in self.pipelines.values() if pipeline.member]
+
     # The fence
 
-    def _member(self, ring: RingId) -> Member | None:
-        member = self.members.get((ring.generation, ring.ring))
+    def _member(self, ring: RingId) -> Membership | None:
+        pipeline = self.pipelines.get(ring.unplaced)
+        member = pipeline.member if pipeline else None
         # Safeguard: equality, for every message
         return member if member and admits(member.id, ring) else None
 
@@ -67,12 +70,13 @@ class AgentCore:
 
     def refused(self, refusal: Refused, now: float) -> None:
         # Safeguard: news of another load stops nothing
-        held = self.known if self._member(refusal.ring) else None
+        if self.known is None or self._member(refusal.ring) is None:
+            return
         # Safeguard: a peer's news of retirement is obeyed
-        if known := held and signing.convinced(held, refusal):
+        if known := signing.convinced(self.known, refusal):
             self._adopt(known, now)
             # Safeguard: a peer's tombstone goes to the loader
-            self.out.append(Rejoin())
+            self.out.append(do.Rejoin())
 
     # The loader
 
@@ -86,92 +90,117 @@ class AgentCore:
         self._adopt(signing.following(known, assignment), now)
 
     def stored(self, sequence: int, problem: str, now: float) -> None:
-        self._stored_sequence, self._problem = sequence, problem
+        self._stored_sequence = sequence
+        self._problem = problem
         self.send_status(now)
 
     def current(self, asked_at: float, now: float) -> None:
-        for member in self.members.values():
+        for member in self.members:
             member.confirm(asked_at, now)
+            self.pipelines[member.id.unplaced].dispatch(now)
             self._flush(member, now)
 
     def send_status(self, now: float) -> None:
         self._status_at = now
-        members = self.members.values()
-        # Safeguard: a dying stage is still reported
-        workers = [*self._stopping.values(), *(w for m in members for w in m.workers.values())]
-        status = AgentStatus(
-            now,
-            self._stored_sequence,
-            tuple(worker.status(now) for worker in workers),
-            tuple(m.head.report(m.lease.holds(now), now) for m in members if m.head),
-            self._problem,
-        )
-        self.out.append(ToLoader(status))
+        stages = []
+        for pipeline in self.pipelines.values():
+            # Safeguard: a dying stage is still reported
+            for queue in pipeline.queues.values():
+                queued_rows = sum(buffer.batch.rows for buffer in queue.waiting)
+                stages.append(queue.stage.status(queued_rows, queue.lease.holds(now)))
+        rings = tuple(m.head.report(m.lease.holds(now), now) for m in self.members if m.head)
+        unreachable = tuple(self._unreachable.values())
+        sequence = self._stored_sequence
+        status = AgentStatus(now, sequence, tuple(stages), rings, self._problem, unreachable)
+        self.out.append(do.ToLoader(status))
 
     def _adopt(self, known: Assignment, now: float) -> None:
         self.known = known
-        wanted = {
-            assigned.load.ring_id(ring.name): (assigned.load, ring)
-            for assigned in known.loads
-            for ring in assigned.load.plan.rings
-            if assigned.states[ring.name].has_stages
-            and self._host in ring.hosts
-            # Safeguard: a tombstone overrules an assignment (agent core)
-            and not known.tombstones.covers(assigned.load.ring_id(ring.name))
-        }
-        for member in list(self.members.values()):
-            if member.id not in wanted:
-                self._leave(member, now)
+        wanted: dict[tuple[RingId, int], tuple[Load, Ring]] = {}
+        joined: dict[RingId, tuple[Load, Ring]] = {}
+        for load, ring, in_force in _placements(known):
+            ring_id = load.ring_id(ring.name)
+            move = known.tombstones.move_after(ring_id)
+            for index, stage in enumerate(ring.stages):
+                # Safeguard: a replaced host stops its stages
+                if stage.host == self._host and (move is None or move.hosts[index] == self._host):
+                    wanted.setdefault((ring_id.unplaced, index), (load, ring))
+            # Safeguard: a move ends the placements before it
+            if in_force and move is None and self._host in ring.hosts:
+                joined[ring_id] = (load, ring)
+        for member in self.members:
+            if member.id not in joined:
+                self._leave(member)
+        self._retire_all_but(set(wanted))
         # Safeguard: the assignment is stored
         # Safeguard: the assignment is acknowledged once stored
-        self.out.append(Store(known))
-        for ring_id, (load, ring) in wanted.items():
-            if held := self._member(ring_id):
-                held.amend(load)
-            # Safeguard: a ring waits for its old processes
-            elif not any(stopping == ring_id for stopping, _ in self._stopping):
+        self.out.append(do.Store(known))
+        for (_, index), (load, ring) in wanted.items():
+            self._supervise(load, ring, index, now)
+        for ring_id, (load, ring) in joined.items():
+            if member := self._member(ring_id):
+                member.amend(load)
+            else:
                 self._join(load, ring, now)
         slowdowns = {(ring, index): factor for ring, index, factor in known.slowdowns}
-        for key, place in self._places.items():
-            place.slowdown = slowdowns.get(key, 1.0)
-        peers = frozenset(peer for member in self.members.values() for peer in member.peers)
-        self.out.append(Connect(peers, known.addresses))
+        for key, slot in self._slots.items():
+            slot.slowdown = slowdowns.get(key, 1.0)
+            slot.dispatch(now)
+        peers = frozenset(peer for member in self.members for peer in member.peers)
+        connections = (each for member in self.members for each in member.connections)
+        row_peers = frozenset(host for way, host in connections if way is Way.ROWS_OUT)
+        self.out.append(do.Connect(peers, row_peers, known.addresses))
+
+    def _supervise(self, load: Load, ring: Ring, index: int, now: float) -> None:
+        ring_id = load.ring_id(ring.name)
+        key = ring_id.unplaced
+        if key not in self.pipelines:
+            shared = (self._incarnation, self.links, self._connections_up, self.out)
+            self.pipelines[key] = Pipeline(key, load.pin.row_bytes, *shared)
+        pipeline = self.pipelines[key]
+        if index in pipeline.queues:
+            pipeline.queues[index].stage.assign(ring_id, load, ring)
+            return
+        slot = self._slots.setdefault((ring.name, index), DeviceSlot(index, self.out))
+        stage = Supervisor(ring_id, load, ring, index, self.out)
+        pipeline.queues[index] = StageQueue(stage, slot, pipeline.fill)
+        slot.queues.append(pipeline.queues[index])
+        self.out.append(do.Log(ring_id, "starting a stage", index))
+        stage.start_if_due(now)
+
+    def _retire_all_but(self, wanted: set[tuple[RingId, int]]) -> None:
+        for key, pipeline in list(self.pipelines.items()):
+            for index, queue in list(pipeline.queues.items()):
+                if (key, index) not in wanted:
+                    queue.stage.retire()
+                    self._forget_if_gone(pipeline, index)
+
+    def _forget_if_gone(self, pipeline: Pipeline, index: int) -> None:
+        queue = pipeline.queues[index]
+        if queue.stage.state is not State.GONE:
+            return
+        del pipeline.queues[index]
+        queue.slot.queues.remove(queue)
+        if not queue.slot.queues:
+            del self._slots[pipeline.ring.ring, index]
+        if not pipeline.queues:
+            del self.pipelines[pipeline.ring]
+            self.out.append(do.CloseRing(pipeline.ring))
 
     def _join(self, load: Load, ring: Ring, now: float) -> None:
-        places = {
-            index: self._places.setdefault((ring.name, index), Place(self.out))
-            for index, stage in enumerate(ring.stages)
-            if stage.host == self._host
-        }
-        member = Member(self._host, self._incarnation, load, ring, places, self.out)
-        member.can_return |= member.returns_to in self._peers_up
-        self.members[load.generation, ring.name] = member
-        for index, worker in member.workers.items():
-            places[index].workers.append(worker)
-        self.out.append(Log(member.id, "starting this host's stages"))
+        pipeline = self.pipelines[load.ring_id(ring.name).unplaced]
+        member = Membership(self._host, self._incarnation, load, ring, pipeline.inspect, self.out)
+        pipeline.join(member, [i for i, each in enumerate(ring.stages) if each.host == self._host])
         member.tick(0, now)
 
-    def _leave(self, member: Member, now: float) -> None:
-        del self.members[member.id.generation, member.id.ring]
-        self._health.pop(member.id, None)
-        # Safeguard: a retired ring's lease is cancelled
-        self.out.append(SetLease(member.id, 0))
-        for index, worker in member.workers.items():
-            member.places[index].workers.remove(worker)
-            if not member.places[index].workers:
-                del self._places[member.id.ring, index]
-            if worker.life != "down":
-                worker.life = "stopping"
-                self._stopping[member.id, index] = worker
-                # Safeguard: a retired ring's stages are killed
-                self.out.append(KillStage(member.id, index))
-        self.out += CloseRing(member.id), Log(member.id, "stopping this host's stages")
+    def _leave(self, member: Membership) -> None:
+        self.pipelines[member.id.unplaced].leave(member)
+        self.out.append(do.Log(member.id, "leaving the ring"))
         if member.head:
             # Safeguard: a retired head refuses its gateways
-            self.out += (ToGateway(gateway, self._refusal(member.id)) for gateway in self._gateways)
-            member.head.close_epoch()
-            self.out += (ToGateway(*message) for message in member.head.out)
-        member.dispatch(now)
+            self.out += (do.ToGateway(each, self._refusal(member.id)) for each in self._gateways)
+            member.head.close()
+            self._drain_head(member)
 
     # Time
 
@@ -181,21 +210,23 @@ class AgentCore:
         elapsed_s = 0 if self._ticked_at is None else min(now - self._ticked_at, 2 * TICK_S)
         # Safeguard: nothing runs on the disk's word
         self._ticked_at = now
-        for member in self.members.values():
-            report = not member.skips_tick(now)
-            member.tick(elapsed_s, now)
-            member.dispatch(now)
-            self._flush(member, now, report)
+        for pipeline in self.pipelines.values():
+            pipeline.tick(elapsed_s, now)
+            if member := pipeline.member:
+                report = not member.skips_tick(now)
+                member.tick(elapsed_s, now)
+                pipeline.dispatch(now)
+                self._flush(member, now, report)
         # The loader's answer to a status confirms a head's rings, so it must outpace a lease.
-        period_s = STATUS_S / 2 if self._health else STATUS_S
+        period_s = STATUS_S / 2 if any(member.head for member in self.members) else STATUS_S
         if now - self._status_at >= period_s - TICK_S / 2:
             self.send_status(now)
 
     def wake(self, now: float) -> None:
-        for place in self._places.values():
-            place.wake(now)
+        for slot in self._slots.values():
+            slot.wake(now)
 
-    # Other agents
+    # Messages from other agents
 
     def from_peer(self, host: str, message: PeerMessage, now: float) -> None:
         if isinstance(message, Refused):
@@ -203,16 +234,18 @@ class AgentCore:
             return
         member = self._member(message.ring)
         # Safeguard: only a ring's own hosts speak for it
-        if member is None or host not in member.ring.hosts:
-            self.out.append(ToPeer(host, self._refusal(message.ring)))
+        if member is None or host not in member.hosts:
+            self.out.append(do.ToPeer(host, self._refusal(message.ring)))
             return
+        pipeline = self.pipelines[member.id.unplaced]
         match message:
             case Returned():
-                member.receive_returned(message, now)
-            case Lap():
-                member.receive_lap(message, now)
+                pipeline.receive_returned(member, message, now)
+            case Heartbeat():
+                member.receive_heartbeat(message, now)
+                pipeline.dispatch(now)
             case Alarm():
-                member.receive_alarm(message)
+                member.receive_alarm(message, now)
             case Ask():
                 pass
             case _:
@@ -220,102 +253,100 @@ class AgentCore:
         self._flush(member, now)
 
     def peer_changed(self, host: str, up: bool, now: float) -> None:
-        """The link that this agent dials to `host` has come up or gone down."""
-        (self._peers_up.add if up else self._peers_up.discard)(host)
-        for member in self.members.values():
-            if member.returns_to == host:
-                member.can_return = up
-                if not up:
-                    # Safeguard: a broken link to the head closes the epoch
-                    member.lose("the link for results broke")
-                    self._flush(member, now)
+        """The link for messages that this agent dials to `host` has come up or gone down."""
+        self._connection_changed((Way.MESSAGES_OUT, host), up, now)
 
     def peer_left(self, host: str, now: float) -> None:
-        """The last link that `host` dialled to this agent has closed."""
-        for member in self.members.values():
+        """The last link for messages that `host` dialled to this agent has closed."""
+        for member in self.members:
             if member.head and member.returns_from == host:
                 # Safeguard: a broken link from the last stage closes the epoch
-                member.lose("the link that brings results broke")
+                self.pipelines[member.id.unplaced].lose("the link that brings results broke", now)
                 self._flush(member, now)
 
-    def refuse_route(self, host: str, origin: str, route: Route) -> Refused | None:
-        """Judge a link for rows that `host` has dialled, which listens at `origin`."""
-        member = self._member(route.ring)
-        if member is None:
-            return self._refusal(route.ring)
-        # A machine that has lost its name to another would keep evicting that one's link.
-        if self.known and self.known.addresses.get(host, origin) != origin:
-            return Refused(route.ring, retired=False)
-        if (
-            route in member.routes
-            # Safeguard: rows come from the host before
-            and member.ring.stages[route.stage - 1].host == host != self._host
-        ):
-            return None
-        return Refused(route.ring, retired=False)
-
-    def route_changed(self, route: Route, up: bool, now: float) -> None:
-        if member := self._member(route.ring):
-            member.route_changed(route, up)
-            self._flush(member, now)
-
-    def batch_arrived(self, route: Route, batch: Batch, now: float) -> None:
-        member = self._member(route.ring)
-        if member is None:
-            return  # Its buffer went with the ring.
-        # Safeguard: equality, for a batch on a current link
-        # Safeguard: a batch belongs to its link's lane
-        if admits(member.id, batch.ring) and (batch.stage, batch.lane) == (route.stage, route.lane):
-            member.enqueue(batch, now)
-            self._flush(member, now)
+    def dial_failed(self, host: str, address: str, cause: str) -> None:
+        """An empty cause says that the host is reachable again, or no longer wanted."""
+        if cause:
+            self._unreachable[host] = Unreachable(host, address, cause)
         else:
-            self.out.append(Discard(route.ring, route.stage, batch.buffer))
-            sender = member.ring.stages[route.stage - 1].host
-            self.out.append(ToPeer(sender, self._refusal(batch.ring)))
+            self._unreachable.pop(host, None)
 
-    def rows_arrived(self, batch: Batch, gate: int, now: float) -> None:
-        """The link has opened the gate of a batch that arrived ahead of its rows."""
-        if member := self._member(batch.ring):
-            member.gate_opened([batch], gate, now)
+    def _connection_changed(self, connection: Connection, up: bool, now: float) -> None:
+        was_up = connection in self._connections_up
+        if up:
+            self._connections_up.add(connection)
+        else:
+            self._connections_up.discard(connection)
+        for pipeline in self.pipelines.values():
+            pipeline.connection_changed(connection, was_up, now)
+            self._flush(pipeline.member, now)
 
-    # Stages
+    # Rows from other agents
+
+    def accepts_rows(self, host: str, origin: str) -> bool:
+        """Judge a link for rows that `host` has dialled, which listens at `origin`."""
+        # A machine that has lost its name to another would keep evicting that one's link.
+        return self.known is None or self.known.addresses.get(host, origin) == origin
+
+    def row_link_changed(self, host: str, outgoing: bool, up: bool, now: float) -> None:
+        self._connection_changed((Way.ROWS_OUT if outgoing else Way.ROWS_IN, host), up, now)
+
+    def batch_arrived(self, host: str, buffer: Buffer, now: float) -> None:
+        ring = buffer.batch.ring
+        pipeline = self.pipelines[ring.unplaced]
+        if not pipeline.arrive(host, buffer, now):
+            self.batch_refused(host, ring)
+        self._flush(pipeline.member, now)
+
+    def batch_refused(self, host: str, ring: RingId) -> None:
+        self.out.append(do.ToPeer(host, self._refusal(ring)))
+
+    def rows_arrived(self, buffer: Buffer, flag: int, now: float) -> None:
+        if pipeline := self.pipelines.get(buffer.batch.ring.unplaced):
+            pipeline.written(buffer, flag, now)
+
+    def rows_lost(self, buffer: Buffer, flag: int, now: float) -> None:
+        if pipeline := self.pipelines.get(buffer.batch.ring.unplaced):
+            pipeline.abandoned(buffer, flag, now)
+            self._flush(pipeline.member, now)
+
+    def _release(self, buffer: Buffer) -> None:
+        if pipeline := self.pipelines.get(buffer.batch.ring.unplaced):
+            pipeline.release(buffer)
+
+    # Stages, whose `ring` is without a placement
 
     def stage_spawned(self, ring: RingId, index: int, pid: int) -> None:
-        member = self._member(ring)
-        (member.workers[index] if member else self._stopping[ring, index]).pid = pid
+        self.pipelines[ring].queues[index].stage.pid = pid
 
     def stage_said(self, ring: RingId, index: int, message: StageMessage, now: float) -> None:
-        if member := self._member(ring):
-            member.stage_said(index, message, now)
-            self._flush(member, now)
-            if not isinstance(message, Done | NearlyDone):
-                self._status_at = 0
+        pipeline = self.pipelines[ring]
+        pipeline.stage_said(index, message, now)
+        self._flush(pipeline.member, now)
+        if not isinstance(message, Done | NearlyDone):
+            self._status_at = 0
 
     def stage_exited(self, ring: RingId, index: int, now: float) -> None:
-        if member := self._member(ring):
-            member.stage_exited(index, now)
-            self._flush(member, now)
-        else:
-            del self._stopping[ring, index]
-            if any(stopping == ring for stopping, _ in self._stopping):
-                return
-            if self.known and not self.known.tombstones.covers(ring):
-                self._adopt(self.known, now)  # It may have been assigned again meanwhile.
+        pipeline = self.pipelines[ring]
+        slot = pipeline.queues[index].slot
+        pipeline.stage_exited(index, now)
+        self._forget_if_gone(pipeline, index)
+        slot.dispatch(now)
+        self._flush(pipeline.member, now)
         self.send_status(now)
 
     # Gateways
 
     def gateway_joined(self, gateway: int, now: float) -> None:
         self._gateways.append(gateway)
-        for member in self.members.values():
+        for member in self.members:
             if member.head:
-                self.out.append(
-                    ToGateway(gateway, member.head.report(member.lease.holds(now), now))
-                )
+                report = member.head.greet(member.lease.holds(now), now)
+                self.out.append(do.ToGateway(gateway, report))
 
     def gateway_left(self, gateway: int) -> None:
         self._gateways.remove(gateway)
-        for member in self.members.values():
+        for member in self.members:
             if member.head:
                 # Safeguard: a lost gateway's sessions stop
                 member.head.gateway_left(gateway)
@@ -326,12 +357,11 @@ class AgentCore:
             return
         member = self._member(message.ring)
         if member is None or member.head is None:
-            self.out.append(ToGateway(gateway, self._refusal(message.ring)))
+            self.out.append(do.ToGateway(gateway, self._refusal(message.ring)))
             return
         match message:
             case Open():
                 member.head.open(gateway, message, now)
-                member.places[0].dispatch(now)
             case Cancel():
                 # Safeguard: a cancelled session stops
                 member.head.cancel(message)
@@ -339,25 +369,63 @@ class AgentCore:
                 member.confirm(message.asked_at, now)
             case _:
                 assert_never(message)
+        self._slots[member.ring.name, 0].dispatch(now)
         self._flush(member, now)
 
-    def _flush(self, member: Member, now: float, report: bool = False) -> None:
-        """Send what a head has for its gateways, and first the news if its health has changed."""
-        head = member.head
-        if head is None:
+    def _flush(self, member: Membership | None, now: float, report: bool = False) -> None:
+        """Send what a head has made, and first the news if its health has changed."""
+        if member is None or member.head is None:
             return
-        health = member.lease.holds(now), head.pace is not None
-        changed = self._health.get(member.id) != health
+        head = member.head
+        if head.wants_heartbeat:
+            member.send_heartbeat(now)
+            self.pipelines[member.id.unplaced].dispatch(now)
+        leased = member.lease.holds(now)
+        changed = member.health != (leased, head.serving)
         if changed or report:
-            self._health[member.id] = health
-            news = head.report(health[0], now)
-            self.out += (ToGateway(gateway, news) for gateway in self._gateways)
+            member.health = (leased, head.serving)
+            news = head.announce(leased, now)
+            self.out += (do.ToGateway(gateway, news) for gateway in self._gateways)
         if changed:
             self.send_status(now)
-        if head.returned_tables:
+        self._drain_head(member)
+
+    def _drain_head(self, member: Membership) -> None:
+        """Usage is recorded before the tokens that it counts can leave."""
+        head = member.head
+        assert head
+        if tables := head.take_returned_tables():
             # Safeguard: returned rows are recorded at the head
-            self.out.append(RecordReturned(member.id, head.returned_tables))
-            head.returned_tables = []
+            self.out.append(do.RecordReturned(member.id.unplaced, tables))
+        if head.outcomes:
+            self.out += map(do.RecordOutcome, head.outcomes)
+            head.outcomes.clear()
         if head.out:
-            self.out += (ToGateway(*message) for message in head.out)
+            self.out += (do.ToGateway(*message) for message in head.out)
             head.out.clear()
+
+    def check_invariants(self) -> None:
+        self.links.check_invariants()
+        for slot in self._slots.values():
+            slot.check_invariants()
+        for pipeline in self.pipelines.values():
+            pipeline.check_invariants()
+        for member in self.members:
+            assert self.known and not self.known.tombstones.covers(member.id), "a retired member"
+            if member.head:
+                member.head.check_invariants()
+
+
+def _placements(known: Assignment) -> Iterator[tuple[Load, Ring, bool]]:
+    """Each placement that is to have stages, and whether it is in force or only incoming."""
+    for assigned in known.loads:
+        load = assigned.load
+        for ring in load.plan.rings:
+            # Safeguard: a tombstone overrules an assignment (agent core)
+            retired = known.tombstones.covers_ring(load.generation, ring.name)
+            if retired or not assigned.states[ring.name].has_stages:
+                continue
+            yield load, ring, True
+            if incoming := assigned.incoming.get(ring.name):
+                placements = load.placements | {ring.name: load.ring_id(ring.name).placement + 1}
+                yield replace(load, placements=placements), incoming, False

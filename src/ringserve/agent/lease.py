@@ -1,42 +1,41 @@
 """The ring is its own lease.
 
-At every tick the head sends a lap round the ring's hosts, and an agent forwards it only while its
-assignment holds the ring. So a lap that returns proves that no host had fenced the ring when this
-agent forwarded it, and the lease runs from that moment:
+At every tick the head sends a heartbeat round the ring's hosts, and an agent forwards it only while
+its assignment holds the ring. So a heartbeat that returns proves that no host had fenced the ring
+when this agent forwarded it, and the lease runs from that moment:
 
-- An agent reads its clock before it forwards a lap, and never stamps that lap again.
-- The head sees a lap return. The others learn of that from a later lap's `after`.
-
-Dating from receipt would let a lap that sat in a socket through a pause revive a stale host.
+- An agent reads its clock before it forwards a heartbeat, and never stamps that one again. Dating
+  from receipt would let a heartbeat that sat in a socket through a pause revive a stale host.
+- The head sees a heartbeat return. The others learn of that from a later heartbeat's `after`.
 """
 
-from ringserve.protocol.ring import LapId
+from ringserve.protocol.ring import HeartbeatId
 from ringserve.stage.core import leased
 
 
 class Lease:
     def __init__(self) -> None:
         self.until = 0.0
-        self._stamps: dict[LapId, float] = {}
+        self._stamps: dict[HeartbeatId, float] = {}
         self._newest: dict[int, int] = {}
-        """For each incarnation of the head, the newest lap that was stamped."""
+        """For each incarnation of the head, the newest heartbeat that was stamped."""
 
     def holds(self, now: float) -> bool:
         return leased(self.until, now)
 
-    def stamp(self, lap: LapId, now: float, length_s: float) -> bool:
-        """Note a lap that is about to be forwarded. False for an old one, which must not be."""
-        incarnation, counter = lap
-        # Safeguard: a lap is stamped once
+    def stamp(self, heartbeat: HeartbeatId, now: float, length_s: float) -> bool:
+        """Note a heartbeat that is about to be forwarded. False for an old one, which must not be."""
+        incarnation, counter = heartbeat
+        # Safeguard: a heartbeat is stamped once
         if counter <= self._newest.get(incarnation, 0):
             return False
         self._newest[incarnation] = counter
         self._stamps = {old: at for old, at in self._stamps.items() if at + length_s > now}
-        # Safeguard: a lease needs a lap that returned
-        self._stamps[lap] = now
+        # Safeguard: a lease needs a heartbeat that returned
+        self._stamps[heartbeat] = now
         return True
 
-    def extend(self, returned: LapId | None, length_s: float) -> None:
+    def extend(self, returned: HeartbeatId | None, length_s: float) -> None:
         if returned in self._stamps:
             # Safeguard: a lease runs from the stamp
             self.until = max(self.until, self._stamps[returned] + length_s)

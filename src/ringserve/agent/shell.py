@@ -18,15 +18,14 @@ from ringserve import clock
 from ringserve.agent import instructions as do
 from ringserve.agent.children import Children
 from ringserve.agent.core import TICK_S, AgentCore
-from ringserve.agent.peers import Peers
-from ringserve.agent.routes import Routes
+from ringserve.agent.data_plane import DataPlane
+from ringserve.agent.link import Transmit
 from ringserve.agent.stages import Stages
 from ringserve.protocol.control import SILENT_S, Assignment, Current, Join, LoaderToAgent
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link, serve, stay_with_loader
 from ringserve.protocol.sessions import GatewayToHead
-from ringserve.stage.arena import HEADER_BYTES
-from ringserve.stage.gates import Gates
+from ringserve.stage.flags import ReadyFlags
 from ringserve.stage.linux import memory_file
 from ringserve.state_file import StateFile
 from ringserve.usage.reporter import Reporter
@@ -49,16 +48,16 @@ async def run(
     asyncio.get_running_loop().set_exception_handler(_fail_hard)
     state = StateFile(state_dir, identity.cluster.id)
     core = AgentCore(identity.name, identity.incarnation, state.read())
-    children, reporter = Children(spawner), Reporter(identity, state_dir)
+    children = Children(spawner)
+    reporter = Reporter(identity, state_dir)
     async with asyncio.TaskGroup() as tasks:
         shell = Shell(identity, address, core, state, tasks, children, reporter, model_root)
         ticking = tasks.create_task(shell.tick())
         for work in (
-            serve(identity, listener, shell.converse, take_rows=shell.routes.take),
+            serve(identity, listener, shell.converse, take_rows=shell.data_plane.take),
             stay_with_loader(identity, "control", shell.obey),
             state.run(shell.stored),
-            shell.routes.trim(),
-            shell.routes.follow_rotations(),
+            shell.data_plane.run(),
             children.run(),
             reporter.run(),
         ):
@@ -93,11 +92,13 @@ class Shell:
     ) -> None:
         self._address = address
         self._core = core
-        gates = Gates(memory_file("ringserve-gates"))
-        self.routes = Routes(identity, core, self._drain, gates)
-        self._peers = Peers(identity, core, self._drain, tasks)
-        reporter.peers = self._peers.incarnations
-        self.stages = Stages(identity, core, self._drain, children, reporter, model_root, gates)
+        self._flags = ReadyFlags(memory_file("ringserve-flags"))
+        self.data_plane = DataPlane(identity, core, self._drain, self._flags, tasks)
+        self._reporter = reporter
+        reporter.peers = self.data_plane.incarnations
+        self.stages = Stages(
+            identity, core, self._drain, children, reporter, model_root, self._flags, self.data_plane
+        )
         self._loader: Link | None = None
         self._gateways: dict[int, Link] = {}
         self._gateway_numbers = itertools.count()
@@ -129,8 +130,8 @@ class Shell:
             self._drain()
 
     async def converse(self, link: Link) -> None:
-        if link.peer.purpose == "ring":
-            await self._peers.converse(link)
+        if link.peer.purpose in ("ring", "rows"):
+            await self.data_plane.converse(link)
         elif link.peer.purpose == "sessions":
             await self._serve_gateway(link)
 
@@ -155,29 +156,31 @@ class Shell:
 
     def _carry_out(self, order: do.Instruction) -> None:
         match order:
-            case do.RunTurn():
+            case do.RunStep():
                 self.stages.run(order)
-            case do.Forward():
-                self.routes.forward(order.batch)
-            case do.Fill(batch):
-                leg = self.routes.leg(batch.ring, 0)
-                batch.buffer = leg.take(batch.rows)
-                body = leg.arena.frame(batch.buffer, batch.rows)[HEADER_BYTES:]
-                body[: len(order.table)] = order.table
-            case do.Keep():
-                self.routes.leg(order.ring, order.index).keep(order.buffer)
-            case do.Discard():
-                self.routes.leg(order.ring, order.index).free(order.buffer)
+            case do.Free():
+                self.stages.pools[order.ring].free(order.buffer.index)
+            case Transmit():
+                self.data_plane.carry_out(order)
+            case do.Fill(ring, buffer, table):
+                pool = self.stages.pools[ring]
+                buffer.index = pool.take(buffer.batch.rows)
+                pool.write_table(buffer.index, buffer.batch.rows, table)
             case do.ToGateway():
                 self._gateways[order.gateway].send(order.message)
             case do.RecordReturned():
                 self.stages.record_returned(order.ring, order.tables)
+            case do.RecordOutcome():
+                self._reporter.add(order.outcome)
             case do.ToPeer():
-                self._peers.send(order.host, order.message)
+                self.data_plane.send(order.host, order.message)
             case do.WakeAt():
                 asyncio.get_running_loop().call_later(order.time - clock.now(), self._wake)
             case do.SetLease():
-                self.routes.set_lease(order.ring, order.until)
+                if leased := self.stages.pools.get(order.ring.unplaced):
+                    leased.arena.lease_until = order.until
+            case do.VoidFlag():
+                self._flags.void(order.flag)
             case do.ToLoader():
                 if self._loader:
                     self._loader.send(order.status)
@@ -187,13 +190,11 @@ class Shell:
             case do.Store():
                 self._state.keep(order.known)
             case do.Connect():
-                self._peers.connect(order.peers, order.addresses)
-                self.routes.aim(order.addresses)
+                self.data_plane.connect(order.peers, order.row_peers, order.addresses)
             case do.CloseRing():
-                self.routes.close(order.ring)
                 self.stages.close_ring(order.ring)
             case do.StartStage():
-                self.stages.start(order, self.routes.open)
+                self.stages.start(order)
             case do.KillStage():
                 self.stages.kill(order.ring, order.index)
             case do.Log():

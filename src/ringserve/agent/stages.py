@@ -9,15 +9,16 @@ import numpy as np
 from ringserve import clock
 from ringserve.agent.children import Child, Children
 from ringserve.agent.core import AgentCore
-from ringserve.agent.instructions import RunTurn, StartStage
-from ringserve.agent.leg import Leg
+from ringserve.agent.data_plane import DataPlane
+from ringserve.agent.instructions import RunStep, StartStage
+from ringserve.agent.pool import Pool
 from ringserve.plan.schema import Ring
-from ringserve.protocol.control import Load, Verified, Verify
+from ringserve.protocol.control import Verified, Verify
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity
 from ringserve.rows import ENTRY
-from ringserve.stage.gates import Gates
-from ringserve.stage.messages import Failed, Inspect, Launch, StageMessage, Turn
+from ringserve.stage.flags import ReadyFlags
+from ringserve.stage.messages import Failed, Inspect, Launch, StageMessage
 from ringserve.usage.record import Record
 from ringserve.usage.reporter import Reporter
 
@@ -31,7 +32,8 @@ class Stages:
         children: Children,
         reporter: Reporter,
         model_root: Path | None,
-        gates: Gates,
+        flags: ReadyFlags,
+        data_plane: DataPlane,
     ) -> None:
         self._identity = identity
         self._core = core
@@ -39,7 +41,9 @@ class Stages:
         self._children = children
         self._reporter = reporter
         self._model_root = model_root
-        self._gates = gates
+        self.pools: dict[RingId, Pool] = {}
+        self._flags = flags
+        self._data_plane = data_plane
         self._running: dict[tuple[RingId, int], Child] = {}
         self._returns: dict[RingId, tuple[Path, Record]] = {}
 
@@ -53,6 +57,8 @@ class Stages:
                 raise
 
     def close_ring(self, ring: RingId) -> None:
+        self.pools.pop(ring, None)
+        self._data_plane.close(ring)
         if returns := self._returns.pop(ring, None):
             self._reporter.close(returns[0])
 
@@ -72,9 +78,11 @@ class Stages:
         await self._reporter.flush()
         self._reporter.finish()
 
-    def start(self, order: StartStage, open_legs: Callable[[Load, Ring], dict[int, Leg]]) -> None:
-        load, index, stage = order.load, order.index, order.ring.stages[order.index]
-        ring = load.ring_id(order.ring.name)
+    def start(self, order: StartStage) -> None:
+        load = order.load
+        index = order.index
+        stage = order.ring.stages[index]
+        ring = load.ring_id(order.ring.name).unplaced
         record: Path | None = None
 
         def said(message: StageMessage) -> None:
@@ -92,7 +100,7 @@ class Stages:
             self._core.stage_spawned(ring, index, pid)
 
         try:
-            leg = open_legs(load, order.ring)[index]
+            self.pools[ring] = self._data_plane.open(ring, load.pin.row_bytes)
             self._open_returns(ring, order.ring)
             record = self._reporter.open(ring, order.ring, index)
             job = Launch(
@@ -107,7 +115,7 @@ class Stages:
                 load.plan.settings,
                 str(record),
             )
-            shared = leg.descriptor, self._gates.descriptor
+            shared = (self.pools[ring].descriptor, self._flags.descriptor)
             self._running[ring, index] = self._children.spawn(job, shared, spawned, said, exited)
         except OSError as error:
             loop = asyncio.get_running_loop()
@@ -118,18 +126,12 @@ class Stages:
         if child := self._running.get((ring, index)):
             child.kill()
 
-    def run(self, order: RunTurn) -> None:
-        first = order.batches[0]
-        buffers = [(batch.buffer, batch.rows) for batch in order.batches]
-        gate = self._gates.new() if order.notice_s else 0
-        turn = Turn(
-            first.ring, first.epoch, buffers, order.slowdown, order.after, gate, order.notice_s
-        )
-        self._running[order.ring, order.index].send(turn)
+    def run(self, order: RunStep) -> None:
+        self._running[order.ring, order.index].send(order.message(self._flags.new))
 
     def verify(self, question: Verify, answer: Callable[[Verified], None]) -> None:
         slices = {
-            (stage.first_layer, stage.last_layer)
+            (stage.first_layer, stage.last_layer, stage.device)
             for ring in question.plan.rings
             for stage in ring.stages
             if stage.host == self._identity.name

@@ -67,6 +67,8 @@ class Batch(Struct, frozen=True, array_like=True):
     follows: int = 0
     """How many batches of the same step come after this one."""
     hint: Hint = Hint()
+    attachment_bytes: int = 0
+    """The size of what it carries to the last stage beside its rows. See `attachments`."""
 
     @property
     def opens_epoch(self) -> bool:

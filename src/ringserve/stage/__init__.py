@@ -1,1 +1,1 @@
-"""The stage: a process that runs one slice of layers, one turn at a time, as its agent says."""
+"""The stage: a process that runs one slice of layers, one step at a time, as its agent says."""

@@ -1,6 +1,17 @@
-"""A stage's decisions: whether a turn may run, and whether its output may leave."""
+"""A stage's step loop: whether a step may run, and whether its output may leave.
 
-from collections.abc import Callable, Sequence
+- A step of another generation or an earlier epoch, or a row at the wrong position, stops the stage
+  before it computes anything. The agent checks these too, so this catches the agent's own faults.
+- No row is touched before its ready flag is set.
+- A step starts, and its output leaves, only under a lease. So a host that wakes from a pause on
+  retired weights releases nothing.
+- Rows are recorded for usage before they leave, so whatever a client gets has been counted.
+
+The loop reaches the world only through `StageIO`. In a real stage those calls block, and in the
+simulator they wait for simulated time.
+"""
+
+from typing import Protocol
 
 import numpy as np
 
@@ -8,57 +19,129 @@ from ringserve.backends.interface import Slice, Token
 from ringserve.errors import RingserveError
 from ringserve.protocol.fence import RingId, admits
 from ringserve.rows import BLOCK_ROWS, Rows, Table
-from ringserve.stage.messages import Turn
+from ringserve.stage.messages import Done, Held, NotStarted, Ready, Run, StageMessage
 
 
-class TurnError(RingserveError):
-    """The agent has handed over a turn that must not run. The stage computes nothing and stops."""
+class StepError(RingserveError):
+    """The agent has handed over a step that must not run. The stage computes nothing and stops."""
 
 
 def leased(until: float, now: float) -> bool:
     return now < until
 
 
+class StageIO(Protocol):
+    def now(self) -> float: ...
+    def lease_until(self) -> float: ...
+    def say(self, message: StageMessage) -> None: ...
+    def batch(self, buffer: int, rows: int) -> tuple[Table, Rows]: ...
+    def attachment(self, buffer: int, rows: int, size: int) -> bytes: ...
+    def record(self, table: Table) -> None: ...
+    def set_flag(self, flag: int) -> None: ...
+
+    def announce(self, flag: int, at: float) -> None:
+        """Say `NearlyDone` at that time, even if the back end is busy then."""
+
+    def cancel_announcement(self) -> None: ...
+
+    async def next_step(self) -> Run | None:
+        """None once the agent has gone."""
+
+    async def wait_for_flag(self, flag: int) -> bool:
+        """Whether it was set within a short time."""
+
+    async def wait_for_device(self, started: float, rows: int, slowdown: float) -> None: ...
+
+    async def sleep(self) -> None:
+        """Wait a little before the lease is read again."""
+
+
 class StageCore:
-    def __init__(
-        self, ring: RingId, layers: Slice, blocks: int, record: Callable[[Table], None]
-    ) -> None:
+    def __init__(self, ring: RingId, layers: Slice, blocks: int, io: StageIO) -> None:
         self._ring = ring
         self._layers = layers
-        self._record = record
+        self._io = io
         self._epoch = 0
         self._next_position = np.zeros(blocks, np.uint32)
         """For each block, the position after the last row that was written in it."""
+        self._lost_device = False
+        """It was held after an announcement, so another generation may have taken the device."""
 
-    def run(
-        self, turn: Turn, batches: Sequence[tuple[Table, Rows]], lease_until: float, now: float
-    ) -> list[list[Token]] | None:
-        """Run and record the turn. Without a lease, do nothing and return None."""
+    async def serve(self) -> None:
+        self._io.say(Ready())
+        while step := await self._io.next_step():
+            self._io.say(await self.run(step))
+
+    async def run(self, step: Run) -> Done | NotStarted:
+        io = self._io
+        self._admit(step)
+        if self._lost_device:
+            self._lost_device = False
+            return NotStarted()
+        # Safeguard: a step waits for its ready flags
+        for flag in step.after:
+            if not await io.wait_for_flag(flag):
+                return NotStarted()
+        started = io.now()
+        # Safeguard: the lease, before a step
+        if not self._leased():
+            return NotStarted()
+        if step.flag:
+            io.announce(step.flag, started + step.notice_s)
+        try:
+            tokens = self._compute(step)
+            await io.wait_for_device(started, sum(each[1] for each in step.batches), step.slowdown)
+        finally:
+            io.cancel_announcement()
+        # Safeguard: a ready flag is set only under a lease
+        seconds = io.now() - started
+        # Safeguard: the lease, before output leaves
+        if not self._leased():
+            # Safeguard: a stage that was held gives its device up
+            self._lost_device = bool(step.flag)
+            io.say(Held())
+            # Safeguard: held output waits for the lease
+            while not self._leased():
+                await io.sleep()
+        if step.flag:
+            io.set_flag(step.flag)
+        return Done(seconds, tokens)
+
+    def _leased(self) -> bool:
+        # The lease is read first, so that a pause between the two readings errs on the safe side.
+        return leased(self._io.lease_until(), self._io.now())
+
+    def _admit(self, step: Run) -> None:
         # Safeguard: equality
-        if not admits(self._ring, turn.ring):
-            raise TurnError(f"a stage of {self._ring} was handed a batch of {turn.ring}")
-        # Safeguard: a turn's epoch
-        if turn.epoch < self._epoch:
-            raise TurnError("a stage was handed a batch of an earlier epoch")
-        # Safeguard: the lease, before a turn
-        if not leased(lease_until, now):
-            return None
-        self._epoch = turn.epoch
+        if not admits(self._ring, step.ring.unplaced):
+            raise StepError(f"a stage of {self._ring} was handed a batch of {step.ring}")
+        # Safeguard: a step's epoch
+        if step.epoch < self._epoch:
+            raise StepError("a stage was handed a batch of an earlier epoch")
+        self._epoch = step.epoch
+
+    def _compute(self, step: Run) -> list[list[Token]]:
+        batches = [self._io.batch(buffer, rows) for buffer, rows, _ in step.batches]
         for table, _ in batches:
             # Safeguard: each row's position
             self._advance(table)
+        for buffer, rows, attachment_bytes in step.batches:
+            if attachment_bytes:
+                self._layers.attach(self._io.attachment(buffer, rows, attachment_bytes))
         tokens = self._layers.run(batches)
         for table, _ in batches:
             # Safeguard: rows are recorded before they leave
-            self._record(table)
+            self._io.record(table)
         return tokens
 
     def _advance(self, table: Table) -> None:
         """Require each row to continue the row before it, or else the cache."""
-        position, slot, previous = table["position"], table["slot"], table["previous"]
+        position = table["position"]
+        slot = table["slot"]
+        previous = table["previous"]
         after = position + 1
         expected = self._next_position[previous // BLOCK_ROWS]
         np.copyto(expected[1:], after[:-1], where=previous[1:] == slot[:-1])
         if np.logical_and(expected != position, position).any():
-            raise TurnError("a stage was handed a row at the wrong position")
+            raise StepError("a stage was handed a row at the wrong position")
         self._next_position[slot // BLOCK_ROWS] = after

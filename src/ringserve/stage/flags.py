@@ -25,6 +25,7 @@ PATIENCE_S = 0.02
 """How long one `wait` lasts at most."""
 _PENDING = 1 << 31
 """A word holds its flag's number with this bit until the flag is set."""
+_ORDERED_LOADS = os.uname().machine == "x86_64"
 
 
 class Outcome(Enum):
@@ -68,6 +69,15 @@ class ReadyFlags:
             self._words[word] = value
             futex_wake(address)
 
+    def peek(self, flag: int) -> Outcome:
+        word = flag % WORDS
+        seen = self._words[word]
+        if seen != flag:
+            return Outcome.PENDING if seen == flag | _PENDING else Outcome.VOID
+        if not _ORDERED_LOADS:
+            futex_wake(self._address + word * 4)  # A barrier: no row is read before the word was.
+        return Outcome.SET
+
     def wait(self, flag: int) -> Outcome:
         word = flag % WORDS
         deadline = clock.now() + PATIENCE_S
@@ -78,4 +88,4 @@ class ReadyFlags:
             due_s = self._due[word] - now
             sleep_s = max(due_s - AWAKE_S, NAP_S) if due_s > -AWAKE_S else PATIENCE_S
             futex_wait(self._address + word * 4, seen, min(sleep_s, deadline - now))
-        return Outcome.SET if seen == flag else Outcome.VOID
+        return self.peek(flag)

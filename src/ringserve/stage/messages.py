@@ -1,9 +1,10 @@
 """What a stage and its agent say to each other. Rows never pass here, only their buffers' numbers.
 
-A stage reports `Ready`, and then answers each `Turn` with `Done`. Without a lease it answers
+A stage reports `Ready`, and then answers each `Run` with `Done`. Without a lease it answers
 `NotStarted`, or, if the lease lapsed while it ran, `Held` and later `Done`. It also answers
-`NotStarted` when a gate stays shut (see `gates`). A turn that has started may be announced as
+`NotStarted` when a ready flag is not set in time. A step that has started may be announced as
 `NearlyDone`, after which the agent may send the next. `Failed` is a stage's last word.
+`agent.supervisor.LIFE` has every order in which these can come.
 """
 
 from collections.abc import Sequence
@@ -34,19 +35,22 @@ class Inspect(Struct, frozen=True, tag=True):
 
     folder: str
     pin: Pin
-    slices: list[tuple[int, int]]
+    slices: list[tuple[int, int, str]]
+    """First layer, last layer and device."""
 
 
-class Turn(Struct, frozen=True, array_like=True):
+class Run(Struct, frozen=True, array_like=True):
+    """Run these batches as one step."""
+
     ring: RingId
     epoch: int
-    batches: list[tuple[int, int]]
-    """Each batch's buffer and number of rows."""
+    batches: list[tuple[int, int, int]]
+    """Each batch's buffer, number of rows and size of attachment."""
     slowdown: float
     after: Sequence[int] = ()
-    """The gates that must open before it starts."""
-    gate: int = 0
-    """If not 0, the stage announces it `notice_s` into the turn, and opens it with the release."""
+    """The ready flags that must be set before it starts."""
+    flag: int = 0
+    """If not 0, the stage announces it `notice_s` into the step, and sets it when rows may leave."""
     notice_s: float = 0
 
 
@@ -59,7 +63,7 @@ class NotStarted(Struct, frozen=True, tag=True, array_like=True):
 
 
 class NearlyDone(Struct, frozen=True, tag=True, array_like=True):
-    gate: int
+    flag: int
 
 
 class Held(Struct, frozen=True, tag=True, array_like=True):

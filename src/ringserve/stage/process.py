@@ -1,9 +1,17 @@
-"""The body of a stage process."""
+"""The body of a stage process: it loads its layers, and gives the step loop its I/O.
+
+- A machine-wide lock keeps a second process of the same generation off the same device slot, even
+  if a second agent runs under the same name.
+- Any error is sent to the agent as the stage's last word, so that `status` can name the cause.
+"""
 
 import hashlib
+import queue
 import socket
+import threading
 import time
 import traceback
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -15,19 +23,19 @@ from ringserve.backends.registry import backend_named
 from ringserve.errors import RingserveError
 from ringserve.protocol.handshake import LENGTH, frame
 from ringserve.protocol.ring import LEAD_S
+from ringserve.rows import Rows, Table
 from ringserve.stage.arena import Arena
-from ringserve.stage.core import StageCore, leased
-from ringserve.stage.gates import Gates
-from ringserve.stage.herald import Herald
+from ringserve.stage.core import StageCore
+from ringserve.stage.flags import Outcome, ReadyFlags
 from ringserve.stage.linux import wake_on_time
-from ringserve.stage.messages import Done, Failed, Held, Inspect, Launch, NotStarted, Ready, Turn
+from ringserve.stage.messages import Failed, Inspect, Launch, NearlyDone, Ready, Run, StageMessage
 from ringserve.usage.record import Record
 
 LOCK_WAIT_S = 5.0
 POLL_S = 0.005
 MAX_ERROR_CHARS = 2000
 _JOB = msgspec.msgpack.Decoder(Launch | Inspect)
-_TURN = msgspec.msgpack.Decoder(Turn)
+_RUN = msgspec.msgpack.Decoder(Run)
 
 
 def main(channel_descriptor: int, job_descriptor: int, *shared: int) -> None:
@@ -39,7 +47,7 @@ def main(channel_descriptor: int, job_descriptor: int, *shared: int) -> None:
             _inspect(job)
             channel.sendall(frame(Ready()))
         else:
-            _serve(job, channel, Arena(shared[0], job.pin.row_bytes), Gates(shared[1]))
+            _serve(job, channel, Arena(shared[0], job.pin.row_bytes), ReadyFlags(shared[1]))
     except Exception as error:
         if isinstance(error, RingserveError | OSError):
             text = str(error)
@@ -52,13 +60,15 @@ def main(channel_descriptor: int, job_descriptor: int, *shared: int) -> None:
 
 def _inspect(job: Inspect) -> None:
     setproctitle("ringserve verify")
-    for first, last in job.slices:
-        backend_named(job.pin.backend).verify(Path(job.folder), job.pin, range(first, last + 1))
+    backend = backend_named(job.pin.backend)
+    for first, last, device in job.slices:
+        backend.check_device(device)
+        backend.verify(Path(job.folder), job.pin, range(first, last + 1))
 
 
-def _serve(job: Launch, channel: socket.socket, arena: Arena, gates: Gates) -> None:
-    # Safeguard: the place's lock
-    _lock_place(job)
+def _serve(job: Launch, channel: socket.socket, arena: Arena, flags: ReadyFlags) -> None:
+    # Safeguard: the device slot's lock
+    _lock_slot(job)
     setproctitle(f"ringserve stage {job.ring.generation} {job.ring.ring} {job.index}")
     wake_on_time()
     record = Record(Path(job.record))
@@ -70,69 +80,96 @@ def _serve(job: Launch, channel: socket.socket, arena: Arena, gates: Gates) -> N
         device=job.device,
         settings=job.settings,
     )
-    _take_turns(StageCore(job.ring, layers, job.blocks, record.add), layers, channel, arena, gates)
+    io = _BlockingIO(channel, arena, flags, layers, record)
+    with suppress(StopIteration):
+        # No call of `io` ever suspends, so the loop needs no event loop to drive it.
+        StageCore(job.ring, layers, job.blocks, io).serve().send(None)
 
 
-def _take_turns(
-    core: StageCore, layers: Slice, channel: socket.socket, arena: Arena, gates: Gates
-) -> None:
-    herald, lost_place = Herald(channel), False
-    channel.sendall(frame(Ready()))
-    with channel.makefile("rb") as incoming:
-        while prefix := incoming.read(LENGTH.size):
-            started = clock.now()
-            turn = _TURN.decode(incoming.read(*LENGTH.unpack(prefix)))
-            # Safeguard: a turn waits at its gates
-            if lost_place or not all(map(gates.wait, turn.after)):
-                lost_place = False
-                channel.sendall(frame(NotStarted()))
-                continue
-            if turn.after:
-                started = clock.now()
-            batches = [(arena.table(*batch), arena.rows(*batch)) for batch in turn.batches]
-            # Safeguard: the lease is read from shared memory
-            lease_until, now = arena.lease_until, clock.now()
-            try:
-                if turn.gate and leased(lease_until, now):
-                    gates.expect(turn.gate, started + turn.notice_s + LEAD_S)
-                    herald.announce(turn.gate, started + turn.notice_s)
-                tokens = core.run(turn, batches, lease_until, now)
-                if tokens is None:
-                    channel.sendall(frame(NotStarted()))
-                    continue
-                layers.wait(started, sum(rows for _, rows in turn.batches), turn.slowdown)
-            finally:
-                herald.cancel()
-            # Safeguard: a gate opens only under a lease
-            finished = clock.now()
-            # Safeguard: the lease, before output leaves
-            if not leased(arena.lease_until, clock.now()):
-                # Another generation may now get the place, which a waiting turn was promised.
-                # Safeguard: a stage that was held gives its place up
-                lost_place = bool(turn.gate)
-                channel.sendall(frame(Held()))
-                # Safeguard: held output waits for the lease
-                while not leased(arena.lease_until, clock.now()):
-                    time.sleep(POLL_S)
-            if turn.gate:
-                gates.open(turn.gate)
-            channel.sendall(frame(Done(finished - started, tokens)))
+class _BlockingIO:
+    def __init__(
+        self, channel: socket.socket, arena: Arena, flags: ReadyFlags, layers: Slice, record: Record
+    ) -> None:
+        self._channel = channel
+        self._incoming = channel.makefile("rb")
+        self._arena = arena
+        self._flags = flags
+        self._layers = layers
+        self._record = record
+        self._announcements: queue.SimpleQueue[tuple[int, float]] = queue.SimpleQueue()
+        self._unannounced = 0
+        self._lock = threading.Lock()
+        threading.Thread(target=self._time_announcements, daemon=True).start()
+
+    def now(self) -> float:
+        return clock.now()
+
+    def lease_until(self) -> float:
+        # Safeguard: the lease is read from shared memory
+        return self._arena.lease_until
+
+    def say(self, message: StageMessage) -> None:
+        self._channel.sendall(frame(message))
+
+    def batch(self, buffer: int, rows: int) -> tuple[Table, Rows]:
+        return self._arena.table(buffer, rows), self._arena.rows(buffer, rows)
+
+    def attachment(self, buffer: int, rows: int, size: int) -> bytes:
+        return self._arena.attachment(buffer, rows, size)
+
+    def record(self, table: Table) -> None:
+        self._record.add(table)
+
+    def set_flag(self, flag: int) -> None:
+        self._flags.set(flag)
+
+    def announce(self, flag: int, at: float) -> None:
+        self._flags.expect(flag, at + LEAD_S)
+        self._unannounced = flag
+        self._announcements.put((flag, at))
+
+    def cancel_announcement(self) -> None:
+        """After this the timer's thread says nothing, so the channel is the loop's again."""
+        with self._lock:
+            self._unannounced = 0
+
+    def _time_announcements(self) -> None:
+        while True:
+            flag, at = self._announcements.get()
+            notice = frame(NearlyDone(flag))
+            time.sleep(max(0, at - clock.now()))
+            with self._lock, suppress(OSError):  # If the agent has died, so will this process.
+                if flag == self._unannounced:
+                    self._channel.sendall(notice)
+
+    async def next_step(self) -> Run | None:
+        prefix = self._incoming.read(LENGTH.size)
+        return _RUN.decode(self._incoming.read(*LENGTH.unpack(prefix))) if prefix else None
+
+    async def wait_for_flag(self, flag: int) -> bool:
+        return self._flags.wait(flag) is Outcome.SET
+
+    async def wait_for_device(self, started: float, rows: int, slowdown: float) -> None:
+        self._layers.wait(started, rows, slowdown)
+
+    async def sleep(self) -> None:
+        time.sleep(POLL_S)
 
 
-def _lock_place(job: Launch) -> None:
-    """Hold, until this process ends, the machine's one lock for this generation and place.
+def _lock_slot(job: Launch) -> None:
+    """Hold, until this process ends, the machine's one lock for this generation and device slot.
 
     It is an abstract socket address and not a file, so wiping a state folder cannot free it.
     """
-    place = f"{job.cluster_id}/{job.ring.generation}/{job.ring.ring}/{job.index}"
+    slot = f"{job.cluster_id}/{job.ring.generation}/{job.ring.ring}/{job.index}"
     lock = socket.socket(socket.AF_UNIX)
     deadline = clock.now() + LOCK_WAIT_S
     while True:
         try:
-            lock.bind(f"\0ringserve/{hashlib.sha256(place.encode()).hexdigest()}")
+            lock.bind(f"\0ringserve/{hashlib.sha256(slot.encode()).hexdigest()}")
         except OSError as error:
             if clock.now() > deadline:
-                raise RingserveError(f"another process holds this place: {error}") from error
+                raise RingserveError(f"another process holds this device slot: {error}") from error
             time.sleep(POLL_S)
         else:
             lock.detach()

@@ -1,0 +1,148 @@
+"""This host's membership of one placement of a ring: its neighbours, heartbeats and lease.
+
+- A lease belongs to one placement, so what a replaced host vouched for counts for nothing later.
+- The head sends heartbeats only while a gateway or the loader confirms the ring, so a ring that is
+  cut off from both cannot vouch for itself.
+- A host with a hung stage withholds heartbeats, so requests go to other rings.
+- A host with no lease keeps asking its neighbour, which is how it learns that it is retired or
+  replaced when there is no loader.
+
+The caller has already passed each event through the fence.
+"""
+
+from collections.abc import Callable
+from enum import Enum, auto
+from itertools import pairwise
+
+from ringserve.agent.instructions import Instruction, SetLease, ToPeer
+from ringserve.agent.lease import Lease
+from ringserve.head.core import Head
+from ringserve.plan.schema import Ring
+from ringserve.protocol.control import Load
+from ringserve.protocol.ring import Alarm, Ask, Heartbeat, HeartbeatId
+
+IDLE_HEARTBEAT_S = 0.4
+
+
+class Way(Enum):
+    """What a connection with another host carries."""
+
+    ROWS_IN = auto()
+    ROWS_OUT = auto()
+    MESSAGES_OUT = auto()
+
+
+Connection = tuple[Way, str]
+
+
+class Membership:
+    def __init__(
+        self,
+        host: str,
+        incarnation: int,
+        load: Load,
+        ring: Ring,
+        inspect: Callable[[Heartbeat], Heartbeat | None],
+        out: list[Instruction],
+    ) -> None:
+        """`inspect` adds this host's condition to a heartbeat, or withholds it."""
+        self.id = load.ring_id(ring.name)
+        self.ring = ring
+        self.lease = Lease()
+        self.head = Head(self.id, ring, load.plan.limits, incarnation) if ring.head == host else None
+        self.health: tuple[bool, bool] | None = None
+        """Whether the head had a lease, and could serve, when gateways were last told."""
+        hosts = ring.hosts
+        self.hosts = frozenset(hosts)
+        self.next_host = hosts[(hosts.index(host) + 1) % len(hosts)]
+        # Results go from the last stage to the second recorder, and from there to the head.
+        last_host = ring.stages[-1].host
+        recorder = ring.notary
+        self.relays = recorder == host != ring.head
+        self.returns_to = recorder if last_host == host else None
+        if self.relays:
+            self.returns_to = ring.head
+        self.returns_from = last_host if recorder == host else recorder
+        self.peers = {self.next_host, self.returns_to or host} - {host}
+        hops = [(a.host, b.host) for a, b in pairwise(ring.stages) if a.host != b.host]
+        self.connections = {(Way.ROWS_OUT, end) for start, end in hops if start == host}
+        """Those that must be up, and whose loss may lose a batch."""
+        self.connections |= {(Way.ROWS_IN, start) for start, end in hops if end == host}
+        if self.returns_to:
+            self.connections.add((Way.MESSAGES_OUT, self.returns_to))
+        self._lease_s = load.plan.lease_s(ring)
+        self._host = host
+        self._incarnation = incarnation
+        self._inspect = inspect
+        self._out = out
+        self._confirmed_until = 0.0
+        self._returned: HeartbeatId | None = None
+
+    def amend(self, load: Load) -> None:
+        self._lease_s = load.plan.lease_s(self.ring)
+        if self.head:
+            self.head.limits = load.plan.limits
+
+    def tick(self, elapsed_s: float, now: float) -> None:
+        if self.head:
+            self.head.tick(elapsed_s if self.lease.holds(now) else 0, now)
+            if not self.skips_tick(now):
+                self.send_heartbeat(now)
+        if not self.lease.holds(now) and self.next_host != self._host:
+            # Safeguard: a host with no lease asks its neighbour
+            self._out.append(ToPeer(self.next_host, Ask(self.id)))
+
+    def skips_tick(self, now: float) -> bool:
+        """An idle head leaves out every other heartbeat and report, if its lease is long enough."""
+        fresh = self.lease.until - now > self._lease_s - IDLE_HEARTBEAT_S
+        long_enough = self._lease_s >= 5 * IDLE_HEARTBEAT_S
+        return bool(self.head and self.head.idle) and fresh and long_enough
+
+    def confirm(self, asked_at: float, now: float) -> None:
+        lapsed = now >= self._confirmed_until
+        # Safeguard: confirmation counts from the question
+        # Safeguard: confirmation is never dated ahead
+        self._confirmed_until = max(self._confirmed_until, min(asked_at, now) + self._lease_s)
+        if lapsed:
+            self.send_heartbeat(now)
+
+    def send_heartbeat(self, now: float) -> None:
+        # Safeguard: the head needs confirmation
+        if self.head and now < self._confirmed_until:
+            # Safeguard: the head vouches only for returned heartbeats
+            self._forward(Heartbeat(self.id, self.head.next_heartbeat(), self._returned), now)
+
+    def receive_heartbeat(self, heartbeat: Heartbeat, now: float) -> None:
+        if self.head is None:
+            self._forward(heartbeat, now)
+            # Safeguard: only a later heartbeat proves a heartbeat
+            self._extend_lease(heartbeat.after)
+        # Safeguard: the head knows its own heartbeats
+        elif heartbeat.id[0] == self._incarnation and heartbeat.id > (self._returned or (0, 0)):
+            self._returned = heartbeat.id
+            self.head.heartbeat_returned(heartbeat, now)
+            lapsed = not self.lease.holds(now)
+            self._extend_lease(heartbeat.id)
+            if lapsed and self.lease.holds(now):
+                self.send_heartbeat(now)  # Only a later heartbeat tells the other hosts.
+
+    def receive_alarm(self, alarm: Alarm, now: float) -> None:
+        if self.head:
+            self.head.alarm(alarm, now)
+        else:
+            self._out.append(ToPeer(self.next_host, alarm))
+
+    def _extend_lease(self, returned: HeartbeatId | None) -> None:
+        self.lease.extend(returned, self._lease_s)
+        # Safeguard: stages get the agent's lease
+        self._out.append(SetLease(self.id, self.lease.until))
+
+    def _forward(self, heartbeat: Heartbeat, now: float) -> None:
+        inspected = self._inspect(heartbeat)
+        # Safeguard: an old heartbeat is not forwarded
+        if inspected is None or not self.lease.stamp(heartbeat.id, now, self._lease_s):
+            return
+        if self.next_host == self._host:
+            self.receive_heartbeat(inspected, now)
+        else:
+            self._out.append(ToPeer(self.next_host, inspected))

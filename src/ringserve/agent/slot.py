@@ -1,0 +1,188 @@
+"""A device slot stands for one device: a host, a ring's name and a stage's index.
+
+- Its stages, one for each generation, run one step at a time, so two never share the device.
+- The next step is handed out when the running one is nearly done, which hides the time to wake a
+  stage. Ready flags keep it from starting before the device and its rows are free.
+- A hung stage loses its hold on the slot, so that it cannot stop another generation.
+- No step is handed out without a lease.
+
+The slot decides only whether a step may start. Which one is for the head's `Scheduler` to say in a
+ring's first slot, and for `agent.policy` in the others.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable
+
+from ringserve.agent.buffer import Buffer
+from ringserve.agent.instructions import Instruction, RunStep, WakeAt
+from ringserve.agent.lease import Lease
+from ringserve.agent.policy import Forecast, Policy
+from ringserve.agent.supervisor import FREE, ON_DEVICE, Event, State, Step, Supervisor
+from ringserve.head.core import Head
+from ringserve.head.scheduler import Scheduler
+from ringserve.protocol.ring import LEAD_S, Batch, Lane
+
+PREPARE_AFTER_S = 0.002
+NewBatches = list[tuple[Batch, bytes]]
+"""The headers and tables of a step that a head has made."""
+
+
+class StageQueue:
+    """The batches that wait for one stage."""
+
+    def __init__(
+        self,
+        stage: Supervisor,
+        slot: "DeviceSlot",
+        fill: Callable[[NewBatches, float], list[Buffer]],
+    ) -> None:
+        self.stage = stage
+        self.slot = slot
+        self.fill = fill
+        """Gives a head's new batches their buffers."""
+        self.lease = Lease()
+        self.head: Head | None = None
+        """Where the batches come from, if this is a ring's first stage."""
+        self.lanes: dict[Lane, deque[Buffer]] = {lane: deque() for lane in Lane}
+        self.expected = dict.fromkeys(Lane, 0)
+        """The number of the next batch in each lane."""
+        self.handed_back: list[Buffer] = []
+        """A step that the stage could not start. It runs next."""
+        self.forecast = Forecast()
+
+    @property
+    def waiting(self) -> list[Buffer]:
+        return [*self.handed_back, *self.lanes[Lane.DECODE], *self.lanes[Lane.PREFILL]]
+
+    def can_run(self, now: float) -> bool:
+        # Safeguard: a stage that hangs after its notice gets no step
+        if self.stage.state not in FREE or self.stage.overdue_s:
+            return False
+        if self.handed_back and any(buffer.flag for buffer in self.handed_back):
+            return False  # The stage has waited in vain for these rows once already.
+        # Safeguard: no step is handed out without a lease
+        return self.lease.holds(now)
+
+    def has_step(self, lane: Lane) -> bool:
+        """Whether a whole step has arrived. Starting on part of one would cost a second step."""
+        queue = self.lanes[lane]
+        return bool(queue) and len(queue) > queue[0].batch.follows
+
+    def take_step(self, lane: Lane) -> list[Buffer]:
+        """Take the batches that the stage before ran together."""
+        queue = self.lanes[lane]
+        return [queue.popleft() for _ in range(queue[0].batch.follows + 1)]
+
+    def take_rows(self, lane: Lane, rows: float) -> list[Buffer]:
+        """Take as many whole batches as fit."""
+        queue = self.lanes[lane]
+        taken = []
+        while queue and queue[0].batch.rows <= rows:
+            rows -= queue[0].batch.rows
+            taken.append(queue.popleft())
+        return taken
+
+
+class DeviceSlot:
+    def __init__(self, index: int, out: list[Instruction]) -> None:
+        self.queues: list[StageQueue] = []
+        """The one that has waited longest comes first."""
+        self.slowdown = 1.0
+        self.policy = Policy()
+        self._scheduler = None if index else Scheduler()
+        self._out = out
+        self._wake_at = math.inf
+
+    def dispatch(self, now: float) -> None:
+        """Start a step, if the device is free and a stage has one to run."""
+        for queue in self.queues:
+            if queue.stage.state in ON_DEVICE and not queue.stage.overdue_s:
+                if self._scheduler and self._scheduler.wants_to_prepare:
+                    self._prepare(self._scheduler, queue, now)
+                return
+        ready = [queue for queue in self.queues if queue.can_run(now)]
+        if not ready:
+            return
+        finishing = {
+            queue: queue.stage.steps[0].flag
+            for queue in self.queues
+            if queue.stage.state is State.FINISHING and not queue.stage.overdue_s
+        }
+        for queue in ready:
+            if queue.handed_back:
+                if not finishing:
+                    self._start(queue, queue.handed_back, finishing, now)
+                    queue.handed_back = []
+                return
+        if self._scheduler:
+            choice = self._from_heads(self._scheduler, ready, now)
+        else:
+            choice = self.policy.choose(ready, now)
+        if choice:
+            self._start(*choice, finishing, now)
+        else:
+            self._sleep_until((self._scheduler or self.policy).wake_at, now)
+
+    def wake(self, now: float) -> None:
+        self._wake_at = math.inf
+        self.dispatch(now)
+
+    def _start(
+        self, queue: StageQueue, buffers: list[Buffer], finishing: dict[StageQueue, int], now: float
+    ) -> None:
+        stage = queue.stage
+        step = Step(buffers, sum(buffer.batch.rows for buffer in buffers), now)
+        stage.happen(Event.STEP)
+        stage.steps.append(step)
+        self.policy.started(queue, step)
+        # A stage keeps its own steps apart by itself.
+        # Safeguard: a generation waits for the other to leave the device
+        after = {flag for other, flag in finishing.items() if other is not queue}
+        after.update(buffer.flag for buffer in buffers if buffer.flag)
+        # A short step is not announced, since that would cost more than it saves.
+        expected_s = stage.cost.of(step.rows) if stage.cost.row_s else 0
+        notice_s = expected_s - LEAD_S if expected_s > 2 * LEAD_S else 0
+        ring = stage.ring_id.unplaced
+        self._out.append(RunStep(ring, stage.index, buffers, self.slowdown, sorted(after), notice_s))
+        self.queues.remove(queue)
+        self.queues.append(queue)
+        if self._scheduler and self._scheduler.wants_to_prepare:
+            self._sleep_until(now + PREPARE_AFTER_S, now)
+
+    def _sleep_until(self, time: float, now: float) -> None:
+        if now < time < self._wake_at:
+            self._wake_at = time
+            self._out.append(WakeAt(time))
+
+    def _from_heads(
+        self, scheduler: Scheduler, ready: list[StageQueue], now: float
+    ) -> tuple[StageQueue, list[Buffer]] | None:
+        for queue in ready:
+            if queue.has_step(Lane.DECODE):
+                return queue, queue.take_step(Lane.DECODE)
+        new = scheduler.next_step([queue.head for queue in ready if queue.head], now)
+        if not new:
+            return None
+        queue = self._queue_for(new)
+        return queue, queue.fill(new, now)
+
+    def _prepare(self, scheduler: Scheduler, running: StageQueue, now: float) -> None:
+        """Write the next decode step while this one runs, or a bubble would follow each."""
+        queues = [queue for queue in self.queues if queue is running or queue.can_run(now)]
+        if any(queue.has_step(Lane.DECODE) for queue in queues):
+            return
+        step = running.stage.steps[-1]
+        free_at = max(now, step.given_at + running.stage.cost.step(step.rows))
+        if new := scheduler.prepare_step([queue.head for queue in queues if queue.head], free_at):
+            queue = self._queue_for(new)
+            queue.lanes[Lane.DECODE] += queue.fill(new, free_at)
+
+    def _queue_for(self, new: NewBatches) -> StageQueue:
+        ring = new[0][0].ring
+        return next(queue for queue in self.queues if queue.head and queue.stage.ring_id == ring)
+
+    def check_invariants(self) -> None:
+        assert self.queues, "a device slot has no stage"
+        indexes = {(queue.stage.ring.name, queue.stage.index) for queue in self.queues}
+        assert len(indexes) == 1, "stages of two devices share a slot"

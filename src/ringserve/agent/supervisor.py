@@ -1,0 +1,277 @@
+"""The life of one stage process, as its agent sees it. `LIFE` is the whole of it.
+
+- A process belongs to a generation, some layers and a device, and not to a placement. So it keeps
+  its weights when another host of its ring is replaced.
+- A process starts only once the one before it has exited, so a device never holds two copies.
+- A process that fails, or hangs, is killed and started again after a back-off.
+- Time is counted in the agent's ticks, so a pause of the whole host makes no stage overdue.
+"""
+
+from collections import deque
+from dataclasses import dataclass
+from enum import Enum, auto
+from typing import Literal
+
+from ringserve.agent.buffer import Buffer
+from ringserve.agent.instructions import Instruction, KillStage, StartStage
+from ringserve.head.costs import Cost
+from ringserve.plan.schema import Ring
+from ringserve.protocol.control import Load, StageStatus
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.ring import CALIBRATING_BATCHES
+from ringserve.rows import cache_blocks
+
+FIRST_BACKOFF_S = 0.1
+LAST_BACKOFF_S = 10.0
+STABLE_S = 30.0
+"""A process that lived this long restarts without back-off."""
+OVERDUE_FACTOR = 20
+"""A step is overdue after this many times its measured cost, and `MIN_OVERDUE_S` at least."""
+MIN_OVERDUE_S = 1.0
+UNTIMED_OVERDUE_S = 20.0
+
+
+class State(Enum):
+    DOWN = auto()
+    LOADING = auto()
+    IDLE = auto()
+    RUNNING = auto()
+    FINISHING = auto()
+    """Its step is nearly done, so its device slot may hand out the next one."""
+    RUNNING_AHEAD = auto()
+    """It is finishing one step, and has been given the next."""
+    HELD = auto()
+    """Its step is done, and the output waits for a lease."""
+    HELD_AHEAD = auto()
+    STOPPING = auto()
+    """It has been killed, and will be started again."""
+    RETIRING = auto()
+    """It has been killed for good."""
+    GONE = auto()
+
+
+class Event(Enum):
+    START = auto()
+    LOADED = auto()
+    STEP = auto()
+    NEARLY_DONE = auto()
+    HELD = auto()
+    DONE = auto()
+    NOT_STARTED = auto()
+    FAULT = auto()
+    EXIT = auto()
+    ASSIGN = auto()
+    RETIRE = auto()
+
+
+_ENDINGS = {Event.FAULT: State.STOPPING, Event.RETIRE: State.RETIRING, Event.EXIT: State.DOWN}
+LIFE: dict[State, dict[Event, State]] = {
+    State.DOWN: {Event.START: State.LOADING, Event.RETIRE: State.GONE},
+    State.LOADING: {Event.LOADED: State.IDLE, **_ENDINGS},
+    State.IDLE: {Event.STEP: State.RUNNING, **_ENDINGS},
+    State.RUNNING: {
+        Event.NEARLY_DONE: State.FINISHING,
+        Event.HELD: State.HELD,
+        Event.DONE: State.IDLE,
+        Event.NOT_STARTED: State.IDLE,
+        **_ENDINGS,
+    },
+    State.FINISHING: {
+        Event.STEP: State.RUNNING_AHEAD,
+        Event.HELD: State.HELD,
+        Event.DONE: State.IDLE,
+        **_ENDINGS,
+    },
+    State.RUNNING_AHEAD: {Event.HELD: State.HELD_AHEAD, Event.DONE: State.RUNNING, **_ENDINGS},
+    State.HELD: {Event.DONE: State.IDLE, **_ENDINGS},
+    State.HELD_AHEAD: {Event.DONE: State.RUNNING, **_ENDINGS},
+    State.STOPPING: {Event.RETIRE: State.RETIRING, Event.EXIT: State.DOWN},
+    State.RETIRING: {Event.ASSIGN: State.STOPPING, Event.EXIT: State.GONE},
+    State.GONE: {},
+}
+"""An event that a state does not list is a bug, and stops the agent."""
+
+STEPS_HELD = {
+    State.IDLE: 0,
+    State.RUNNING: 1,
+    State.FINISHING: 1,
+    State.HELD: 1,
+    State.RUNNING_AHEAD: 2,
+    State.HELD_AHEAD: 2,
+}
+"""The states of a loaded stage, and how many steps it has been given in each."""
+FREE = (State.IDLE, State.FINISHING)
+ON_DEVICE = (State.RUNNING, State.RUNNING_AHEAD)
+HOLDING = (State.HELD, State.HELD_AHEAD)
+KILLED = (State.STOPPING, State.RETIRING)
+
+
+@dataclass(slots=True)
+class Step:
+    """One forward pass over some batches, from when it is handed out until the stage answers."""
+
+    buffers: list[Buffer]
+    rows: int
+    given_at: float
+    flag: int = 0
+    """Once it is nearly done, the ready flag that its stage will set."""
+    freed_at: float = 0
+    """When it left its device slot free."""
+    passed_on: bool = False
+    """Its buffers have gone to their next owner, ahead of their rows."""
+
+
+class Supervisor:
+    """Keeps one stage's process running, and times its steps."""
+
+    def __init__(
+        self, ring_id: RingId, load: Load, ring: Ring, index: int, out: list[Instruction]
+    ) -> None:
+        self.ring_id = ring_id
+        """With the placement that last named this stage."""
+        self.load = load
+        self.ring = ring
+        self.index = index
+        self.state = State.DOWN
+        self.steps: deque[Step] = deque()
+        self.overdue_s = 0.0
+        self.cost = Cost()
+        self.blocks = 0
+        self.pid: int | None = None
+        self.error = ""
+        self._out = out
+        self._bad_model = False
+        self._failures = 0
+        self._start_at = 0.0
+        self._backoff_s = 0.0
+        self._age_s = 0.0
+        self._silent_s = 0.0
+        """Since it was last given a step, or answered one."""
+        self._timed = False
+        self._busy = 0.0
+        self._ran_s = 0.0
+
+    @property
+    def loaded(self) -> bool:
+        return self.state in STEPS_HELD
+
+    def happen(self, event: Event) -> None:
+        self.state = LIFE[self.state][event]
+        # Were a held stage still overdue, no heartbeat could bring the lease that it waits for.
+        # Safeguard: a held step withholds no heartbeats
+        if event is not Event.NEARLY_DONE:
+            self._silent_s = 0
+            self.overdue_s = 0
+
+    def assign(self, ring_id: RingId, load: Load, ring: Ring) -> None:
+        self.ring_id = ring_id
+        self.load = load
+        self.ring = ring
+        if self.state is State.RETIRING:
+            # Safeguard: a stage waits for its old process
+            self.happen(Event.ASSIGN)
+
+    def retire(self) -> None:
+        if self.state is State.RETIRING:
+            return
+        self.happen(Event.RETIRE)
+        if self.state is State.RETIRING:
+            # Safeguard: a retired ring's stages are killed
+            self._out.append(KillStage(self.ring_id.unplaced, self.index))
+
+    def start_if_due(self, now: float) -> None:
+        if self.state is State.DOWN and now >= self._start_at:
+            self.happen(Event.START)
+            self._age_s = 0
+            self.blocks = cache_blocks(self.load.plan.limits.cache_rows)
+            self._out.append(StartStage(self.load, self.ring, self.index, self.blocks))
+
+    def has_loaded(self) -> None:
+        self.happen(Event.LOADED)
+        self.error = ""
+        self._bad_model = False
+
+    def fault(self, error: str, bad_model: bool = False) -> None:
+        self.happen(Event.FAULT)
+        self.error = error
+        self._bad_model = bad_model
+        self._out.append(KillStage(self.ring_id.unplaced, self.index))
+
+    def exited(self, now: float) -> None:
+        self.happen(Event.EXIT)
+        doubled_s = min(max(2 * self._backoff_s, FIRST_BACKOFF_S), LAST_BACKOFF_S)
+        self._backoff_s = 0 if self._age_s > STABLE_S else doubled_s
+        self._start_at = now + self._backoff_s
+        self._failures += 1
+        self.error = self.error or "it was stopped"
+        self.pid = None
+        self.cost = Cost()
+        self._timed = False
+
+    def time_step(self, step: Step, seconds: float) -> None:
+        first = step.buffers[0].batch
+        if not first.probe or first.number >= CALIBRATING_BATCHES:
+            self._timed = self.cost.row_s > 0
+        if self._timed:
+            self.cost.observe(step.rows, seconds)
+        else:
+            self.cost.calibrate(step.rows, seconds)
+        self.cost.observe_handover(step.freed_at - step.given_at - seconds)
+        self._ran_s += seconds
+        if self.cost.row_s:
+            self._failures = 0
+
+    def tick(self, elapsed_s: float, leased: bool) -> str:
+        """Let time pass. If the process has hung, say how."""
+        self._age_s += elapsed_s
+        if elapsed_s:
+            self._busy += (min(1, self._ran_s / elapsed_s) - self._busy) * min(1, elapsed_s)
+            self._ran_s = 0
+        plan = self.load.plan
+        if self.state is State.LOADING:
+            too_long = self._age_s > plan.reload.place_s + 2 * self.load.pin.load_s
+            return "the stage hung while it started" if too_long else ""
+        # A stage that holds its output for want of a lease is not at fault.
+        excused = self.state in HOLDING and not leased and not self.overdue_s
+        if self.loaded and self.steps and not excused:
+            self._silent_s += elapsed_s
+            self.overdue_s = max(0, self._silent_s - self._allowed_s())
+        # Safeguard: a hung stage is killed
+        return "the stage hung on a batch" if self.overdue_s > plan.limits.hung_s else ""
+
+    def _allowed_s(self) -> float:
+        if not self.cost.row_s:
+            return UNTIMED_OVERDUE_S
+        rows = sum(step.rows for step in self.steps)
+        return max(MIN_OVERDUE_S, OVERDUE_FACTOR * self.cost.of(rows))
+
+    def status(self, queued_rows: int, leased: bool) -> StageStatus:
+        shown: Literal["starting", "ready", "suspended", "hung", "failed", "stopping"]
+        if self.state in KILLED:
+            shown = "stopping"
+        elif self.state is State.DOWN and self._failures:
+            shown = "failed"
+        elif not self.loaded:
+            shown = "starting"
+        elif self.overdue_s:
+            shown = "hung"
+        else:
+            shown = "ready" if leased else "suspended"
+        return StageStatus(
+            self.ring_id,
+            self.index,
+            shown,
+            self.pid,
+            queued_rows,
+            round(self._busy, 3),
+            self._failures,
+            self.error,
+            self._bad_model,
+        )
+
+    def check_invariants(self) -> None:
+        assert self.state is not State.GONE, "a stage that is gone is still supervised"
+        if self.state not in KILLED:
+            assert len(self.steps) == STEPS_HELD.get(self.state, 0), f"steps in {self.state}"
+        if self.state in (State.FINISHING, State.RUNNING_AHEAD, State.HELD_AHEAD):
+            assert self.steps[0].flag, "a stage ran ahead with no ready flag"
