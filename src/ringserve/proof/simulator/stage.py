@@ -1,56 +1,64 @@
-"""A stage process: the real core and the real arithmetic, with simulated compute time."""
+"""A stage process: the real step loop and the real arithmetic, with simulated I/O and time."""
 
+import types
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from pathlib import Path
 
-from ringserve.agent.instructions import StartStage
+from ringserve.agent.instructions import SetLease, StartStage
 from ringserve.backends.interface import ModelError
 from ringserve.backends.registry import backend_named
 from ringserve.proof.history import StageProcess
-from ringserve.proof.simulator.gates import Gates
+from ringserve.proof.simulator.data_plane import SimPool
+from ringserve.proof.simulator.flags import Flags
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import Action, Process
 from ringserve.rows import Rows, Table
-from ringserve.stage.core import StageCore, TurnError, leased
-from ringserve.stage.messages import (
-    Done,
-    Failed,
-    Held,
-    NearlyDone,
-    NotStarted,
-    Ready,
-    StageMessage,
-    Turn,
-)
+from ringserve.stage.core import StageCore, StepError
+from ringserve.stage.flags import PATIENCE_S, Outcome
+from ringserve.stage.messages import Done, Failed, Held, NearlyDone, NotStarted, Run, StageMessage
 
 POLL_S = 0.1
-Batches = list[tuple[Table, Rows]]
+
+
+@types.coroutine
+def _until_woken() -> Generator[None, None, None]:
+    yield
 
 
 class Stage(Process):
+    """Implements `StageIO`."""
+
     def __init__(
         self,
         site: Site,
         agent: Process,
         order: StartStage,
         folder: Path,
-        gates: Gates,
-        lease_until: Callable[[], float],
+        flags: Flags,
+        pool: SimPool,
+        lease: Callable[[], SetLease],
         say: Callable[[StageMessage], None],
     ) -> None:
         super().__init__(site.world, agent.machine)
-        self._site, self._agent, self._order = site, agent, order
-        self._gates, self._lease_until, self._say = gates, lease_until, say
-        self._turns: deque[tuple[Turn, Batches]] = deque()
-        self._unannounced, self._lost_place = 0, False
         self.after_notice: Action | None = None
-        self._id = order.load.ring_id(order.ring.name)
-        self._layers = order.ring.stages[order.index].layers
-        host = order.ring.stages[order.index].host
+        self._site = site
+        self._agent = agent
+        self._order = order
+        self._flags = flags
+        self._pool = pool
+        self._lease = lease
+        self._say = say
+        self._steps: deque[Run] = deque()
+        self._unannounced = 0
+        self._unreleased: list[tuple[Rows, Rows]] = []
+        """Rows reach their buffer only with the release, so whoever looks early is caught."""
+        self._id = order.load.ring_id(order.ring.name).unplaced
+        self._placed = order.ring.stages[order.index]
         self.listed = StageProcess(
-            self._id.generation, self._id.ring, order.index, host, next(site.numbers)
+            self._id.generation, self._id.ring, order.index, self._placed.host, next(site.numbers)
         )
+        self._loop: Generator[None, None, None] | None = None
         self.after(site.world.random.uniform(0.01, 0.8), lambda: self._load(folder))
 
     @property
@@ -58,91 +66,122 @@ class Stage(Process):
         return self._agent.clock
 
     def _load(self, folder: Path) -> None:
-        order, pin = self._order, self._order.load.pin
+        blocks = self._order.blocks
+        pin = self._order.load.pin
         try:
             layers = backend_named(pin.backend).load(
-                folder, pin, self._layers, blocks=order.blocks, device="", settings={}
+                folder, pin, self._placed.layers, blocks=blocks, device="", settings={}
             )
         except ModelError as error:
             self.world.reached["other weights refused"] += 1
             self._say(Failed(str(error), bad_model=True))
         else:
-            self._core = StageCore(self._id, layers, order.blocks, self._record)
-            self._say(Ready())
+            self._loop = StageCore(self._id, layers, blocks, self).serve().__await__()
+            self._wake()
 
-    def _record(self, table: Table) -> None:
+    def _wake(self) -> None:
+        """Every wait checks its own condition again, so a wake-up for no reason is harmless."""
+        try:
+            if self._loop:
+                next(self._loop)
+        except StepError as error:
+            self.world.require(False, f"an agent let through what only its stage caught: {error}")
+
+    def take(self, step: Run) -> None:
+        self._steps.append(step)
+        self.after(0.0001, self._wake)
+
+    async def _wait(self, seconds: float, enough: Callable[[], bool] = lambda: False) -> None:
+        over: list[bool] = []
+
+        def time_out() -> None:
+            if not over:
+                over.append(True)
+                self._wake()
+
+        self.after(seconds, time_out)
+        while not over and not enough():
+            await _until_woken()
+        over.append(True)
+
+    async def next_step(self) -> Run:
+        while not self._steps:
+            await _until_woken()
+        return self._steps.popleft()
+
+    async def wait_for_flag(self, flag: int) -> bool:
+        if self._flags.peek(flag) is Outcome.PENDING:
+            self._flags.when_done(flag, lambda _: self.after(0, self._wake))
+            await self._wait(PATIENCE_S, lambda: self._flags.peek(flag) is not Outcome.PENDING)
+        # Now and then a set flag looks void, as when a later one has taken its word.
+        is_set = self._flags.peek(flag) is Outcome.SET and not self.world.chance(0.01)
+        self.world.reached["batch not started at an unset flag"] += not is_set
+        return is_set
+
+    async def wait_for_device(self, started: float, rows: int, slowdown: float) -> None:
+        self._require_unfenced("started a batch")
+        seconds = len(self._placed.layers) * self._site.layer_s * (1 + rows / 100) * slowdown
+        # A busy machine makes some steps far longer than others, which the costs must survive.
+        seconds += self.world.random.expovariate(self.world.random.choice([1e4] * 9 + [1e2]))
+        await self._wait(seconds)
+
+    async def sleep(self) -> None:
+        await self._wait(POLL_S)
+
+    def now(self) -> float:
+        return self.clock
+
+    def lease_until(self) -> float:
+        return self._lease().until
+
+    def batch(self, buffer: int, rows: int) -> tuple[Table, Rows]:
+        shared = self._pool.rows(buffer, rows)
+        self._unreleased.append((shared, shared.copy()))
+        return self._pool.table(buffer, rows), self._unreleased[-1][1]
+
+    def attachment(self, buffer: int, rows: int, size: int) -> bytes:
+        return self._pool.attachment(buffer, rows, size)
+
+    def record(self, table: Table) -> None:
         self._site.usage.record(self.machine, self._id, self._order.ring, self._order.index, table)
 
-    def take(self, turn: Turn, batches: Batches) -> None:
-        self._turns.append((turn, batches))
-        if len(self._turns) == 1:
-            self.after(0.0001, self._next)
+    def announce(self, flag: int, at: float) -> None:
+        self._unannounced = flag
+        self.after(at - self.clock, lambda: self._announce(flag))
 
-    def _next(self) -> None:
-        self._gates.wait(self, self._turns[0][0].after, self._run)
-
-    def _answer(self, message: StageMessage) -> None:
-        self._say(message)
-        self._turns.popleft()
-        if self._turns:
-            self._next()
-
-    def _run(self, opened: bool) -> None:
-        if not opened or self._lost_place:
-            self._lost_place = False
-            self.world.reached["batch not started at a shut gate"] += 1
-            self._answer(NotStarted())
-            return
-        # Rows reach their buffer only with the release, so whoever looks early is caught.
-        turn, batches = self._turns[0]
-        copies = [(table, rows.copy()) for table, rows in batches]
-        try:
-            tokens = self._core.run(turn, copies, self._lease_until(), self.clock)
-        except TurnError as error:
-            self.world.require(False, f"an agent let through what only its stage caught: {error}")
-        if tokens is None:
-            self.world.reached["batch not started for want of a lease"] += 1
-            self._answer(NotStarted())
-            return
-        self._require_unfenced("started a batch")
-        rows = sum(rows for _, rows in turn.batches)
-        seconds = len(self._layers) * self._site.layer_s * (1 + rows / 100) * turn.slowdown
-        # A busy machine makes some turns far longer than others, which the costs must survive.
-        seconds += self.world.random.expovariate(self.world.random.choice([1e4] * 9 + [1e2]))
-        self._unannounced, began = turn.gate, self.clock
-        if turn.gate:
-            self.after(turn.notice_s, lambda: self._announce(turn.gate))
-        self.after(
-            seconds, lambda: self._release(Done(self.clock - began, tokens), copies, first_try=True)
-        )
-
-    def _announce(self, gate: int) -> None:
-        if gate == self._unannounced:
-            self.world.reached["turn announced"] += 1
-            self._say(NearlyDone(gate))
+    def _announce(self, flag: int) -> None:
+        if flag == self._unannounced:
+            self.world.reached["step announced"] += 1
+            self._say(NearlyDone(flag))
             if action := self.after_notice:
                 self.after_notice = None
                 action()
 
-    def _release(self, done: Done, results: Batches, *, first_try: bool) -> None:
+    def cancel_announcement(self) -> None:
         self._unannounced = 0
-        if leased(self._lease_until(), self.clock):
-            self._require_unfenced("released its output")
-            turn, batches = self._turns[0]
-            for (_, rows), (_, result) in zip(batches, results, strict=True):
-                rows[:] = result
-            self._gates.open(turn.gate)
-            self._answer(done)
-            return
-        if first_try:
+
+    def set_flag(self, flag: int) -> None:
+        self._release()
+        self._flags.set(flag)
+
+    def say(self, message: StageMessage) -> None:
+        if isinstance(message, Done):
+            self._release()
+        elif isinstance(message, Held):
             self.world.reached["output held for want of a lease"] += 1
-            self._lost_place = bool(self._turns[0][0].gate)
-            self._say(Held())
-        self.after(POLL_S, lambda: self._release(done, results, first_try=False))
+        elif isinstance(message, NotStarted) and self.lease_until() <= self.clock:
+            self.world.reached["batch not started for want of a lease"] += 1
+        self._say(message)
+
+    def _release(self) -> None:
+        self._require_unfenced("released its output")
+        while self._unreleased:
+            shared, result = self._unreleased.pop()
+            shared[:] = result
 
     def _require_unfenced(self, did: str) -> None:
         """One fenced host silences the ring within a lease, as each host's own clock counts it."""
-        fenced_for_s = self._site.limits.fenced_for_s(self._id)
+        fenced_for_s = self._site.limits.fenced_for_s(self._lease().ring)
         late_s = fenced_for_s - self._order.load.plan.lease_s(self._order.ring)
         self.world.reached["stale rows run under a frozen clock"] += late_s > 0
         self.world.require(
