@@ -10,7 +10,7 @@ def test_a_lease_runs_from_the_stamp_and_not_from_the_proof():
     assert not lease.holds(102)
 
 
-def test_laps_that_waited_through_a_pause_revive_nothing():
+def test_heartbeats_that_waited_through_a_pause_revive_nothing():
     lease = Lease()
     lease.stamp((7, 1), now=100, length_s=2)
     for counter in range(2, 9):
@@ -19,7 +19,7 @@ def test_laps_that_waited_through_a_pause_revive_nothing():
     assert not lease.holds(120)
 
 
-def test_a_repeated_lap_is_not_stamped_again():
+def test_a_repeated_heartbeat_is_not_stamped_again():
     lease = Lease()
     lease.stamp((7, 1), now=100, length_s=2)
     lease.stamp((7, 2), now=110, length_s=2)
@@ -28,7 +28,7 @@ def test_a_repeated_lap_is_not_stamped_again():
     assert not lease.holds(120)
 
 
-def test_a_lap_of_another_incarnation_proves_nothing():
+def test_a_heartbeat_of_another_incarnation_proves_nothing():
     lease = Lease()
     lease.stamp((7, 1), now=100, length_s=2)
     lease.extend((8, 1), length_s=2)

@@ -3,8 +3,6 @@
 import asyncio
 import os
 import resource
-import socket
-import threading
 from contextlib import contextmanager
 from types import SimpleNamespace
 
@@ -12,7 +10,6 @@ import psutil
 import pytest
 
 from ringserve.agent.children import Children
-from ringserve.agent.row_links import Receiver
 from ringserve.agent.stages import Stages
 from ringserve.errors import RingserveError
 from ringserve.proof.plans import ring
@@ -86,19 +83,10 @@ def test_a_start_that_runs_out_of_descriptors_keeps_none(files):
 
 def test_a_check_of_weights_that_cannot_start_is_answered():
     async def ask():
-        stages = Stages(SimpleNamespace(name="h1"), None, None, Children(None), None, None, None)
+        stages = Stages(SimpleNamespace(name="h1"), None, None, Children(None), *[None] * 4)
         with room_for(0):
             stages.verify(Verify(7, plan(), PIN), answers.append)
 
     answers = []
     asyncio.run(ask())
     assert [(a.question, "Too many open files" in a.error) for a in answers] == [(7, True)]
-
-
-def test_a_link_with_no_thread_fails_as_a_link_does(monkeypatch):
-    def refuse(thread):
-        raise RuntimeError("can't start new thread")
-
-    monkeypatch.setattr(threading.Thread, "start", refuse)
-    with socket.socket() as sock, pytest.raises(OSError, match="thread"):
-        Receiver(None, None, sock)

@@ -20,7 +20,7 @@ from ringserve.protocol import link as links
 from ringserve.protocol.control import AgentToLoader, Current
 from ringserve.protocol.fence import Refused
 from ringserve.protocol.handshake import LENGTH, ROWS, Identity, frame, split_address
-from ringserve.protocol.ring import Alarm, Ask, Batch, Lane, Lap, Returned, Route
+from ringserve.protocol.ring import Alarm, Ask, Batch, Lane, Heartbeat, Returned, Route
 from ringserve.protocol.sessions import Cancel, Confirm, HeadToGateway, Open
 from ringserve.rows import ENTRY
 from ringserve.stage.arena import HEADER_BYTES
@@ -54,12 +54,12 @@ def reloaded(cluster, start):
 def offer_rows(identity, origin, address, ring):
     """Dial as the stage before, send a frame without waiting for leave, and return the reply."""
     whole = memoryview(bytearray(HEADER_BYTES + ENTRY.itemsize + 16_384))
-    frames.seal(Batch(ring, 10**6, Lane.EXPRESS, 0, 1, probe=True, stage=2), whole)
+    frames.seal(Batch(ring, 10**6, Lane.DECODE, 0, 1, probe=True, stage=2), whole)
     with socket.create_connection(split_address(address), 60) as plain:
         plain.sendall(ROWS)
         with identity.cluster.tls("agent", server=False).wrap_socket(plain) as secured:
             offer = Offer(
-                Route(ring, 2, Lane.EXPRESS), origin, (secured.getsockname(), secured.getpeername())
+                Route(ring, 2, Lane.DECODE), origin, (secured.getsockname(), secured.getpeername())
             )
             secured.sendall(frame(identity.hello("rows")) + frame(offer))
             with secured.makefile("rb") as replies:
@@ -97,10 +97,10 @@ def test_frames_of_another_generation_change_nothing(cluster, reloaded):
         )
         between_agents = [
             Refused(ring, retired=True),
-            Lap(ring, (1, 2), (1, 1), ready=False),
+            Heartbeat(ring, (1, 2), (1, 1), ready=False),
             Ask(ring),
             *(Alarm(ring, epoch) for epoch in range(5)),
-            *(Returned(ring, 1, [(Lane.EXPRESS, n, [(7, b" x", True)])]) for n in range(200)),
+            *(Returned(ring, 1, [(Lane.DECODE, n, [(7, b" x", True)])]) for n in range(200)),
         ]
         for host in ("h1", "h2", "h3"):
             address = cluster.node(host).address

@@ -6,16 +6,17 @@ import numpy as np
 from msgspec.structs import replace
 
 from ringserve.agent import instructions as do
+from ringserve.agent.buffer import Buffer
 from ringserve.agent.core import TICK_S, AgentCore
+from ringserve.agent.membership import Way
 from ringserve.answer import Options
 from ringserve.backends.interface import Pin
-from ringserve.head.costs import Cost
 from ringserve.plan.schema import Limits, Plan
 from ringserve.proof.plans import ring
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
 from ringserve.protocol.fence import RingId, Tombstones
-from ringserve.protocol.ring import Batch, Lane, Lap, Returned, Route
+from ringserve.protocol.ring import Batch, Heartbeat, Lane, Returned, StageCost
 from ringserve.protocol.sessions import Open
 from ringserve.protocol.signing import refusal
 from ringserve.rows import ENTRY, SAMPLE
@@ -24,6 +25,7 @@ from ringserve.stage.messages import Done, Ready
 RING = RingId(7, 1234, "east")
 OTHER_LOAD = RingId(7, 99, "east")
 """What a reused generation number would look like."""
+MOVED = RingId(7, 1234, "east", 1)
 RETIRED = Tombstones(((7, 7),))
 NONE_RETIRED = Tombstones()
 LIMITS = Limits()
@@ -57,17 +59,24 @@ class Agent:
         self.core = AgentCore(host, incarnation, None)
         self.out = []
         self.call("assign", assignment(hosts, RING, limits=limits))
-        self.member = self.core.members[RING.generation, RING.ring]
+        [self.member] = self.core.members
+        self.stage = self.core.pipelines[RING].queues[self.index].stage
+        self.sent = []
+        """The buffers that it has given to its links."""
+        self.core.links.send = lambda host, buffer: self.sent.append(buffer)
         self.say(Ready())
-        for route in self.member.routes:
-            self.call("route_changed", route, True)
-        self.call("peer_changed", "h1", True)
+        for way, peer in self.member.connections:
+            if way is Way.MESSAGES_OUT:
+                self.call("peer_changed", peer, True)
+            else:
+                self.call("row_link_changed", peer, way is Way.ROWS_OUT, True)
         self.out.clear()
 
     def call(self, event, *arguments):
         getattr(self.core, event)(*arguments, self.now)
         self.out += self.core.out
         self.core.out.clear()
+        self.core.check_invariants()
 
     def take(self, kind):
         """Remove and return the instructions, or the messages, of one type."""
@@ -90,29 +99,32 @@ class Agent:
 
 
 class Follower(Agent):
-    """Host h2, with a lease, in an open epoch whose next express batch is number 1."""
+    """Host h2, with a lease, in an open epoch whose next decode batch is number 1."""
 
     def __init__(self, hosts="h1 h2 h3", incarnation=INCARNATION):
         super().__init__("h2", hosts, incarnation=incarnation)
-        self._laps = count(1)
+        self._heartbeats = count(1)
         self.renew()
         self.arrive(0, probe=True)
-        assert self.take(do.RunTurn)
+        assert self.take(do.RunStep)
         self.finish()
         self.out.clear()
+        self.sent.clear()
 
-    def lap(self, after=None):
-        """Hand it a lap, and return that lap as it was forwarded, if it was."""
-        self.take(Lap)
-        self.hear(Lap(RING, (1, next(self._laps)), after))
-        return next(iter(self.take(Lap)), None)
+    def heartbeat(self, after=None):
+        """Hand it a heartbeat, and return that heartbeat as it was forwarded, if it was."""
+        self.take(Heartbeat)
+        self.hear(Heartbeat(RING, (1, next(self._heartbeats)), after))
+        return next(iter(self.take(Heartbeat)), None)
 
     def renew(self):
-        self.lap(after=self.lap().id)
+        self.heartbeat(after=self.heartbeat().id)
 
-    def arrive(self, number, ring=RING, epoch=EPOCH, lane=Lane.EXPRESS, probe=False, route=RING):
-        batch = Batch(ring, epoch, lane, number, 1, probe, stage=1, buffer=number)
-        self.call("batch_arrived", Route(route, 1, Lane.EXPRESS), batch)
+    def arrive(self, number, ring=RING, epoch=EPOCH, lane=Lane.DECODE, probe=False, **rest):
+        buffer = Buffer(Batch(ring, epoch, lane, number, 1, probe, stage=1), number)
+        buffer.flag = rest.get("flag", 0)
+        self.call("batch_arrived", rest.get("host", "h1"), buffer)
+        return buffer
 
     def finish(self):
         self.say(Done(0.001, [[]]))
@@ -130,22 +142,24 @@ class Leader(Agent):
     def recover(self):
         """Play a healthy ring until the head can serve."""
         for _ in range(20):
-            self.lap()
+            self.heartbeat()
             self.finish()
-            if self.head.pace:
+            if self.head.serving:
                 return self.out.clear()
         raise RuntimeError("the head never became healthy")
 
-    def send_lap(self):
-        """Have the head send a lap, and return it as h2 would send it back."""
+    def send_heartbeat(self):
+        """Have the head send a heartbeat, and return it as h2 would send it back."""
         self.call("current", self.now)
         self.tick()
-        while not (laps := self.take(Lap)):
+        while not (heartbeats := self.take(Heartbeat)):
             self.tick()
-        return replace(laps[-1], costs=laps[-1].costs + Cost(0.001, 1e-5).pack(1))
+        return replace(
+            heartbeats[-1], costs=heartbeats[-1].costs + StageCost(1, 0.001, 1e-5, 0).pack()
+        )
 
-    def lap(self, **changes):
-        self.hear(replace(self.send_lap(), **changes))
+    def heartbeat(self, **changes):
+        self.hear(replace(self.send_heartbeat(), **changes))
 
     def open(self, session, prompt, tenant="t", max_tokens=1):
         tokens = np.array(prompt, "<u4").tobytes()
@@ -158,11 +172,11 @@ class Leader(Agent):
     def run_stage(self):
         """Let the first stage run all that it is given, and return the table of those rows."""
         tables = [np.zeros(0, ENTRY)]
-        while self.take(do.RunTurn):
+        while self.take(do.RunStep):
             fills = self.take(do.Fill)
             tables += (np.frombuffer(fill.table, ENTRY) for fill in fills)
             self.away += fills
-            rows = sum(fill.batch.rows for fill in fills)
+            rows = sum(fill.buffer.batch.rows for fill in fills)
             self.say(Done(0.001 + rows * 1e-5, [[] for _ in fills]))
         return np.concatenate(tables)
 
@@ -170,8 +184,8 @@ class Leader(Agent):
         """Return the oldest batch that is away."""
         fill = self.away.pop(0)
         samples = np.count_nonzero(np.frombuffer(fill.table, ENTRY)["flags"] & SAMPLE)
-        result = fill.batch.lane, fill.batch.number, [(9, b"x", False)] * samples
-        self.hear(replace(Returned(RING, fill.batch.epoch, [result]), **changes))
+        result = fill.buffer.batch.lane, fill.buffer.batch.number, [(9, b"x", False)] * samples
+        self.hear(replace(Returned(RING, fill.buffer.batch.epoch, [result]), **changes))
 
     def finish(self):
         """Let the ring run dry, and return the table of every row that it started meanwhile."""

@@ -1,22 +1,16 @@
 """An agent's view of the epoch, alone: in a cluster the stage's check of positions hides it."""
 
-import asyncio
-from types import SimpleNamespace
-from unittest.mock import Mock
-
 import pytest
 
 from ringserve.agent import instructions as do
-from ringserve.agent.routes import Routes
-from ringserve.protocol.ring import Alarm, Batch, Lane, Route
-from ringserve.stage.messages import NotStarted, Ready
+from ringserve.protocol.ring import Alarm
+from ringserve.stage.messages import NearlyDone, NotStarted
 from tests.safeguards.rig import EPOCH, LAPSE_S, RING, Follower
 
-ROUTE = Route(RING, 1, Lane.EXPRESS)
 LOSSES = {
     "stage": lambda agent: agent.call("stage_exited", RING, 1),
-    "link": lambda agent: agent.call("route_changed", ROUTE, False),
-    "replaced-link": lambda agent: agent.call("route_changed", ROUTE, True),
+    "link": lambda agent: agent.call("row_link_changed", "h1", False, False),
+    "replaced-link": lambda agent: agent.call("row_link_changed", "h1", False, True),
     "link-to-head": lambda agent: agent.call("peer_changed", "h1", False),
     "skipped-batch": lambda agent: agent.arrive(2),
     "repeated-batch": lambda agent: agent.arrive(0),
@@ -31,20 +25,21 @@ def agent():
 @pytest.mark.parametrize("loss", LOSSES)
 def test_a_loss_closes_the_epoch(loss):
     agent = Follower("h1 h2")
-    before = agent.lap()
+    before = agent.heartbeat()
     LOSSES[loss](agent)
-    agent.say(Ready())
-    assert agent.take(Alarm) == [Alarm(RING, EPOCH)]
-    assert agent.lap().fingerprint != before.fingerprint
+    assert agent.take(Alarm)[0] == Alarm(RING, EPOCH, cache_lost=loss == "stage")
+    after = agent.heartbeat()
+    assert after.flight_fingerprint != before.flight_fingerprint
+    assert (after.cache_fingerprint != before.cache_fingerprint) == (loss == "stage")
     agent.arrive(1)
-    assert not agent.take(do.RunTurn)
+    assert not agent.take(do.RunStep)
 
 
-def test_a_lap_says_when_a_stage_or_link_is_down_and_names_the_epoch(agent):
-    lap = agent.lap()
-    assert (lap.ready, lap.highest_epoch) == (True, EPOCH)
+def test_a_heartbeat_says_when_a_stage_or_link_is_down_and_names_the_epoch(agent):
+    heartbeat = agent.heartbeat()
+    assert (heartbeat.ready, heartbeat.highest_epoch) == (True, EPOCH)
     LOSSES["link"](agent)
-    assert not agent.lap().ready
+    assert not agent.heartbeat().ready
 
 
 def test_waiting_batches_go_with_their_epoch(agent):
@@ -52,7 +47,7 @@ def test_waiting_batches_go_with_their_epoch(agent):
     agent.arrive(1)
     LOSSES["replaced-link"](agent)
     agent.renew()
-    assert not agent.take(do.RunTurn)
+    assert not agent.take(do.RunStep)
 
 
 def test_waiting_batches_go_when_a_new_epoch_opens(agent):
@@ -60,37 +55,37 @@ def test_waiting_batches_go_when_a_new_epoch_opens(agent):
     agent.arrive(1)
     agent.arrive(0, epoch=EPOCH + 1, probe=True)
     agent.renew()
-    assert [turn.batches[0].epoch for turn in agent.take(do.RunTurn)] == [EPOCH + 1]
+    assert [step.buffers[0].batch.epoch for step in agent.take(do.RunStep)] == [EPOCH + 1]
 
 
-def test_a_turn_that_ends_in_a_closed_epoch_goes_no_further(agent):
+def test_a_step_that_ends_in_a_closed_epoch_goes_no_further(agent):
     agent.arrive(1)
     LOSSES["replaced-link"](agent)
     agent.finish()
-    assert not agent.take(do.Forward)
+    assert not agent.sent
 
 
-def test_a_turn_that_is_handed_back_in_a_closed_epoch_never_runs(agent):
+def test_a_step_that_is_handed_back_in_a_closed_epoch_never_runs(agent):
     agent.arrive(1)
-    agent.take(do.RunTurn)
+    agent.take(do.RunStep)
     LOSSES["replaced-link"](agent)
     agent.say(NotStarted())
-    assert not agent.take(do.RunTurn)
+    assert not agent.take(do.RunStep)
 
 
 @pytest.mark.parametrize("epoch", [EPOCH - 1, EPOCH + 1])
 def test_a_batch_of_another_epoch_neither_runs_nor_disturbs_this_one(agent, epoch):
     agent.arrive(1, epoch=epoch)
     agent.arrive(0, epoch=epoch)
-    assert not agent.take(do.RunTurn)
+    assert not agent.take(do.RunStep)
     agent.arrive(1)
-    assert agent.take(do.RunTurn)
+    assert agent.take(do.RunStep)
 
 
 def test_a_late_probe_reopens_no_epoch(agent):
     LOSSES["replaced-link"](agent)
     agent.arrive(0, probe=True)
-    assert not agent.take(do.RunTurn)
+    assert not agent.take(do.RunStep)
 
 
 def test_a_batch_for_a_restarting_stage_does_not_wait_for_it(agent):
@@ -99,47 +94,56 @@ def test_a_batch_for_a_restarting_stage_does_not_wait_for_it(agent):
     assert Alarm(RING, EPOCH + 1) in agent.take(Alarm)
 
 
-def test_a_replaced_link_delivers_nothing_more():
-    async def deliver():
-        member = Follower("h1 h2").member
-        core = Mock(**{"refuse_route.return_value": None})
-        routes = Routes(SimpleNamespace(name="h2"), core, lambda: None, None)
-        routes.open(member.load, member.ring)
-        links = Mock(), Mock()
-        for link in links:
-            leg = await asyncio.to_thread(
-                routes.accept, link, "h1", Mock(route=ROUTE, renews=False)
-            )
-        for number, link in enumerate(links):
-            batch = Batch(RING, EPOCH, ROUTE.lane, number, 1, buffer=leg.take(1))
-            routes.arrived(link, ROUTE, leg, batch)
-        await asyncio.sleep(0)
-        routes.close(RING)
-        return [call.args[1].number for call in core.batch_arrived.call_args_list]
-
-    assert asyncio.run(deliver()) == [1]
+@pytest.mark.parametrize("name", ["flight_fingerprint", "cache_fingerprint"])
+def test_a_restarted_agent_changes_the_heartbeats_fingerprints(name):
+    first, same, other = (getattr(Follower(incarnation=n).heartbeat(), name) for n in (11, 11, 12))
+    assert first == same != other
 
 
-@pytest.mark.parametrize("goodbye", [True, False])
-def test_a_renewed_link_takes_over_only_after_a_goodbye(goodbye):
-    async def renew():
-        member = Follower("h1 h2").member
-        core = Mock(**{"refuse_route.return_value": None})
-        routes = Routes(SimpleNamespace(name="h2"), core, lambda: None, None)
-        routes.open(member.load, member.ring)
-        old, new = Mock(), Mock()
-        for link in old, new:
-            offer = Mock(route=ROUTE, renews=link is new)
-            leg = await asyncio.to_thread(routes.accept, link, "h1", offer)
-        routes.receiver_ended(old, goodbye)
-        routes.arrived(new, ROUTE, leg, Batch(RING, EPOCH, ROUTE.lane, 1, 1, buffer=leg.take(1)))
-        await asyncio.sleep(0)
-        routes.close(RING)
-        return [call.args[1] for call in core.route_changed.mock_calls], core.batch_arrived.called
-
-    assert asyncio.run(renew()) == (([True], True) if goodbye else ([True, False], False))
+def test_a_head_that_comes_back_after_a_rival_finds_its_cache_lost(agent):
+    before = agent.heartbeat().cache_fingerprint
+    for count, head in (1, EPOCH), (2, EPOCH + 1):
+        agent.arrive(0, epoch=count << 32 | head, probe=True)
+        agent.finish()
+    assert agent.heartbeat().cache_fingerprint == before
+    agent.arrive(0, epoch=3 << 32 | EPOCH, probe=True)
+    assert agent.heartbeat().cache_fingerprint != before
 
 
-def test_a_restarted_agent_changes_the_laps_fingerprint(agent):
-    assert agent.lap().fingerprint == Follower().lap().fingerprint
-    assert agent.lap().fingerprint != Follower(incarnation=12).lap().fingerprint
+def test_a_link_that_comes_back_tells_the_head_at_once(agent):
+    LOSSES["link"](agent)
+    agent.take(Alarm)
+    agent.call("row_link_changed", "h1", False, True)
+    assert agent.take(Alarm) == [Alarm(RING, EPOCH)]
+
+
+def test_a_batch_that_is_passed_on_early_keeps_its_flag_and_buffer_until_the_stage_is_done(agent):
+    buffer = agent.arrive(1)
+    agent.say(NearlyDone(9))
+    assert (agent.sent, buffer.flag) == ([buffer], 9)
+    agent.core.pipelines[RING].release(buffer)
+    agent.tick()
+    assert not agent.take(do.Free)
+    agent.finish()
+    assert agent.take(do.Free) == [do.Free(RING, buffer)]
+
+
+def test_a_stage_that_ends_after_its_notice_voids_its_flag(agent):
+    buffer = agent.arrive(1)
+    agent.say(NearlyDone(9))
+    LOSSES["stage"](agent)
+    assert agent.take(do.VoidFlag) == [do.VoidFlag(9)]
+    assert buffer.flag == 9, "without its flag, a link would send the rows as if they were whole"
+    agent.core.pipelines[RING].release(buffer)
+    agent.tick()
+    assert agent.take(do.Free) == [do.Free(RING, buffer)]
+
+
+def test_rows_that_never_come_close_the_epoch_and_free_their_buffer(agent):
+    buffer = agent.arrive(1, flag=4)
+    assert [step.after for step in agent.take(do.RunStep)] == [[4]]
+    agent.say(NotStarted())
+    assert not agent.take(do.RunStep)
+    agent.call("rows_lost", buffer, 4)
+    assert agent.take(Alarm) == [Alarm(RING, EPOCH)]
+    assert agent.take(do.Free) == [do.Free(RING, buffer)]

@@ -6,12 +6,13 @@ from msgspec.structs import replace
 
 from ringserve.agent import instructions as do
 from ringserve.agent.core import AgentCore
-from ringserve.protocol.fence import Refused, RingId
-from ringserve.protocol.ring import Lane, Lap, Route
+from ringserve.protocol.fence import Refused
+from ringserve.protocol.ring import Heartbeat
 from ringserve.protocol.sessions import Ended
 from ringserve.protocol.signing import Signer
 from ringserve.stage.messages import Failed
 from tests.safeguards.rig import (
+    MOVED,
     OTHER_LOAD,
     RETIRED,
     RING,
@@ -28,42 +29,41 @@ def agent():
 
 
 def test_a_host_of_another_ring_is_refused(agent):
-    agent.call("from_peer", "h9", Lap(RING, (1, 99), None))
+    agent.call("from_peer", "h9", Heartbeat(RING, (1, 99), None))
     assert agent.take(Refused) == [Refused(RING, retired=False)]
-    assert not agent.take(Lap)
+    assert not agent.take(Heartbeat)
 
 
 def test_a_message_of_another_load_is_refused(agent):
-    agent.hear(Lap(OTHER_LOAD, (1, 50), None))
+    agent.hear(Heartbeat(OTHER_LOAD, (1, 50), None))
     assert agent.take(Refused) == [Refused(OTHER_LOAD, retired=False)]
-    assert not agent.take(Lap)
+    assert not agent.take(Heartbeat)
 
 
-@pytest.mark.parametrize("stale", [RingId(6, 1234, "east"), OTHER_LOAD])
-def test_a_stale_batch_on_a_current_link_reaches_no_stage(agent, stale):
-    agent.arrive(1, ring=stale)
-    assert not agent.take(do.RunTurn)
-    assert agent.take(Refused) == [Refused(stale, retired=False)]
+def test_a_message_of_another_placement_is_refused(agent):
+    agent.hear(Heartbeat(MOVED, (1, 50), None))
+    assert agent.take(Refused) == [Refused(MOVED, retired=False)]
+    assert not agent.take(Heartbeat)
+
+
+def test_a_batch_of_another_placement_reaches_no_stage(agent):
+    agent.arrive(1, ring=MOVED)
+    assert not agent.take(do.RunStep)
+    assert agent.take(Refused) == [Refused(MOVED, retired=False)]
     agent.arrive(1)
-    assert agent.take(do.RunTurn)
+    assert agent.take(do.RunStep)
 
 
-def test_a_batch_on_the_other_lanes_link_reaches_no_stage(agent):
-    agent.arrive(0, lane=Lane.BULK)
-    assert not agent.take(do.RunTurn)
-
-
-def test_only_the_host_before_may_open_a_link_for_rows(agent):
-    route = Route(RING, 1, Lane.BULK)
-    assert agent.core.refuse_route("h1", "h1:1", route) is None
-    assert agent.core.refuse_route("h3", "h3:1", route) == Refused(RING, retired=False)
+def test_only_the_host_before_may_send_rows(agent):
+    buffer = agent.arrive(1, host="h3")
+    assert not agent.take(do.RunStep)
+    assert agent.take(do.Free) == [do.Free(RING, buffer)]
 
 
 def test_a_machine_that_lost_its_name_may_open_no_link_for_rows(agent):
-    route = Route(RING, 1, Lane.BULK)
     agent.core.known.addresses["h1"] = "new:1"
-    assert agent.core.refuse_route("h1", "new:1", route) is None
-    assert agent.core.refuse_route("h1", "old:1", route) == Refused(RING, retired=False)
+    assert agent.core.accepts_rows("h1", "new:1")
+    assert not agent.core.accepts_rows("h1", "old:1")
 
 
 def test_a_peers_news_of_retirement_kills_the_stage_and_goes_to_the_loader(agent):
@@ -91,7 +91,7 @@ def test_retirement_ends_the_lease_and_the_stage_and_is_passed_on(agent):
     agent.assign(sequence=2, tombstones=RETIRED)
     assert agent.take(do.SetLease) == [do.SetLease(RING, 0)]
     assert agent.take(do.KillStage) == [do.KillStage(RING, 1)]
-    assert agent.lap() is None
+    assert agent.heartbeat() is None
     assert agent.take(Refused) == [Refused(RING, True, agent.core.known.notices[0])]
 
 
@@ -123,6 +123,7 @@ def test_a_ring_that_is_assigned_again_waits_for_its_old_process(agent):
     agent.assign(RING, sequence=3)
     assert not agent.take(do.StartStage)
     agent.call("stage_exited", RING, 1)
+    agent.tick()
     assert agent.take(do.StartStage)
 
 
@@ -143,7 +144,7 @@ def test_an_assignment_is_acknowledged_only_once_it_is_stored(agent):
     assert agent.take(do.ToLoader)[-1].status.sequence == 2
 
 
-def test_a_stage_that_refuses_its_turn_is_stopped(agent):
+def test_a_stage_that_refuses_its_step_is_stopped(agent):
     agent.arrive(1)
     agent.say(Failed("it was handed a batch of another generation"))
     assert agent.take(do.KillStage) == [do.KillStage(RING, 1)]

@@ -22,9 +22,11 @@ from ringserve.backends.stand_in.weights import write_model
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import LENGTH, frame
 from ringserve.stage import messages
-from ringserve.stage.messages import Done, Failed, Held, Launch, NearlyDone, NotStarted, Ready, Turn
+from ringserve.stage.arena import Arena
+from ringserve.stage.flags import Outcome, ReadyFlags
+from ringserve.stage.linux import memory_file
+from ringserve.stage.messages import Done, Failed, Held, Launch, NearlyDone, NotStarted, Ready, Run
 from ringserve.usage import record
-from tests.agent.legs import new_leg
 
 RING = RingId(7, 1234, "east")
 WAIT_S = 60
@@ -53,15 +55,17 @@ sys.stdin.read()
 """
 
 
-class Place:
+class Slot:
     def __init__(self, folder, stack):
         self.folder, self.stack, self.cluster_id = folder, stack, secrets.token_hex()
         write_model(folder, 2, seed=1)
         self.pin = StandIn().pin(folder, {})
-        self.leg = new_leg(self.pin.row_bytes)
+        self.descriptor = memory_file("rows")
+        self.arena = Arena(self.descriptor, self.pin.row_bytes)
+        self.flags = ReadyFlags(memory_file("flags"))
 
     def start(self, script=STAGE):
-        """Start a process for this place, and return its first word."""
+        """Start a process for this slot, and return its first word."""
         self.record = self.folder / f"{secrets.token_hex()}.record"
         record.create(self.record, b"")
         model, usage = str(self.folder), str(self.record)
@@ -70,7 +74,7 @@ class Place:
         self.channel, theirs = socket.socketpair()
         self.stack.enter_context(self.channel).settimeout(WAIT_S)
         with theirs, (self.folder / "job").open("rb") as file:
-            given = theirs.fileno(), file.fileno(), self.leg.descriptor, self.leg.gates.descriptor
+            given = theirs.fileno(), file.fileno(), self.descriptor, self.flags.descriptor
             argv, pipe = [sys.executable, "-c", script, *map(str, given)], subprocess.PIPE
             self.process = subprocess.Popen(argv, pass_fds=given, stdin=pipe, stdout=pipe)
         self.stack.enter_context(self.process)
@@ -82,9 +86,9 @@ class Place:
         return msgspec.msgpack.decode(self.channel.recv(size), type=messages.StageMessage)
 
     def hand_over(self, lease_s, **fields):
-        self.leg.arena.lease_until = clock.now() + lease_s
-        self.leg.arena.table(0, 3)[:] = sequence_table([5, 6, 7], Options(1), [4])
-        self.channel.sendall(frame(Turn(RING, 1, [(0, 3)], 1, **fields)))
+        self.arena.lease_until = clock.now() + lease_s
+        self.arena.table(0, 3)[:] = sequence_table([5, 6, 7], Options(1), [4])
+        self.channel.sendall(frame(Run(RING, 1, [(0, 3, 0)], 1, **fields)))
 
     def has_recorded(self):
         mapping = record.Mapping(self.record)
@@ -93,89 +97,89 @@ class Place:
 
 
 @pytest.fixture
-def place(tmp_path):
+def slot(tmp_path):
     with ExitStack() as stack:
-        yield Place(tmp_path, stack)
+        yield Slot(tmp_path, stack)
 
 
-def test_a_stage_reads_its_lease_before_it_starts_a_batch(place):
-    assert place.start() == Ready()
-    place.hand_over(lease_s=0)
-    assert place.hear() == NotStarted()
-    assert not place.has_recorded()
-    place.hand_over(lease_s=1000)
-    assert isinstance(place.hear(), Done)
+def test_a_stage_reads_its_lease_before_it_starts_a_batch(slot):
+    assert slot.start() == Ready()
+    slot.hand_over(lease_s=0)
+    assert slot.hear() == NotStarted()
+    assert not slot.has_recorded()
+    slot.hand_over(lease_s=1000)
+    assert isinstance(slot.hear(), Done)
 
 
-def test_a_stage_paused_in_mid_batch_has_recorded_it_and_releases_nothing_without_a_lease(place):
-    assert place.start(PAUSING_STAGE) == Ready()
-    place.hand_over(lease_s=1000)
-    os.waitpid(place.process.pid, os.WUNTRACED)
-    assert place.has_recorded()
-    place.leg.arena.lease_until = clock.now()
-    place.process.send_signal(signal.SIGCONT)
-    assert place.hear() == Held()
-    assert not select.select([place.channel], [], [], 0.5)[0]
-    place.leg.arena.lease_until = clock.now() + 1000
-    assert isinstance(place.hear(), Done)
+def test_a_stage_paused_in_mid_batch_has_recorded_it_and_releases_nothing_without_a_lease(slot):
+    assert slot.start(PAUSING_STAGE) == Ready()
+    slot.hand_over(lease_s=1000)
+    os.waitpid(slot.process.pid, os.WUNTRACED)
+    assert slot.has_recorded()
+    slot.arena.lease_until = clock.now()
+    slot.process.send_signal(signal.SIGCONT)
+    assert slot.hear() == Held()
+    assert not select.select([slot.channel], [], [], 0.5)[0]
+    slot.arena.lease_until = clock.now() + 1000
+    assert isinstance(slot.hear(), Done)
 
 
-def test_a_stage_touches_no_row_before_its_gate_has_opened(place):
-    assert place.start() == Ready()
-    gate = place.leg.gates.new()
-    place.hand_over(lease_s=1000, after=[gate])
-    assert place.hear() == NotStarted()
-    assert not place.has_recorded()
-    place.leg.gates.open(gate)
-    place.hand_over(lease_s=1000, after=[gate])
-    assert isinstance(place.hear(), Done)
+def test_a_stage_touches_no_row_before_its_flag_is_set(slot):
+    assert slot.start() == Ready()
+    flag = slot.flags.new()
+    slot.hand_over(lease_s=1000, after=[flag])
+    assert slot.hear() == NotStarted()
+    assert not slot.has_recorded()
+    slot.flags.set(flag)
+    slot.hand_over(lease_s=1000, after=[flag])
+    assert isinstance(slot.hear(), Done)
 
 
-def test_an_announced_turn_opens_its_gate_only_under_a_lease(place):
-    assert place.start(WAITING_STAGE) == Ready()
-    gate = place.leg.gates.new()
-    place.hand_over(lease_s=1000, gate=gate, notice_s=0.001)
-    assert place.hear() == NearlyDone(gate)
-    assert not place.leg.gates.wait(gate)
-    place.leg.arena.lease_until = clock.now()
-    place.process.stdin.close()
-    assert place.hear() == Held()
-    assert not place.leg.gates.wait(gate)
-    place.leg.arena.lease_until = clock.now() + 1000
-    assert isinstance(place.hear(), Done)
-    assert place.leg.gates.wait(gate)
-    place.hand_over(lease_s=1000)
-    assert place.hear() == NotStarted(), "the place may have gone to another generation"
+def test_an_announced_step_sets_its_flag_only_under_a_lease(slot):
+    assert slot.start(WAITING_STAGE) == Ready()
+    flag = slot.flags.new()
+    slot.hand_over(lease_s=1000, flag=flag, notice_s=0.001)
+    assert slot.hear() == NearlyDone(flag)
+    assert slot.flags.wait(flag) is Outcome.PENDING
+    slot.arena.lease_until = clock.now()
+    slot.process.stdin.close()
+    assert slot.hear() == Held()
+    assert slot.flags.wait(flag) is Outcome.PENDING
+    slot.arena.lease_until = clock.now() + 1000
+    assert isinstance(slot.hear(), Done)
+    assert slot.flags.wait(flag) is Outcome.SET
+    slot.hand_over(lease_s=1000)
+    assert slot.hear() == NotStarted(), "the slot may have gone to another generation"
 
 
-def test_a_place_has_one_process_for_a_generation(place):
-    assert place.start() == Ready()
-    first = place.process
-    refusal = place.start()
-    assert isinstance(refusal, Failed) and "another process holds this place" in refusal.error
+def test_a_slot_has_one_process_for_a_generation(slot):
+    assert slot.start() == Ready()
+    first = slot.process
+    refusal = slot.start()
+    assert isinstance(refusal, Failed) and "another process holds this device slot" in refusal.error
     first.kill()
     first.wait()
-    assert place.start() == Ready()
+    assert slot.start() == Ready()
 
 
-def test_a_stage_on_other_bytes_says_that_retrying_will_not_help(place):
-    write_model(place.folder, 2, seed=2)
-    refusal = place.start()
+def test_a_stage_on_other_bytes_says_that_retrying_will_not_help(slot):
+    write_model(slot.folder, 2, seed=2)
+    refusal = slot.start()
     assert isinstance(refusal, Failed) and refusal.bad_model
 
 
-def test_a_stage_with_other_arithmetic_never_serves(place):
-    place.pin = msgspec.structs.replace(place.pin, arithmetic="stand-in 0")
-    refusal = place.start()
+def test_a_stage_with_other_arithmetic_never_serves(slot):
+    slot.pin = msgspec.structs.replace(slot.pin, arithmetic="stand-in 0")
+    refusal = slot.start()
     assert isinstance(refusal, Failed) and "arithmetic" in refusal.error
 
 
-def test_even_a_stopped_stage_dies_with_its_agent(place):
-    assert place.start(AGENT) == Ready()
-    stage = os.pidfd_open(int(place.process.stdout.readline()))
+def test_even_a_stopped_stage_dies_with_its_agent(slot):
+    assert slot.start(AGENT) == Ready()
+    stage = os.pidfd_open(int(slot.process.stdout.readline()))
     try:
         signal.pidfd_send_signal(stage, signal.SIGSTOP)
-        place.process.kill()
+        slot.process.kill()
         assert select.select([stage], [], [], 10)[0]
     finally:
         with suppress(ProcessLookupError):

@@ -350,6 +350,7 @@ class AgentCore:
             if member.head:
                 # Safeguard: a lost gateway's sessions stop
                 member.head.gateway_left(gateway)
+                self._drain_head(member)
 
     def from_gateway(self, gateway: int, message: GatewayToHead, now: float) -> None:
         if isinstance(message, Refused):

@@ -49,7 +49,9 @@ class Membership:
         self.id = load.ring_id(ring.name)
         self.ring = ring
         self.lease = Lease()
-        self.head = Head(self.id, ring, load.plan.limits, incarnation) if ring.head == host else None
+        self.head = (
+            Head(self.id, ring, load.plan.limits, incarnation) if ring.head == host else None
+        )
         self.health: tuple[bool, bool] | None = None
         """Whether the head had a lease, and could serve, when gateways were last told."""
         hosts = ring.hosts
@@ -70,7 +72,7 @@ class Membership:
         self.connections |= {(Way.ROWS_IN, start) for start, end in hops if end == host}
         if self.returns_to:
             self.connections.add((Way.MESSAGES_OUT, self.returns_to))
-        self._lease_s = load.plan.lease_s(ring)
+        self.lease_s = load.plan.lease_s(ring)
         self._host = host
         self._incarnation = incarnation
         self._inspect = inspect
@@ -79,7 +81,7 @@ class Membership:
         self._returned: HeartbeatId | None = None
 
     def amend(self, load: Load) -> None:
-        self._lease_s = load.plan.lease_s(self.ring)
+        self.lease_s = load.plan.lease_s(self.ring)
         if self.head:
             self.head.limits = load.plan.limits
 
@@ -94,15 +96,15 @@ class Membership:
 
     def skips_tick(self, now: float) -> bool:
         """An idle head leaves out every other heartbeat and report, if its lease is long enough."""
-        fresh = self.lease.until - now > self._lease_s - IDLE_HEARTBEAT_S
-        long_enough = self._lease_s >= 5 * IDLE_HEARTBEAT_S
+        fresh = self.lease.until - now > self.lease_s - IDLE_HEARTBEAT_S
+        long_enough = self.lease_s >= 5 * IDLE_HEARTBEAT_S
         return bool(self.head and self.head.idle) and fresh and long_enough
 
     def confirm(self, asked_at: float, now: float) -> None:
         lapsed = now >= self._confirmed_until
         # Safeguard: confirmation counts from the question
         # Safeguard: confirmation is never dated ahead
-        self._confirmed_until = max(self._confirmed_until, min(asked_at, now) + self._lease_s)
+        self._confirmed_until = max(self._confirmed_until, min(asked_at, now) + self.lease_s)
         if lapsed:
             self.send_heartbeat(now)
 
@@ -133,14 +135,14 @@ class Membership:
             self._out.append(ToPeer(self.next_host, alarm))
 
     def _extend_lease(self, returned: HeartbeatId | None) -> None:
-        self.lease.extend(returned, self._lease_s)
+        self.lease.extend(returned, self.lease_s)
         # Safeguard: stages get the agent's lease
         self._out.append(SetLease(self.id, self.lease.until))
 
     def _forward(self, heartbeat: Heartbeat, now: float) -> None:
         inspected = self._inspect(heartbeat)
         # Safeguard: an old heartbeat is not forwarded
-        if inspected is None or not self.lease.stamp(heartbeat.id, now, self._lease_s):
+        if inspected is None or not self.lease.stamp(heartbeat.id, now, self.lease_s):
             return
         if self.next_host == self._host:
             self.receive_heartbeat(inspected, now)

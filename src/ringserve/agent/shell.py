@@ -97,7 +97,14 @@ class Shell:
         self._reporter = reporter
         reporter.peers = self.data_plane.incarnations
         self.stages = Stages(
-            identity, core, self._drain, children, reporter, model_root, self._flags, self.data_plane
+            identity,
+            core,
+            self._drain,
+            children,
+            reporter,
+            model_root,
+            self._flags,
+            self.data_plane,
         )
         self._loader: Link | None = None
         self._gateways: dict[int, Link] = {}
@@ -146,6 +153,7 @@ class Shell:
                 self._core.from_gateway(number, message, clock.now())
         finally:
             self._core.gateway_left(number)
+            self._drain()
             del self._gateways[number]
 
     def _drain(self) -> None:

@@ -144,7 +144,9 @@ class DeviceSlot:
         expected_s = stage.cost.of(step.rows) if stage.cost.row_s else 0
         notice_s = expected_s - LEAD_S if expected_s > 2 * LEAD_S else 0
         ring = stage.ring_id.unplaced
-        self._out.append(RunStep(ring, stage.index, buffers, self.slowdown, sorted(after), notice_s))
+        self._out.append(
+            RunStep(ring, stage.index, buffers, self.slowdown, sorted(after), notice_s)
+        )
         self.queues.remove(queue)
         self.queues.append(queue)
         if self._scheduler and self._scheduler.wants_to_prepare:

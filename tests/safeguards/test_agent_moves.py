@@ -1,0 +1,109 @@
+"""One agent's part when stages of its ring move to another host, and when generations overlap."""
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.agent import instructions as do
+from ringserve.proof.plans import ring
+from ringserve.proof.simulator.loader import SIGNER
+from ringserve.protocol.fence import Move, Refused, RingId, Tombstones
+from ringserve.protocol.ring import Heartbeat
+from ringserve.protocol.signing import refusal
+from ringserve.stage.messages import NearlyDone, Ready
+from tests.safeguards.rig import EPOCH, MOVED, RING, Agent, Follower, assignment
+
+
+def changed(known, tombstones=Tombstones(), **fields):  # noqa: B008
+    loads = (replace(known.loads[0], **fields),)
+    unsigned = replace(known, loads=loads, tombstones=tombstones, notices=(), seal=None)
+    return SIGNER.sign(unsigned)
+
+
+def moved_to(hosts):
+    known = assignment(hosts, RING, sequence=2)
+    move = Move(RING.generation, RING.ring, 1, tuple(hosts.split()))
+    load = replace(known.loads[0].load, placements={RING.ring: 1})
+    return changed(known, Tombstones(moves=frozenset({move})), load=load)
+
+
+def reported(agent):
+    agent.call("send_status")
+    return [(stage.ring, stage.state) for stage in agent.take(do.ToLoader)[-1].status.stages]
+
+
+@pytest.fixture
+def agent():
+    return Follower()
+
+
+def test_a_stage_that_stays_keeps_its_process_but_not_its_lease(agent):
+    agent.call("assign", moved_to("h1 h2 h7"))
+    assert not agent.take(do.KillStage) + agent.take(do.StartStage) + agent.take(do.CloseRing)
+    assert agent.take(do.SetLease) == [do.SetLease(RING, 0)]
+    assert agent.take(do.Connect)[-1].row_peers == {"h7"}
+    assert reported(agent) == [(MOVED, "suspended")]
+    agent.hear(Heartbeat(MOVED, (1, 1), None))
+    assert [each.highest_epoch for each in agent.take(Heartbeat)] == [EPOCH]
+    agent.hear(Heartbeat(MOVED, (1, 2), (1, 1)))
+    agent.arrive(0, ring=MOVED, epoch=EPOCH + 1, probe=True)
+    assert agent.take(do.RunStep)
+
+
+def test_a_step_of_the_old_placement_goes_no_further(agent):
+    agent.arrive(1)
+    agent.call("assign", moved_to("h1 h2 h7"))
+    agent.finish()
+    assert not agent.sent
+
+
+def test_the_old_placement_is_refused_with_proof_of_the_move(agent):
+    known = moved_to("h7 h2 h3")
+    agent.call("assign", known)
+    assert agent.heartbeat() is None
+    assert [each.notice for each in agent.take(Refused)] == list(known.notices)
+
+
+def test_a_replaced_host_stops_its_stages_on_a_peers_word(agent):
+    agent.hear(refusal(moved_to("h1 h7 h3"), RING))
+    assert agent.take(do.SetLease) == [do.SetLease(RING, 0)]
+    assert agent.take(do.KillStage) == [do.KillStage(RING, 1)]
+    agent.call("stage_exited", RING, 1)
+    agent.assign(RING, term=9, sequence=9)
+    assert not agent.take(do.StartStage)
+
+
+def test_a_host_that_stays_keeps_its_stages_on_a_peers_word(agent):
+    agent.hear(refusal(moved_to("h1 h2 h7"), RING))
+    assert not agent.take(do.KillStage)
+    assert agent.heartbeat() is None
+    agent.call("assign", moved_to("h1 h2 h7"))
+    assert not agent.take(do.StartStage)
+    assert [member.id for member in agent.core.members] == [MOVED]
+
+
+@pytest.mark.parametrize("moves", [True, False])
+def test_an_incoming_stage_loads_ahead_and_runs_nothing(moves):
+    agent = Agent("h2", "h1 h2 h3")
+    incoming = {RING.ring: ring(RING.ring, "h1 h2 h2", 12)}
+    agent.call("assign", changed(assignment("h1 h2 h3", RING, sequence=2), incoming=incoming))
+    assert [start.index for start in agent.take(do.StartStage)] == [2]
+    agent.call("stage_said", RING, 2, Ready())
+    assert reported(agent) == [(RING, "suspended"), (MOVED, "suspended")]
+    agent.call(
+        "assign", moved_to("h1 h2 h2") if moves else assignment("h1 h2 h3", RING, sequence=3)
+    )
+    assert not agent.take(do.StartStage)
+    assert agent.take(do.KillStage) == ([] if moves else [do.KillStage(RING, 2)])
+
+
+def test_a_generation_waits_for_the_other_to_leave_the_device(agent):
+    newer = RingId(8, 5, RING.ring)
+    agent.assign(RING, newer, sequence=2)
+    agent.call("stage_said", newer, 1, Ready())
+    agent.hear(Heartbeat(newer, (1, 1), None))
+    agent.hear(Heartbeat(newer, (1, 2), (1, 1)))
+    agent.arrive(1)
+    agent.arrive(0, ring=newer, probe=True)
+    assert [step.ring for step in agent.take(do.RunStep)] == [RING]
+    agent.say(NearlyDone(9))
+    assert [(step.ring, step.after) for step in agent.take(do.RunStep)] == [(newer, [9])]
