@@ -11,13 +11,13 @@ import ringserve
 
 SOURCE = Path(ringserve.__file__).parent
 SHELLS = {
-    "agent": "children frames leg peers routes row_links shell stages state_file wires",
+    "agent": "children data_plane pool shell stages",
     "api": "",
     "gateway": "chores parse_pool key_keeper key_log metrics shell site tenants",
     "head": "",
     "loader": "keys shell store",
     "protocol": "handshake link trust",
-    "stage": "arena gates herald linux process spawner",
+    "stage": "arena flags linux process spawner",
 }
 """Every other module of these packages is part of a core."""
 IO = {

@@ -88,7 +88,7 @@ class KillStage:
 
 @dataclass(slots=True)
 class Fill:
-    """Take free memory for a new batch, write its table and attachment there, and set `buffer.index`."""
+    """Give a new batch memory, write its table and attachment there, and set `buffer.index`."""
 
     ring: RingId
     buffer: Buffer

@@ -24,7 +24,7 @@ class Lease:
         return leased(self.until, now)
 
     def stamp(self, heartbeat: HeartbeatId, now: float, length_s: float) -> bool:
-        """Note a heartbeat that is about to be forwarded. False for an old one, which must not be."""
+        """Note a heartbeat that is about to be forwarded. An old one must not be: False."""
         incarnation, counter = heartbeat
         # Safeguard: a heartbeat is stamped once
         if counter <= self._newest.get(incarnation, 0):

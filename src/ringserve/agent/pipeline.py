@@ -123,6 +123,7 @@ class Pipeline:
     # Epochs
 
     def connection_changed(self, connection: Connection, was_up: bool, now: float) -> None:
+        # Safeguard: a broken link to the head closes the epoch
         if self.member is None or connection not in self.member.connections:
             return
         # A link that replaces a live one has lost whatever the old one still carried.

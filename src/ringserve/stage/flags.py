@@ -1,7 +1,7 @@
 """Ready flags let a batch be handed on before its rows are whole, so that a wake-up costs no time.
 
-- A flag is a number that one stage or link sets once, when the rows are whole and may leave. Whoever
-  was handed the batch waits for the flag, and touches no row before.
+- A flag is a number that one stage or link sets once, when the rows are whole and may leave.
+  Whoever was handed the batch waits for the flag, and touches no row before.
 - If the writer ends first, the agent voids the flag, so that nobody waits for it for ever.
 - An agent and its stages share one array of words, and a flag is set while its word holds its
   number. A much later flag takes the word again, so a set flag can come to look void, which only
@@ -19,7 +19,7 @@ from ringserve.stage.linux import futex_wait, futex_wake
 
 WORDS = 1 << 16
 AWAKE_S = 0.00025
-"""This close to the time when a flag is due, a waiter takes only naps, from which it wakes sooner."""
+"""This close to when a flag is due, a waiter takes only naps, from which it wakes sooner."""
 NAP_S = 0.00002
 PATIENCE_S = 0.02
 """How long one `wait` lasts at most."""

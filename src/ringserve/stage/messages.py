@@ -50,7 +50,7 @@ class Run(Struct, frozen=True, array_like=True):
     after: Sequence[int] = ()
     """The ready flags that must be set before it starts."""
     flag: int = 0
-    """If not 0, the stage announces it `notice_s` into the step, and sets it when rows may leave."""
+    """If not 0, the stage announces it `notice_s` into the step, and sets it with the release."""
     notice_s: float = 0
 
 
