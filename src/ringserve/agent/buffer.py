@@ -8,6 +8,7 @@
 Only the event loop touches these objects. Threads and stages get the header and two numbers.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from ringserve.protocol.ring import Batch
@@ -26,3 +27,33 @@ class Buffer:
     """The writer has ended, perhaps without setting the flag."""
     released: bool = False
     """Its owner has finished with it. If it has a flag, it is freed when the writer ends."""
+
+
+class Buffers:
+    """The buffers of one ring's shared memory that are not free."""
+
+    def __init__(self, free: Callable[[Buffer], None]) -> None:
+        self.held: set[Buffer] = set()
+        self._free = free
+
+    def release(self, *buffers: Buffer) -> None:
+        for buffer in buffers:
+            buffer.released = True
+            # Safeguard: a buffer outlasts the stage that may still write to it
+            if buffer in self.held and (not buffer.flag or buffer.void):
+                self.held.remove(buffer)
+                self._free(buffer)
+
+    def written(self, buffer: Buffer, flag: int) -> None:
+        """The writer with this ready flag has set it."""
+        if buffer.flag == flag:  # Otherwise the next stage has been through it already.
+            buffer.flag = 0
+            if buffer.released:
+                self.release(buffer)
+
+    def abandoned(self, buffer: Buffer, flag: int) -> None:
+        """The writer with this ready flag has ended. The flag stays, to keep readers out."""
+        if buffer.flag == flag:
+            buffer.void = True
+            if buffer.released:
+                self.release(buffer)

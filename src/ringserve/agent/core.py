@@ -8,44 +8,51 @@
   peer's tombstone must be signed.
 - Every message about a ring passes the fence first. A stranger's is refused, and disturbs nothing.
 
-The work itself is done by one `Pipeline` for each ring, with a `Supervisor` for each of its stages
-and a `Membership` of its placement. Generations share `DeviceSlot`s and `Links`.
+Each ring is a `HostedRing`: a `Supervisor` for each of its stages here, and a `Membership` and a
+`Pipeline` for its placement. Generations share `DeviceSlot`s and `Links`.
 """
 
 from collections.abc import Iterator
+from enum import Enum, auto
 from typing import assert_never
 
 from msgspec.structs import replace
 
 from ringserve.agent import instructions as do
 from ringserve.agent.buffer import Buffer
+from ringserve.agent.hosted import Host, HostedRing
 from ringserve.agent.link import Links
 from ringserve.agent.membership import Connection, Membership, Way
 from ringserve.agent.pipeline import Pipeline
-from ringserve.agent.slot import DeviceSlot, StageQueue
-from ringserve.agent.supervisor import State, Supervisor
+from ringserve.agent.supervisor import KILLED
+from ringserve.head.core import Head
 from ringserve.plan.schema import Ring
 from ringserve.protocol import signing
 from ringserve.protocol.control import STATUS_S, AgentStatus, Assignment, Load, Unreachable
 from ringserve.protocol.fence import Refused, RingId, admits
 from ringserve.protocol.ring import Alarm, Ask, Heartbeat, PeerMessage, Returned
 from ringserve.protocol.sessions import Cancel, Confirm, GatewayToHead, Open
-from ringserve.stage.messages import Done, NearlyDone, StageMessage
+from ringserve.stage.messages import Done, NearlyDone, NotStarted, StageMessage
 
 TICK_S = 0.25
+
+
+class _Role(Enum):
+    """Of a placement."""
+
+    OUTGOING = auto()
+    IN_FORCE = auto()
+    INCOMING = auto()
 
 
 class AgentCore:
     def __init__(self, host: str, incarnation: int, known: Assignment | None) -> None:
         self.out: list[do.Instruction] = []
         self.known = known
-        self.pipelines: dict[RingId, Pipeline] = {}
+        self.rings: dict[RingId, HostedRing] = {}
         """By ring id without a placement."""
         self.links = Links(self.out, self._release)
-        self._host = host
-        self._incarnation = incarnation
-        self._slots: dict[tuple[str, int], DeviceSlot] = {}
-        self._connections_up: set[Connection] = set()
+        self._host = Host(host, incarnation, self.links, self.out)
         self._unreachable: dict[str, Unreachable] = {}
         self._gateways: list[int] = []
         self._stored_sequence = 0
@@ -54,23 +61,29 @@ class AgentCore:
         self._status_at = 0.0
 
     @property
+    def pipelines(self) -> list[Pipeline]:
+        return [each for hosted in self.rings.values() for each in hosted.pipelines.values()]
+
+    @property
     def members(self) -> list[Membership]:
-        return [pipeline.member for pipeline in self.pipelines.values() if pipeline.member]
+        return [pipeline.member for pipeline in self.pipelines]
 
     # The fence
 
-    def _member(self, ring: RingId) -> Membership | None:
-        pipeline = self.pipelines.get(ring.unplaced)
-        member = pipeline.member if pipeline else None
-        # Safeguard: equality, for every message
-        return member if member and admits(member.id, ring) else None
+    def _pipeline(self, ring: RingId) -> Pipeline | None:
+        if hosted := self.rings.get(ring.unplaced):
+            for pipeline in hosted.pipelines.values():
+                # Safeguard: equality, for every message and batch
+                if admits(pipeline.member.id, ring):
+                    return pipeline
+        return None
 
     def _refusal(self, ring: RingId) -> Refused:
         return signing.refusal(self.known, ring)
 
     def refused(self, refusal: Refused, now: float) -> None:
         # Safeguard: news of another load stops nothing
-        if self.known is None or self._member(refusal.ring) is None:
+        if self.known is None or self._pipeline(refusal.ring) is None:
             return
         # Safeguard: a peer's news of retirement is obeyed
         if known := signing.convinced(self.known, refusal):
@@ -95,19 +108,15 @@ class AgentCore:
         self.send_status(now)
 
     def current(self, asked_at: float, now: float) -> None:
-        for member in self.members:
-            member.confirm(asked_at, now)
-            self.pipelines[member.id.unplaced].dispatch(now)
-            self._flush(member, now)
+        for pipeline in self.pipelines:
+            pipeline.member.confirm(asked_at, now)
+            pipeline.dispatch(now)
+            self._flush(pipeline, now)
 
     def send_status(self, now: float) -> None:
         self._status_at = now
-        stages = []
-        for pipeline in self.pipelines.values():
-            # Safeguard: a dying stage is still reported
-            for queue in pipeline.queues.values():
-                queued_rows = sum(buffer.batch.rows for buffer in queue.waiting)
-                stages.append(queue.stage.status(queued_rows, queue.lease.holds(now)))
+        # Safeguard: a dying stage is still reported
+        stages = [stage for hosted in self.rings.values() for stage in hosted.status(now)]
         rings = tuple(m.head.report(m.lease.holds(now), now) for m in self.members if m.head)
         unreachable = tuple(self._unreachable.values())
         sequence = self._stored_sequence
@@ -116,34 +125,32 @@ class AgentCore:
 
     def _adopt(self, known: Assignment, now: float) -> None:
         self.known = known
-        wanted: dict[tuple[RingId, int], tuple[Load, Ring]] = {}
-        joined: dict[RingId, tuple[Load, Ring]] = {}
-        for load, ring, in_force in _placements(known):
+        name = self._host.name
+        stages: dict[tuple[RingId, int], tuple[Load, Ring]] = {}
+        placements: dict[RingId, tuple[Load, Ring, _Role]] = {}
+        for load, ring, role in _placements(known):
             ring_id = load.ring_id(ring.name)
+            if role is _Role.OUTGOING and self._pipeline(ring_id) is None:
+                continue  # It has lost its sessions, so there is nothing to drain.
             move = known.tombstones.move_after(ring_id)
             for index, stage in enumerate(ring.stages):
                 # Safeguard: a replaced host stops its stages
-                if stage.host == self._host and (move is None or move.hosts[index] == self._host):
-                    wanted.setdefault((ring_id.unplaced, index), (load, ring))
+                if stage.host == name and (move is None or move.hosts[index] == name):
+                    stages.setdefault((ring_id.unplaced, index), (load, ring))
             # Safeguard: a move ends the placements before it
-            if in_force and move is None and self._host in ring.hosts:
-                joined[ring_id] = (load, ring)
+            if role is not _Role.INCOMING and move is None and name in ring.hosts:
+                placements[ring_id] = (load, ring, role)
         for member in self.members:
-            if member.id not in joined:
+            if member.id not in placements:
                 self._leave(member)
-        self._retire_all_but(set(wanted))
+        self._keep_stages(stages, now)
         # Safeguard: the assignment is stored
         # Safeguard: the assignment is acknowledged once stored
         self.out.append(do.Store(known))
-        for (_, index), (load, ring) in wanted.items():
-            self._supervise(load, ring, index, now)
-        for ring_id, (load, ring) in joined.items():
-            if member := self._member(ring_id):
-                member.amend(load)
-            else:
-                self._join(load, ring, now)
+        for placement in placements.values():
+            self._take_part(*placement, now)
         slowdowns = {(ring, index): factor for ring, index, factor in known.slowdowns}
-        for key, slot in self._slots.items():
+        for key, slot in self._host.slots.items():
             slot.slowdown = slowdowns.get(key, 1.0)
             slot.dispatch(now)
         peers = frozenset(peer for member in self.members for peer in member.peers)
@@ -151,56 +158,38 @@ class AgentCore:
         row_peers = frozenset(host for way, host in connections if way is Way.ROWS_OUT)
         self.out.append(do.Connect(peers, row_peers, known.addresses))
 
-    def _supervise(self, load: Load, ring: Ring, index: int, now: float) -> None:
+    def _keep_stages(self, wanted: dict[tuple[RingId, int], tuple[Load, Ring]], now: float) -> None:
+        for hosted in list(self.rings.values()):
+            for index in list(hosted.stages):
+                if (hosted.id, index) not in wanted:
+                    hosted.retire(index)
+            self._close_if_empty(hosted)
+        for (ring_id, index), (load, ring) in wanted.items():
+            if ring_id not in self.rings:
+                self.rings[ring_id] = HostedRing(self._host, ring_id, load.pin.row_bytes)
+            self.rings[ring_id].supervise(load, ring, index, now)
+
+    def _close_if_empty(self, hosted: HostedRing) -> None:
+        if not hosted.stages:
+            del self.rings[hosted.id]
+            self.out.append(do.CloseRing(hosted.id))
+
+    def _take_part(self, load: Load, ring: Ring, role: _Role, now: float) -> None:
         ring_id = load.ring_id(ring.name)
-        key = ring_id.unplaced
-        if key not in self.pipelines:
-            shared = (self._incarnation, self.links, self._connections_up, self.out)
-            self.pipelines[key] = Pipeline(key, load.pin.row_bytes, *shared)
-        pipeline = self.pipelines[key]
-        if index in pipeline.queues:
-            pipeline.queues[index].stage.assign(ring_id, load, ring)
-            return
-        slot = self._slots.setdefault((ring.name, index), DeviceSlot(index, self.out))
-        stage = Supervisor(ring_id, load, ring, index, self.out)
-        pipeline.queues[index] = StageQueue(stage, slot, pipeline.fill)
-        slot.queues.append(pipeline.queues[index])
-        self.out.append(do.Log(ring_id, "starting a stage", index))
-        stage.start_if_due(now)
-
-    def _retire_all_but(self, wanted: set[tuple[RingId, int]]) -> None:
-        for key, pipeline in list(self.pipelines.items()):
-            for index, queue in list(pipeline.queues.items()):
-                if (key, index) not in wanted:
-                    queue.stage.retire()
-                    self._forget_if_gone(pipeline, index)
-
-    def _forget_if_gone(self, pipeline: Pipeline, index: int) -> None:
-        queue = pipeline.queues[index]
-        if queue.stage.state is not State.GONE:
-            return
-        del pipeline.queues[index]
-        queue.slot.queues.remove(queue)
-        if not queue.slot.queues:
-            del self._slots[pipeline.ring.ring, index]
-        if not pipeline.queues:
-            del self.pipelines[pipeline.ring]
-            self.out.append(do.CloseRing(pipeline.ring))
-
-    def _join(self, load: Load, ring: Ring, now: float) -> None:
-        pipeline = self.pipelines[load.ring_id(ring.name).unplaced]
-        member = Membership(self._host, self._incarnation, load, ring, pipeline.inspect, self.out)
-        pipeline.join(member, [i for i, each in enumerate(ring.stages) if each.host == self._host])
-        member.tick(0, now)
+        if pipeline := self._pipeline(ring_id):
+            pipeline.member.amend(load, draining=role is _Role.OUTGOING, now=now)
+            self._flush(pipeline, now)
+        else:
+            self.rings[ring_id.unplaced].join(load, ring).member.tick(0, now)
 
     def _leave(self, member: Membership) -> None:
-        self.pipelines[member.id.unplaced].leave(member)
+        self.rings[member.id.unplaced].leave(member.id)
         self.out.append(do.Log(member.id, "leaving the ring"))
         if member.head:
             # Safeguard: a retired head refuses its gateways
             self.out += (do.ToGateway(each, self._refusal(member.id)) for each in self._gateways)
             member.head.close()
-            self._drain_head(member)
+            self._drain_head(member.head)
 
     # Time
 
@@ -210,20 +199,20 @@ class AgentCore:
         elapsed_s = 0 if self._ticked_at is None else min(now - self._ticked_at, 2 * TICK_S)
         # Safeguard: nothing runs on the disk's word
         self._ticked_at = now
-        for pipeline in self.pipelines.values():
-            pipeline.tick(elapsed_s, now)
-            if member := pipeline.member:
-                report = not member.skips_tick(now)
-                member.tick(elapsed_s, now)
-                pipeline.dispatch(now)
-                self._flush(member, now, report)
+        for hosted in self.rings.values():
+            hosted.tick(elapsed_s, now)
+        for pipeline in self.pipelines:
+            report = not pipeline.member.skips_tick(now)
+            pipeline.member.tick(elapsed_s, now)
+            pipeline.dispatch(now)
+            self._flush(pipeline, now, report)
         # The loader's answer to a status confirms a head's rings, so it must outpace a lease.
         period_s = STATUS_S / 2 if any(member.head for member in self.members) else STATUS_S
         if now - self._status_at >= period_s - TICK_S / 2:
             self.send_status(now)
 
     def wake(self, now: float) -> None:
-        for slot in self._slots.values():
+        for slot in self._host.slots.values():
             slot.wake(now)
 
     # Messages from other agents
@@ -232,25 +221,24 @@ class AgentCore:
         if isinstance(message, Refused):
             self.refused(message, now)
             return
-        member = self._member(message.ring)
+        pipeline = self._pipeline(message.ring)
         # Safeguard: only a ring's own hosts speak for it
-        if member is None or host not in member.hosts:
+        if pipeline is None or host not in pipeline.member.hosts:
             self.out.append(do.ToPeer(host, self._refusal(message.ring)))
             return
-        pipeline = self.pipelines[member.id.unplaced]
         match message:
             case Returned():
-                pipeline.receive_returned(member, message, now)
+                pipeline.receive_returned(message, now)
             case Heartbeat():
-                member.receive_heartbeat(message, now)
+                pipeline.member.receive_heartbeat(message, now)
                 pipeline.dispatch(now)
             case Alarm():
-                member.receive_alarm(message, now)
+                pipeline.member.receive_alarm(message, now)
             case Ask():
                 pass
             case _:
                 assert_never(message)
-        self._flush(member, now)
+        self._flush(pipeline, now)
 
     def peer_changed(self, host: str, up: bool, now: float) -> None:
         """The link for messages that this agent dials to `host` has come up or gone down."""
@@ -258,11 +246,11 @@ class AgentCore:
 
     def peer_left(self, host: str, now: float) -> None:
         """The last link for messages that `host` dialled to this agent has closed."""
-        for member in self.members:
-            if member.head and member.returns_from == host:
+        for pipeline in self.pipelines:
+            if pipeline.member.head and pipeline.member.returns_from == host:
                 # Safeguard: a broken link from the last stage closes the epoch
-                self.pipelines[member.id.unplaced].lose("the link that brings results broke", now)
-                self._flush(member, now)
+                pipeline.lose("the link that brings results broke", now)
+                self._flush(pipeline, now)
 
     def dial_failed(self, host: str, address: str, cause: str) -> None:
         """An empty cause says that the host is reachable again, or no longer wanted."""
@@ -272,14 +260,14 @@ class AgentCore:
             self._unreachable.pop(host, None)
 
     def _connection_changed(self, connection: Connection, up: bool, now: float) -> None:
-        was_up = connection in self._connections_up
+        was_up = connection in self._host.connections_up
         if up:
-            self._connections_up.add(connection)
+            self._host.connections_up.add(connection)
         else:
-            self._connections_up.discard(connection)
-        for pipeline in self.pipelines.values():
-            pipeline.connection_changed(connection, was_up, now)
-            self._flush(pipeline.member, now)
+            self._host.connections_up.discard(connection)
+        for hosted in self.rings.values():
+            hosted.connection_changed(connection, was_up, now)
+        self._flush_all(now)
 
     # Rows from other agents
 
@@ -292,47 +280,61 @@ class AgentCore:
         self._connection_changed((Way.ROWS_OUT if outgoing else Way.ROWS_IN, host), up, now)
 
     def batch_arrived(self, host: str, buffer: Buffer, now: float) -> None:
-        ring = buffer.batch.ring
-        pipeline = self.pipelines[ring.unplaced]
-        if not pipeline.arrive(host, buffer, now):
-            self.batch_refused(host, ring)
-        self._flush(pipeline.member, now)
+        batch = buffer.batch
+        buffers = self.rings[batch.ring.unplaced].buffers
+        buffers.held.add(buffer)
+        pipeline = self._pipeline(batch.ring)
+        if pipeline and pipeline.expects(host, batch):
+            pipeline.enqueue(buffer, now)
+            self._flush(pipeline, now)
+        else:
+            buffers.release(buffer)
+            self.batch_refused(host, batch.ring)
 
     def batch_refused(self, host: str, ring: RingId) -> None:
         self.out.append(do.ToPeer(host, self._refusal(ring)))
 
     def rows_arrived(self, buffer: Buffer, flag: int, now: float) -> None:
-        if pipeline := self.pipelines.get(buffer.batch.ring.unplaced):
-            pipeline.written(buffer, flag, now)
+        if hosted := self.rings.get(buffer.batch.ring.unplaced):
+            hosted.buffers.written(buffer, flag)
+        if pipeline := self._pipeline(buffer.batch.ring):
+            pipeline.rows_are_whole(buffer, now)
 
     def rows_lost(self, buffer: Buffer, flag: int, now: float) -> None:
-        if pipeline := self.pipelines.get(buffer.batch.ring.unplaced):
-            pipeline.abandoned(buffer, flag, now)
-            self._flush(pipeline.member, now)
+        if hosted := self.rings.get(buffer.batch.ring.unplaced):
+            hosted.buffers.abandoned(buffer, flag)
+        pipeline = self._pipeline(buffer.batch.ring)
+        if pipeline and not buffer.released and pipeline.in_epoch(buffer.batch):
+            pipeline.lose("a batch's rows never came", now)
+            self._flush(pipeline, now)
 
     def _release(self, buffer: Buffer) -> None:
-        if pipeline := self.pipelines.get(buffer.batch.ring.unplaced):
-            pipeline.release(buffer)
+        if hosted := self.rings.get(buffer.batch.ring.unplaced):
+            hosted.buffers.release(buffer)
 
     # Stages, whose `ring` is without a placement
 
     def stage_spawned(self, ring: RingId, index: int, pid: int) -> None:
-        self.pipelines[ring].queues[index].stage.pid = pid
+        self.rings[ring].stages[index].pid = pid
 
     def stage_said(self, ring: RingId, index: int, message: StageMessage, now: float) -> None:
-        pipeline = self.pipelines[ring]
-        pipeline.stage_said(index, message, now)
-        self._flush(pipeline.member, now)
-        if not isinstance(message, Done | NearlyDone):
+        stage = self.rings[ring].stages[index]
+        if stage.state in KILLED:
+            return
+        if isinstance(message, Done | NearlyDone | NotStarted):
+            pipeline = stage.steps[0].queue.pipeline
+            pipeline.step_answered(stage, message, now)
+            if pipeline.member.head and self._pipeline(pipeline.member.id) is pipeline:
+                self._flush(pipeline, now)
+        else:
+            self.rings[ring].stage_said(index, message, now)
+            self._flush_all(now)
             self._status_at = 0
 
     def stage_exited(self, ring: RingId, index: int, now: float) -> None:
-        pipeline = self.pipelines[ring]
-        slot = pipeline.queues[index].slot
-        pipeline.stage_exited(index, now)
-        self._forget_if_gone(pipeline, index)
-        slot.dispatch(now)
-        self._flush(pipeline.member, now)
+        self.rings[ring].stage_exited(index, now)
+        self._close_if_empty(self.rings[ring])
+        self._flush_all(now)
         self.send_status(now)
 
     # Gateways
@@ -350,37 +352,43 @@ class AgentCore:
             if member.head:
                 # Safeguard: a lost gateway's sessions stop
                 member.head.gateway_left(gateway)
-                self._drain_head(member)
+                self._drain_head(member.head)
 
     def from_gateway(self, gateway: int, message: GatewayToHead, now: float) -> None:
         if isinstance(message, Refused):
             self.refused(message, now)
             return
-        member = self._member(message.ring)
-        if member is None or member.head is None:
+        pipeline = self._pipeline(message.ring)
+        head = pipeline.member.head if pipeline else None
+        if pipeline is None or head is None:
             self.out.append(do.ToGateway(gateway, self._refusal(message.ring)))
             return
         match message:
             case Open():
-                member.head.open(gateway, message, now)
+                head.open(gateway, message, now)
             case Cancel():
                 # Safeguard: a cancelled session stops
-                member.head.cancel(message)
+                head.cancel(message)
             case Confirm():
-                member.confirm(message.asked_at, now)
+                pipeline.member.confirm(message.asked_at, now)
             case _:
                 assert_never(message)
-        self._slots[member.ring.name, 0].dispatch(now)
-        self._flush(member, now)
+        pipeline.dispatch(now)
+        self._flush(pipeline, now)
 
-    def _flush(self, member: Membership | None, now: float, report: bool = False) -> None:
+    def _flush_all(self, now: float) -> None:
+        for pipeline in self.pipelines:
+            self._flush(pipeline, now)
+
+    def _flush(self, pipeline: Pipeline, now: float, report: bool = False) -> None:
         """Send what a head has made, and first the news if its health has changed."""
-        if member is None or member.head is None:
-            return
+        member = pipeline.member
         head = member.head
+        if head is None:
+            return
         if head.wants_heartbeat:
             member.send_heartbeat(now)
-            self.pipelines[member.id.unplaced].dispatch(now)
+            pipeline.dispatch(now)
         leased = member.lease.holds(now)
         changed = member.health != (leased, head.serving)
         if changed or report:
@@ -389,15 +397,13 @@ class AgentCore:
             self.out += (do.ToGateway(gateway, news) for gateway in self._gateways)
         if changed:
             self.send_status(now)
-        self._drain_head(member)
+        self._drain_head(head)
 
-    def _drain_head(self, member: Membership) -> None:
+    def _drain_head(self, head: Head) -> None:
         """Usage is recorded before the tokens that it counts can leave."""
-        head = member.head
-        assert head
         if tables := head.take_returned_tables():
             # Safeguard: returned rows are recorded at the head
-            self.out.append(do.RecordReturned(member.id.unplaced, tables))
+            self.out.append(do.RecordReturned(head.id.unplaced, tables))
         if head.outcomes:
             self.out += map(do.RecordOutcome, head.outcomes)
             head.outcomes.clear()
@@ -407,18 +413,18 @@ class AgentCore:
 
     def check_invariants(self) -> None:
         self.links.check_invariants()
-        for slot in self._slots.values():
+        for slot in self._host.slots.values():
             slot.check_invariants()
-        for pipeline in self.pipelines.values():
-            pipeline.check_invariants()
+        for hosted in self.rings.values():
+            hosted.check_invariants()
         for member in self.members:
             assert self.known and not self.known.tombstones.covers(member.id), "a retired member"
             if member.head:
                 member.head.check_invariants()
 
 
-def _placements(known: Assignment) -> Iterator[tuple[Load, Ring, bool]]:
-    """Each placement that is to have stages, and whether it is in force or only incoming."""
+def _placements(known: Assignment) -> Iterator[tuple[Load, Ring, _Role]]:
+    """Each placement that is to have stages, with a load whose `ring_id` names it."""
     for assigned in known.loads:
         load = assigned.load
         for ring in load.plan.rings:
@@ -426,7 +432,9 @@ def _placements(known: Assignment) -> Iterator[tuple[Load, Ring, bool]]:
             retired = known.tombstones.covers_ring(load.generation, ring.name)
             if retired or not assigned.states[ring.name].has_stages:
                 continue
-            yield load, ring, True
+            yield load, ring, _Role.IN_FORCE
+            number = load.ring_id(ring.name).placement
+            if outgoing := assigned.outgoing.get(ring.name):
+                yield replace(load, placements={ring.name: number - 1}), outgoing, _Role.OUTGOING
             if incoming := assigned.incoming.get(ring.name):
-                placements = load.placements | {ring.name: load.ring_id(ring.name).placement + 1}
-                yield replace(load, placements=placements), incoming, False
+                yield replace(load, placements={ring.name: number + 1}), incoming, _Role.INCOMING

@@ -10,16 +10,21 @@
 The caller has already passed each event through the fence.
 """
 
-from collections.abc import Callable
+from __future__ import annotations
+
 from enum import Enum, auto
 from itertools import pairwise
+from typing import TYPE_CHECKING
 
-from ringserve.agent.instructions import Instruction, SetLease, ToPeer
+from ringserve.agent.instructions import Instruction, ToPeer
 from ringserve.agent.lease import Lease
 from ringserve.head.core import Head
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Load
 from ringserve.protocol.ring import Alarm, Ask, Heartbeat, HeartbeatId
+
+if TYPE_CHECKING:
+    from ringserve.agent.hosted import HostedRing
 
 IDLE_HEARTBEAT_S = 0.4
 
@@ -42,10 +47,9 @@ class Membership:
         incarnation: int,
         load: Load,
         ring: Ring,
-        inspect: Callable[[Heartbeat], Heartbeat | None],
+        hosted: HostedRing,
         out: list[Instruction],
     ) -> None:
-        """`inspect` adds this host's condition to a heartbeat, or withholds it."""
         self.id = load.ring_id(ring.name)
         self.ring = ring
         self.lease = Lease()
@@ -75,15 +79,20 @@ class Membership:
         self.lease_s = load.plan.lease_s(ring)
         self._host = host
         self._incarnation = incarnation
-        self._inspect = inspect
+        self._hosted = hosted
         self._out = out
         self._confirmed_until = 0.0
+        self._draining = False
         self._returned: HeartbeatId | None = None
 
-    def amend(self, load: Load) -> None:
+    def amend(self, load: Load, draining: bool, now: float) -> None:
         self.lease_s = load.plan.lease_s(self.ring)
         if self.head:
             self.head.limits = load.plan.limits
+            if draining and not self._draining:
+                self._draining = True
+                self.head.hand_over()
+                self.send_heartbeat(now)
 
     def tick(self, elapsed_s: float, now: float) -> None:
         if self.head:
@@ -112,7 +121,8 @@ class Membership:
         # Safeguard: the head needs confirmation
         if self.head and now < self._confirmed_until:
             # Safeguard: the head vouches only for returned heartbeats
-            self._forward(Heartbeat(self.id, self.head.next_heartbeat(), self._returned), now)
+            ids = (self.head.next_heartbeat(), self._returned)
+            self._forward(Heartbeat(self.id, *ids, keeps=self.head.keeps()), now)
 
     def receive_heartbeat(self, heartbeat: Heartbeat, now: float) -> None:
         if self.head is None:
@@ -136,11 +146,10 @@ class Membership:
 
     def _extend_lease(self, returned: HeartbeatId | None) -> None:
         self.lease.extend(returned, self.lease_s)
-        # Safeguard: stages get the agent's lease
-        self._out.append(SetLease(self.id, self.lease.until))
+        self._hosted.publish_lease()
 
     def _forward(self, heartbeat: Heartbeat, now: float) -> None:
-        inspected = self._inspect(heartbeat)
+        inspected = self._hosted.inspect(heartbeat)
         # Safeguard: an old heartbeat is not forwarded
         if inspected is None or not self.lease.stamp(heartbeat.id, now, self.lease_s):
             return

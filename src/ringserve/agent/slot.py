@@ -10,18 +10,21 @@ The slot decides only whether a step may start. Which one is for the head's `Sch
 ring's first slot, and for `agent.policy` in the others.
 """
 
+from __future__ import annotations
+
 import math
 from collections import deque
-from collections.abc import Callable
+from typing import TYPE_CHECKING
 
 from ringserve.agent.buffer import Buffer
 from ringserve.agent.instructions import Instruction, RunStep, WakeAt
-from ringserve.agent.lease import Lease
 from ringserve.agent.policy import Forecast, Policy
 from ringserve.agent.supervisor import FREE, ON_DEVICE, Event, State, Step, Supervisor
-from ringserve.head.core import Head
 from ringserve.head.scheduler import Scheduler
 from ringserve.protocol.ring import LEAD_S, Batch, Lane
+
+if TYPE_CHECKING:
+    from ringserve.agent.pipeline import Pipeline
 
 PREPARE_AFTER_S = 0.002
 NewBatches = list[tuple[Batch, bytes]]
@@ -29,20 +32,14 @@ NewBatches = list[tuple[Batch, bytes]]
 
 
 class StageQueue:
-    """The batches that wait for one stage."""
+    """The batches that wait for one stage, under one placement."""
 
-    def __init__(
-        self,
-        stage: Supervisor,
-        slot: "DeviceSlot",
-        fill: Callable[[NewBatches, float], list[Buffer]],
-    ) -> None:
+    def __init__(self, stage: Supervisor, slot: DeviceSlot, pipeline: Pipeline) -> None:
         self.stage = stage
         self.slot = slot
-        self.fill = fill
-        """Gives a head's new batches their buffers."""
-        self.lease = Lease()
-        self.head: Head | None = None
+        self.pipeline = pipeline
+        self.lease = pipeline.member.lease
+        self.head = None if stage.index else pipeline.member.head
         """Where the batches come from, if this is a ring's first stage."""
         self.lanes: dict[Lane, deque[Buffer]] = {lane: deque() for lane in Lane}
         self.expected = dict.fromkeys(Lane, 0)
@@ -86,6 +83,7 @@ class StageQueue:
 
 class DeviceSlot:
     def __init__(self, index: int, out: list[Instruction]) -> None:
+        self.stages: list[Supervisor] = []
         self.queues: list[StageQueue] = []
         """The one that has waited longest comes first."""
         self.slowdown = 1.0
@@ -96,18 +94,18 @@ class DeviceSlot:
 
     def dispatch(self, now: float) -> None:
         """Start a step, if the device is free and a stage has one to run."""
-        for queue in self.queues:
-            if queue.stage.state in ON_DEVICE and not queue.stage.overdue_s:
+        for stage in self.stages:
+            if stage.state in ON_DEVICE and not stage.overdue_s:
                 if self._scheduler and self._scheduler.wants_to_prepare:
-                    self._prepare(self._scheduler, queue, now)
+                    self._prepare(self._scheduler, stage, now)
                 return
         ready = [queue for queue in self.queues if queue.can_run(now)]
         if not ready:
             return
         finishing = {
-            queue: queue.stage.steps[0].flag
-            for queue in self.queues
-            if queue.stage.state is State.FINISHING and not queue.stage.overdue_s
+            stage: stage.steps[0].flag
+            for stage in self.stages
+            if stage.state is State.FINISHING and not stage.overdue_s
         }
         for queue in ready:
             if queue.handed_back:
@@ -129,16 +127,16 @@ class DeviceSlot:
         self.dispatch(now)
 
     def _start(
-        self, queue: StageQueue, buffers: list[Buffer], finishing: dict[StageQueue, int], now: float
+        self, queue: StageQueue, buffers: list[Buffer], finishing: dict[Supervisor, int], now: float
     ) -> None:
         stage = queue.stage
-        step = Step(buffers, sum(buffer.batch.rows for buffer in buffers), now)
+        step = Step(queue, buffers, sum(buffer.batch.rows for buffer in buffers), now)
         stage.happen(Event.STEP)
         stage.steps.append(step)
         self.policy.started(queue, step)
         # A stage keeps its own steps apart by itself.
         # Safeguard: a generation waits for the other to leave the device
-        after = {flag for other, flag in finishing.items() if other is not queue}
+        after = {flag for other, flag in finishing.items() if other is not stage}
         after.update(buffer.flag for buffer in buffers if buffer.flag)
         # A short step is not announced, since that would cost more than it saves.
         expected_s = stage.cost.of(step.rows) if stage.cost.row_s else 0
@@ -167,24 +165,24 @@ class DeviceSlot:
         if not new:
             return None
         queue = self._queue_for(new)
-        return queue, queue.fill(new, now)
+        return queue, queue.pipeline.fill(new, now)
 
-    def _prepare(self, scheduler: Scheduler, running: StageQueue, now: float) -> None:
+    def _prepare(self, scheduler: Scheduler, running: Supervisor, now: float) -> None:
         """Write the next decode step while this one runs, or a bubble would follow each."""
-        queues = [queue for queue in self.queues if queue is running or queue.can_run(now)]
+        leased = (queue for queue in self.queues if queue.lease.holds(now))
+        queues = [queue for queue in leased if queue.stage is running or queue.can_run(now)]
         if any(queue.has_step(Lane.DECODE) for queue in queues):
             return
-        step = running.stage.steps[-1]
-        free_at = max(now, step.given_at + running.stage.cost.step(step.rows))
+        step = running.steps[-1]
+        free_at = max(now, step.given_at + running.cost.step(step.rows))
         if new := scheduler.prepare_step([queue.head for queue in queues if queue.head], free_at):
             queue = self._queue_for(new)
-            queue.lanes[Lane.DECODE] += queue.fill(new, free_at)
+            queue.lanes[Lane.DECODE] += queue.pipeline.fill(new, free_at)
 
     def _queue_for(self, new: NewBatches) -> StageQueue:
         ring = new[0][0].ring
-        return next(queue for queue in self.queues if queue.head and queue.stage.ring_id == ring)
+        return next(queue for queue in self.queues if queue.pipeline.member.id == ring)
 
     def check_invariants(self) -> None:
-        assert self.queues, "a device slot has no stage"
-        indexes = {(queue.stage.ring.name, queue.stage.index) for queue in self.queues}
-        assert len(indexes) == 1, "stages of two devices share a slot"
+        assert self.stages, "a device slot has no stage"
+        assert all(queue.stage in self.stages for queue in self.queues), "a queue has no stage"

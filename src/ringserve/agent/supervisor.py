@@ -7,10 +7,12 @@
 - Time is counted in the agent's ticks, so a pause of the whole host makes no stage overdue.
 """
 
+from __future__ import annotations
+
 from collections import deque
 from dataclasses import dataclass
 from enum import Enum, auto
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 from ringserve.agent.buffer import Buffer
 from ringserve.agent.instructions import Instruction, KillStage, StartStage
@@ -20,6 +22,9 @@ from ringserve.protocol.control import Load, StageStatus
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import CALIBRATING_BATCHES
 from ringserve.rows import cache_blocks
+
+if TYPE_CHECKING:
+    from ringserve.agent.slot import StageQueue
 
 FIRST_BACKOFF_S = 0.1
 LAST_BACKOFF_S = 10.0
@@ -110,6 +115,7 @@ KILLED = (State.STOPPING, State.RETIRING)
 class Step:
     """One forward pass over some batches, from when it is handed out until the stage answers."""
 
+    queue: StageQueue
     buffers: list[Buffer]
     rows: int
     given_at: float
@@ -128,7 +134,7 @@ class Supervisor:
         self, ring_id: RingId, load: Load, ring: Ring, index: int, out: list[Instruction]
     ) -> None:
         self.ring_id = ring_id
-        """With the placement that last named this stage."""
+        """With the newest placement that has named this stage."""
         self.load = load
         self.ring = ring
         self.index = index

@@ -120,6 +120,11 @@ class Heartbeat(Struct, frozen=True, tag=True):
     """The smallest KV cache of any stage."""
     costs: bytes = b""
     """Each stage's packed `StageCost`. A host on the way appends its own, and decodes none."""
+    keeps: tuple[int, bytes] | None = None
+    """From the head of a placement that drains: its epoch, and a bitmap of the blocks and sequence
+    slots that it may still use."""
+    taken: bytes | None = b""
+    """The union of what earlier placements keep of this one's stages. None means everything."""
 
     def stage_costs(self) -> list[StageCost]:
         """By stage index."""

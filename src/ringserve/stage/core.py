@@ -61,7 +61,8 @@ class StageCore:
         self._ring = ring
         self._layers = layers
         self._io = io
-        self._epoch = 0
+        self._epochs: dict[int, int] = {}
+        """The newest of each placement."""
         self._next_position = np.zeros(blocks, np.uint32)
         """For each block, the position after the last row that was written in it."""
         self._lost_device = False
@@ -116,9 +117,9 @@ class StageCore:
         if not admits(self._ring, step.ring.unplaced):
             raise StepError(f"a stage of {self._ring} was handed a batch of {step.ring}")
         # Safeguard: a step's epoch
-        if step.epoch < self._epoch:
+        if step.epoch < self._epochs.get(step.ring.placement, 0):
             raise StepError("a stage was handed a batch of an earlier epoch")
-        self._epoch = step.epoch
+        self._epochs[step.ring.placement] = step.epoch
 
     def _compute(self, step: Run) -> list[list[Token]]:
         batches = [self._io.batch(buffer, rows) for buffer, rows, _ in step.batches]

@@ -1,0 +1,259 @@
+"""All that this host has of one ring of one generation: stage processes, buffers and placements.
+
+- Processes and shared memory outlive a placement, so replacing another host reloads nothing here.
+- A stage's end loses the KV cache of every placement that uses it.
+- While an old placement drains, it shares its stages' KV caches with the new one. The old head says
+  on its heartbeats which blocks it keeps, and this host tells the new head, so that no block has
+  two users. Once the new placement has opened an epoch here, the old one can open no other.
+"""
+
+from functools import reduce
+from operator import or_
+
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
+
+from ringserve.agent.buffer import Buffers
+from ringserve.agent.instructions import Free, Instruction, Log, SetLease, VoidFlag
+from ringserve.agent.link import Links
+from ringserve.agent.membership import Connection, Membership
+from ringserve.agent.pipeline import Pipeline
+from ringserve.agent.slot import DeviceSlot, StageQueue
+from ringserve.agent.supervisor import Event, State, Supervisor
+from ringserve.plan.schema import Ring
+from ringserve.protocol.control import Load, StageStatus
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.ring import Alarm, Heartbeat, StageCost
+from ringserve.stage.messages import Failed, Held, Ready
+
+
+class Host:
+    """What all the rings of one agent share."""
+
+    def __init__(self, name: str, incarnation: int, links: Links, out: list[Instruction]) -> None:
+        self.name = name
+        self.incarnation = incarnation
+        self.links = links
+        self.out = out
+        self.slots: dict[tuple[str, int], DeviceSlot] = {}
+        self.connections_up: set[Connection] = set()
+        self.rings_made = 0
+
+
+class HostedRing:
+    def __init__(self, host: Host, ring: RingId, row_bytes: int) -> None:
+        self.id = ring
+        """Without a placement."""
+        self.stages: dict[int, Supervisor] = {}
+        self.pipelines: dict[int, Pipeline] = {}
+        """For each placement of which this host is a member."""
+        self.buffers = Buffers(lambda buffer: host.out.append(Free(ring, buffer)))
+        self.newest_served = 0
+        """The newest placement that has opened an epoch here."""
+        self._host = host
+        self._row_bytes = row_bytes
+        self._left: dict[int, Pipeline] = {}
+        """The newest that was left. If it is joined again, its epochs and losses count on."""
+        host.rings_made += 1
+        self._serial = host.rings_made
+
+    # Stage processes
+
+    def supervise(self, load: Load, ring: Ring, index: int, now: float) -> None:
+        ring_id = load.ring_id(ring.name)
+        if index in self.stages:
+            self.stages[index].assign(ring_id, load, ring)
+            return
+        out = self._host.out
+        self.stages[index] = Supervisor(ring_id, load, ring, index, out)
+        slot = self._host.slots.setdefault((ring.name, index), DeviceSlot(index, out))
+        slot.stages.append(self.stages[index])
+        out.append(Log(ring_id, "starting a stage", index))
+        self.stages[index].start_if_due(now)
+
+    def retire(self, index: int) -> None:
+        self.stages[index].retire()
+        self._forget_if_gone(index)
+
+    def _forget_if_gone(self, index: int) -> None:
+        if self.stages[index].state is State.GONE:
+            slot = self._slot(index)
+            slot.stages.remove(self.stages.pop(index))
+            if not slot.stages:
+                del self._host.slots[self.id.ring, index]
+
+    def _slot(self, index: int) -> DeviceSlot:
+        return self._host.slots[self.id.ring, index]
+
+    def _queues(self, index: int) -> list[StageQueue]:
+        return [each.queues[index] for each in self.pipelines.values() if index in each.queues]
+
+    def _leased(self, index: int, now: float) -> bool:
+        return any(queue.lease.holds(now) for queue in self._queues(index))
+
+    def tick(self, elapsed_s: float, now: float) -> None:
+        for index, stage in self.stages.items():
+            if hang := stage.tick(elapsed_s, self._leased(index, now)):
+                self.stage_said(index, Failed(hang), now)
+            stage.start_if_due(now)
+
+    def stage_said(self, index: int, message: Ready | Held | Failed, now: float) -> None:
+        stage = self.stages[index]
+        if isinstance(message, Ready):
+            stage.has_loaded()
+        elif isinstance(message, Held):
+            stage.happen(Event.HELD)
+        else:
+            # Safeguard: a stage that refuses a step is killed
+            stage.fault(message.error, message.bad_model)
+            self._lose_cache(index, "failed", now)
+        self._slot(index).dispatch(now)
+
+    def stage_exited(self, index: int, now: float) -> None:
+        stage = self.stages[index]
+        stage.exited(now)
+        self._host.out.append(Log(stage.ring_id, f"a stage ended: {stage.error}", index))
+        # Safeguard: a stage's end closes the epoch
+        self._lose_cache(index, "ended", now)
+        while stage.steps:
+            step = stage.steps.popleft()
+            if step.flag:
+                self._host.out.append(VoidFlag(step.flag))
+            for buffer in step.buffers:
+                if step.passed_on:
+                    self.buffers.abandoned(buffer, step.flag)
+                else:
+                    self.buffers.release(buffer)
+        self._slot(index).dispatch(now)
+        self._forget_if_gone(index)
+
+    def _lose_cache(self, index: int, how: str, now: float) -> None:
+        for queue in self._queues(index):
+            queue.pipeline.lose(f"stage {index} {how}", now, cache=True)
+
+    def status(self, now: float) -> list[StageStatus]:
+        statuses = []
+        for index, stage in self.stages.items():
+            rows = sum(each.batch.rows for queue in self._queues(index) for each in queue.waiting)
+            statuses.append(stage.status(rows, self._leased(index, now)))
+        return statuses
+
+    # Placements
+
+    def join(self, load: Load, ring: Ring) -> Pipeline:
+        host = self._host
+        member = Membership(host.name, host.incarnation, load, ring, self, host.out)
+        pipeline = Pipeline(member, self, host.links, host.out)
+        if before := self._left.get(member.id.placement):
+            pipeline.epoch = before.epoch
+            pipeline.flight_losses = before.flight_losses + 1
+            pipeline.cache_losses = before.cache_losses + 1
+        for index, stage in enumerate(ring.stages):
+            if stage.host == host.name:
+                pipeline.queues[index] = StageQueue(self.stages[index], self._slot(index), pipeline)
+                self._slot(index).queues.append(pipeline.queues[index])
+        self.pipelines[member.id.placement] = pipeline
+        return pipeline
+
+    def leave(self, ring: RingId) -> None:
+        pipeline = self.pipelines.pop(ring.placement)
+        self._left = {ring.placement: pipeline}
+        # Safeguard: a placement's epoch ends with it
+        pipeline.end_epoch()
+        for queue in pipeline.queues.values():
+            queue.slot.queues.remove(queue)
+        # Safeguard: a retired ring's lease is cancelled
+        self._host.out.append(SetLease(ring, 0))
+        self.publish_lease()
+
+    def publish_lease(self) -> None:
+        """Stages see the longest lease. No step is handed to them without its placement's own."""
+        members = (pipeline.member for pipeline in self.pipelines.values())
+        if member := max(members, key=lambda member: member.lease.until, default=None):
+            # Safeguard: stages get the agent's lease
+            self._host.out.append(SetLease(member.id, member.lease.until))
+
+    def connection_changed(self, connection: Connection, was_up: bool, now: float) -> None:
+        for pipeline in self.pipelines.values():
+            member = pipeline.member
+            # Safeguard: a broken link to the head closes the epoch
+            if connection not in member.connections:
+                continue
+            # A link that replaces a live one has lost whatever the old one still carried.
+            # Safeguard: a broken link closes the epoch
+            # Safeguard: a replaced link closes the epoch
+            if was_up:
+                pipeline.lose(f"the link with {connection[1]} broke", now)
+            if connection in self._host.connections_up and not pipeline.epoch_open:
+                # The head answers any alarm with a heartbeat, and so need not wait for a tick.
+                member.receive_alarm(Alarm(member.id, pipeline.epoch), now)
+
+    # Heartbeats
+
+    def inspect(self, heartbeat: Heartbeat) -> Heartbeat | None:
+        """Add this host's condition to a heartbeat, or withhold it."""
+        pipeline = self.pipelines[heartbeat.ring.placement]
+        pipeline.keeps = heartbeat.keeps
+        queues = pipeline.queues.values()
+        stages = [queue.stage for queue in queues]
+        # Safeguard: a hung stage withholds heartbeats
+        if any(stage.overdue_s for stage in stages):
+            return None
+        linked = pipeline.member.connections <= self._host.connections_up
+        steps = (step for stage in stages for step in stage.steps)
+        busy = any(step.queue in queues for step in steps) or any(each.waiting for each in queues)
+        costs = b"".join(self._cost(pipeline, stage).pack() for stage in stages)
+        return replace(
+            heartbeat,
+            # Safeguard: a heartbeat says what is down
+            ready=heartbeat.ready and linked and all(stage.loaded for stage in stages),
+            busy=heartbeat.busy or busy,
+            flight_fingerprint=self._mix(heartbeat.flight_fingerprint, pipeline.flight_losses),
+            cache_fingerprint=self._mix(heartbeat.cache_fingerprint, pipeline.cache_losses),
+            # Safeguard: a heartbeat gathers the highest epoch
+            highest_epoch=max(heartbeat.highest_epoch, pipeline.epoch),
+            blocks=min(heartbeat.blocks, *(stage.blocks for stage in stages)),
+            costs=heartbeat.costs + costs,
+            # Safeguard: a heartbeat says what an earlier placement keeps
+            taken=self._taken(heartbeat),
+        )
+
+    def _mix(self, fingerprint: int, losses: int) -> int:
+        # Safeguard: a restart changes the heartbeats' fingerprints
+        history = b"%d %d %d" % (self._host.incarnation, self._serial, losses)
+        return xxh3_64_intdigest(history, fingerprint)
+
+    def _cost(self, pipeline: Pipeline, stage: Supervisor) -> StageCost:
+        following = pipeline.member.ring.stages[stage.index + 1 : stage.index + 2]
+        link = (0.0, 0.0)
+        if following and following[0].host != self._host.name:
+            link = self._host.links.cost(following[0].host, self._row_bytes)
+        cost = stage.cost
+        return StageCost(stage.index, cost.fixed_s, cost.row_s, cost.handover_s, *link)
+
+    def _taken(self, heartbeat: Heartbeat) -> bytes | None:
+        if heartbeat.taken is None:
+            return None
+        bitmaps = [heartbeat.taken]
+        for placement, earlier in self.pipelines.items():
+            if placement < heartbeat.ring.placement and earlier.epoch_open:
+                # Safeguard: what a placement keeps counts for one epoch
+                if earlier.keeps is None or earlier.keeps[0] != earlier.epoch:
+                    return None
+                bitmaps.append(earlier.keeps[1])
+        union = reduce(or_, (int.from_bytes(bitmap, "little") for bitmap in bitmaps))
+        return union.to_bytes(max(map(len, bitmaps)), "little")
+
+    def check_invariants(self) -> None:
+        assert self.stages, "a ring with no stage is still hosted"
+        owned = []
+        for index, stage in self.stages.items():
+            stage.check_invariants()
+            owned += (each for queue in self._queues(index) for each in queue.waiting)
+            owned += (each for step in stage.steps if not step.passed_on for each in step.buffers)
+        for pipeline in self.pipelines.values():
+            pipeline.check_invariants()
+        held = self.buffers.held
+        assert len(set(owned)) == len(owned), "a buffer has two owners"
+        assert all(each in held and not each.released for each in owned), "a free buffer is in use"
+        assert all(each.flag for each in held if each.released), "a buffer was never freed"
