@@ -1,107 +1,136 @@
-"""The prompts that wait for the ring, and the order in which they run.
+"""Whether a ring takes a new prompt, or refuses it at once.
 
-Replays go first, shortest first, because their clients are in the middle of an answer. Then the
-tenant that has had the fewest rows goes next, so that a flood delays only its sender. A tenant's
-own prompts go by the time at which they must start, which favours no length. One that can no longer
-meet its deadline steps back, by a bounded time, so that it does not make the others late as well.
+- A prompt is refused if it would wait too long for prefill or for room in the cache. The wait is
+  that of its own tenant, so one tenant's flood gets no other tenant refused.
+- A burst waits, for most of `queue_s`, and so does the backlog of a reload. But a queue that keeps
+  overflowing would make every prompt late. Its tenant is then *overloaded*, and gets only the
+  prompts that can be on time, until hardly any are refused.
+- A full ring keeps some sessions in reserve for tenants that are below their share of them.
+- What was accepted before is not refused for load, since its client may be in mid-answer.
 """
 
-import bisect
 import math
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
-from operator import attrgetter
+from dataclasses import dataclass
 
 from ringserve.head.session import Session
+from ringserve.head.work import Work
+from ringserve.plan.schema import Limits
+from ringserve.protocol.ring import Lane
+from ringserve.rows import MAX_SESSIONS
 
-LOOK_AHEAD = 32
-"""How far into a queue, and into how many queues, to look for a prompt that suits a turn."""
-_RANK = attrgetter("rank")
+ACCEPTED_QUEUE = 0.8
+"""The longest expected wait, as a share of `queue_s`. The rest is for error in the estimate, so
+that few prompts are accepted only to be refused when `queue_s` is up."""
+LATE_QUEUE = 0.75
+"""A prompt that will be late anyway lets others pass until this share of `queue_s` has gone. The
+longer that is, the fewer of them a burst makes late."""
+BUSY_QUEUE = 0.15
+"""A wait of this share of `first_token_s` is always accepted, so that the ring never runs dry."""
+RESERVED_SESSIONS = 0.25
+"""Of `sessions`, on top of it."""
+MEMORY_S = 2.0
+"""How long the queue's speed, and a tenant's refusals, are remembered. Refusals must also go on
+for this long before they count as overload."""
+LEAST_ACHIEVED = 0.1
+CALM_REFUSALS = 0.02
+"""Overload ends when no more than this share of a tenant's recent prompts was refused."""
 
 
 @dataclass(slots=True)
-class _Queue:
-    served: int = 0
-    rows: int = 0
-    sessions: list[Session] = field(default_factory=list)
+class _Overflow:
+    """A tenant's prompts since its queue first overflowed, with the older ones fading."""
+
+    since: float
+    offered: float = 0
+    refused: float = 0
+    overloaded: bool = False
 
 
-class Waiting:
-    def __init__(self) -> None:
-        self.rows = 0
-        self.rows_served = 0
-        self._counted: dict[Session, int] = {}
-        """The rows that each session adds to `rows`."""
-        self._replays = _Queue(served=-(2**62))
-        self._queues: dict[str | None, _Queue] = {}
-        """By tenant, with the replays under None. No queue here is empty."""
+class Admission:
+    def __init__(self, work: Work) -> None:
+        self._work = work
+        self._achieved = 1.0
+        """The share of the planner's rate at which a standing queue has lately moved. The planner
+        knows nothing of a full cache."""
+        self._rows_served = 0
+        self._overflows: dict[str, _Overflow] = {}
 
-    def __len__(self) -> int:
-        return len(self._counted)
+    def tick(self, limits: Limits, served_s: float) -> None:
+        waiting = self._work.waiting
+        rows_per_s = self._work.capacity.prefill_rows_per_s
+        moved_s = (waiting.rows_served - self._rows_served) / rows_per_s
+        self._rows_served = waiting.rows_served
+        if waiting.rows / rows_per_s < BUSY_QUEUE * limits.first_token_s:
+            moved_s = served_s
+        achieved = self._achieved + (moved_s - self._achieved * served_s) / MEMORY_S
+        self._achieved = min(max(achieved, LEAST_ACHIEVED), 1)
+        kept = math.exp(-served_s / MEMORY_S)
+        for tenant, overflow in list(self._overflows.items()):
+            overflow.offered *= kept
+            overflow.refused *= kept
+            if overflow.refused < CALM_REFUSALS * max(overflow.offered, 1):
+                del self._overflows[tenant]
 
-    def __iter__(self) -> Iterator[Session]:
-        return iter(self._counted)
+    def set_deadlines(self, session: Session, limits: Limits, now: float) -> None:
+        allowed_s = limits.first_token_s + len(session.tokens) * limits.first_token_row_ms / 1000
+        session.token_due = now - session.request.waited_s + allowed_s
+        prefill_s = session.unsent_rows / self._work.capacity.prefill_rows_per_s
+        # Ranks below 0 are for sessions that were interrupted.
+        session.rank = max(session.token_due - prefill_s, 0)
+        session.late_rank = now + LATE_QUEUE * limits.queue_s
+        if session.request.purpose == "warm":
+            session.rank = session.late_rank
 
-    @property
-    def first_due(self) -> float:
-        return min((queue.sessions[0].rank for queue in self._queues.values()), default=math.inf)
+    def refusal(self, session: Session, limits: Limits, now: float) -> float | None:
+        """Return None to accept the session, or else how long its client should stay away."""
+        work = self._work
+        if len(work.sessions) >= MAX_SESSIONS:
+            return 1
+        if session.resumed or session.request.purpose == "trial":
+            return None
+        rows_per_s = work.capacity.prefill_rows_per_s * self._achieved
+        if session.request.purpose == "warm":
+            is_idle = work.waiting.rows / rows_per_s < BUSY_QUEUE * limits.first_token_s / 2
+            return None if is_idle and work.cache.held < work.cache.size / 2 else 1
+        # Safeguard: the limit on sessions
+        if not self._has_seat(session, limits):
+            return 1
+        wait_s = work.waiting.rows_ahead(session.tenant) / rows_per_s
+        wait_s = max(wait_s, session.opened_at - work.waiting.waits_since(session.tenant))
+        longest_s = self._longest_wait_s(session, limits, now)
+        # Safeguard: a long wait is refused at once
+        accepted = wait_s <= longest_s
+        # Safeguard: a prompt that would find no room is refused at once
+        accepted &= work.will_have_room(session, longest_s / work.capacity.inter_token_s)
+        self._count(session, accepted)
+        return None if accepted else max(1, wait_s / 2)
 
-    def add(self, session: Session) -> None:
-        key = _key(session)
-        if key not in self._queues:
-            # Neither a tenant's past nor its absence earns it anything.
-            served = (queue.served for name, queue in self._queues.items() if name is not None)
-            self._queues[key] = self._replays if key is None else _Queue(min(served, default=0))
-        if session.replay:
-            session.rank = -1 / session.unsent_prompt_rows
-        bisect.insort(self._queues[key].sessions, session, key=_RANK)
-        self._counted[session] = 0
-        self._recount(session, session.unsent_prompt_rows)
+    def _has_seat(self, session: Session, limits: Limits) -> bool:
+        tenant = session.tenant
+        if 0 < tenant.share.sessions <= tenant.sessions:
+            return False
+        if 0 < tenant.share.cache_rows <= tenant.tokens:
+            return False
+        most = limits.sessions
+        if tenant.sessions + 1 <= self._work.share_of(tenant) * limits.sessions:
+            most += int(RESERVED_SESSIONS * limits.sessions)
+        return len(self._work.sessions) < most
 
-    def first(self, suits: Callable[[Session], bool]) -> Session | None:
-        for queue in sorted(self._queues.values(), key=attrgetter("served"))[:LOOK_AHEAD]:
-            if session := next(filter(suits, queue.sessions[:LOOK_AHEAD]), None):
-                return session
-        return None
+    def _longest_wait_s(self, session: Session, limits: Limits, now: float) -> float:
+        longest_s = ACCEPTED_QUEUE * limits.queue_s
+        overflow = self._overflows.get(session.tenant.name)
+        if overflow and overflow.overloaded:
+            slack_s = session.rank - now - self._work.capacity.transit_s[Lane.PREFILL]
+            return min(longest_s, max(slack_s, BUSY_QUEUE * limits.first_token_s))
+        return longest_s
 
-    def step_back(self, session: Session, seconds: float) -> None:
-        sessions = self._queues[_key(session)].sessions
-        sessions.remove(session)
-        session.rank += seconds
-        bisect.insort(sessions, session, key=_RANK)
-
-    def served(self, session: Session, rows: int) -> None:
-        self._queues[_key(session)].served += rows
-        self.rows_served += rows
-        self._recount(session, session.unsent_prompt_rows)
-        if not session.unsent_prompt_rows:
-            self.remove(session)
-
-    def remove(self, session: Session) -> None:
-        self._recount(session, 0)
-        del self._counted[session]
-        sessions = self._queues[_key(session)].sessions
-        sessions.remove(session)
-        if not sessions:
-            del self._queues[_key(session)]
-
-    def _recount(self, session: Session, rows: int) -> None:
-        change, self._counted[session] = rows - self._counted[session], rows
-        self._queues[_key(session)].rows += change
-        self.rows += change
-
-    def waits_since(self, tenant: str) -> float:
-        """When the tenant's next prompt to start was opened, plus any time it stepped back."""
-        sessions = self._queues[tenant].sessions[:LOOK_AHEAD] if tenant in self._queues else []
-        since = (s.opened_at + max(0, s.rank - s.token_due) for s in sessions if not s.started)
-        return next(since, math.inf)
-
-    def rows_ahead(self, tenant: str | None = None) -> int:
-        """About how many rows would run before a new prompt of this tenant, or of the busiest."""
-        rows = {name: queue.rows for name, queue in self._queues.items() if name is not None}
-        own = max(rows.values(), default=0) if tenant is None else rows.get(tenant, 0)
-        return self._replays.rows + sum(min(own, theirs) for theirs in rows.values())
-
-
-def _key(session: Session) -> str | None:
-    return None if session.replay else session.tenant
+    def _count(self, session: Session, accepted: bool) -> None:
+        overflow = self._overflows.get(session.tenant.name)
+        if overflow is None:
+            if accepted:
+                return
+            overflow = self._overflows[session.tenant.name] = _Overflow(session.opened_at)
+        overflow.offered += 1
+        if not accepted:
+            overflow.refused += 1
+            overflow.overloaded |= session.opened_at > overflow.since + MEMORY_S

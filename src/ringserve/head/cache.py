@@ -1,129 +1,154 @@
-"""Who owns each block of the ring's cache, and which prefixes can be reused.
+"""The ring's KV cache: who holds each block, and which prefixes can be reused.
 
-A full block becomes findable once its rows have returned, so every stage has it. Its key is its
-parent block and its own tokens, in full: no hash collision can lend a session another's rows. A
-chain's root is its tenant, so tenants share nothing.
-
-Whoever uses a block uses its parent too, and releases the child first. The least recently used
-block is therefore always a leaf, and no key outlives its parent.
+- A block joins the prefix cache once it is full and its rows have returned. Every stage then has
+  it, and nothing writes to it again, so a rewind cannot change it under another session.
+- A prefix is found by its parent's number and its own tokens, in full. No hash collision can lend a
+  session another's rows. The root is the tenant and its salt, so tenants share nothing.
+- Two sessions may compute one prefix at once. Stages link each block to the one before it, so both
+  copies are kept, under one number. Otherwise all that follows the second copy could not be found.
+- Whoever uses a block uses its parent too, and releases the child first. The least recently used
+  block is therefore always a leaf, and no block outlives its parent.
 """
 
-from collections import OrderedDict
-from collections.abc import Iterator
+import itertools
+from collections import Counter, OrderedDict
+from collections.abc import Iterable
+from dataclasses import dataclass
 
-from ringserve.head.demand import Demand
 from ringserve.head.session import Session
 from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, blocks_for
 
-GROWTH_ROWS = 512
-"""Room set aside for each answer. A longer one takes its chance, and may have to be replayed."""
+
+@dataclass(slots=True)
+class _Shared:
+    """A block in the prefix cache."""
+
+    key: bytes
+    prefix: int
+    """Stands for the tokens from the root to the end of this block. It is never reused."""
+    parent: int
+    users: int = 1
 
 
-class Cache:
+class KvCache:
     def __init__(self, blocks: int) -> None:
         # Safeguard: probes have blocks of their own
         self._never_used = blocks_for(PROBE_ROWS)
         self._end = blocks
         self.size = blocks - self._never_used
-        self.demand = Demand()
-        self._held = 0
-        self._set_aside = 0
+        self.held = 0
+        """Blocks that some session uses. All others are free, or can be evicted."""
         self._free: list[int] = []
+        self._shared: dict[int, _Shared] = {}
         self._found_by: dict[bytes, int] = {}
-        self._key: dict[int, bytes] = {}
-        self._users: dict[int, int] = {}
-        """For each findable block in use, how many sessions hold it."""
         self._idle: OrderedDict[int, None] = OrderedDict()
+        """Shared blocks with no user, least recently used first."""
+        self._prefixes = itertools.count()
 
-    @property
-    def used(self) -> float:
-        return (self._held + self._set_aside) / self.size
+    def find(self, session: Session) -> list[int]:
+        """The session's cached blocks, short of its last row, which must run to give a token."""
+        prefix = block = count = 0
+        # Safeguard: a prompt's last row always runs
+        while count < (len(session.tokens) - 1) // BLOCK_ROWS:
+            found = self._found_by.get(_key(session, count, prefix))
+            if found is None:
+                break
+            block = found
+            prefix = self._shared[block].prefix
+            count += 1
+        # Safeguard: a prefix's blocks are those that the stages have linked
+        chain = [block] * count
+        for index in range(count - 1, 0, -1):
+            chain[index - 1] = self._shared[chain[index]].parent
+        return chain
 
-    def reusable_rows(self, session: Session) -> int:
-        return sum(BLOCK_ROWS for _ in self._prefix(session))
+    def in_use(self, prefix: list[int]) -> int:
+        return sum(self._shared[block].users > 0 for block in prefix)
 
-    def admit(self, session: Session) -> bool:
-        """Give the session blocks for its whole prompt, if that leaves running answers room."""
-        prefix = list(self._prefix(session))
-        needed = blocks_for(session.prompt_rows)
-        growth = min(session.options.max_tokens - session.ending.count - 1, GROWTH_ROWS)
-        wanted = min(blocks_for(session.prompt_rows + growth), self.size)
-        in_use = sum(block in self._users for block in prefix)
-        if self._held + self._set_aside + wanted - in_use > self.size:
-            return False
-        new_rows = session.prompt_rows - len(prefix) * BLOCK_ROWS
-        self.demand.add(new_rows, growth, (wanted - in_use) / self.size)
+    def has_room(self, session: Session, prefix: list[int]) -> bool:
+        return self.held + blocks_for(len(session.tokens)) - self.in_use(prefix) <= self.size
+
+    def allocate(self, session: Session, prefix: list[int]) -> None:
+        """Give the session blocks for all its tokens. The caller has checked `has_room`."""
         for block in prefix:
-            if block not in self._users:
+            shared = self._shared[block]
+            if not shared.users:
                 # Safeguard: a block in use is not evicted
                 del self._idle[block]
-                self._held += 1
-            self._users[block] = self._users.get(block, 0) + 1
-        session.blocks = prefix + [self._take() for _ in range(needed - len(prefix))]
+                self.held += 1
+            shared.users += 1
+        new = blocks_for(len(session.tokens)) - len(prefix)
+        session.blocks = prefix + [self._take() for _ in range(new)]
         session.shared_blocks = len(prefix)
-        session.cached = session.sent = session.returned = len(prefix) * BLOCK_ROWS
-        session.spare_blocks = wanted - needed
-        self._set_aside += session.spare_blocks
-        return True
+        session.sent = session.returned = len(prefix) * BLOCK_ROWS
+        session.tenant.blocks += len(session.blocks)
 
     def grow(self, session: Session) -> bool:
-        if session.spare_blocks:
-            session.spare_blocks -= 1
-            self._set_aside -= 1
-        elif self._held + self._set_aside >= self.size:
+        if self.held == self.size:
             return False
         session.blocks.append(self._take())
+        session.tenant.blocks += 1
         return True
 
     def share(self, session: Session) -> None:
-        """Make the session's full, returned blocks findable."""
+        """Put the session's full, returned blocks in the prefix cache."""
         # Safeguard: only returned rows are shared
         for index in range(session.shared_blocks, session.returned // BLOCK_ROWS):
-            key = _key(session, index, session.blocks[index - 1])
-            if key in self._found_by:
-                return  # Another session got there first, and these blocks do not follow its own.
             block = session.blocks[index]
+            parent = session.blocks[index - 1] if index else 0
+            key = _key(session, index, self._shared[parent].prefix if index else 0)
+            first_copy = self._found_by.setdefault(key, block)
+            is_new = first_copy == block
+            prefix = next(self._prefixes) if is_new else self._shared[first_copy].prefix
+            self._shared[block] = _Shared(key, prefix, parent)
+            # The newer copy is in use now, so it will be evicted later than an idle one.
             self._found_by[key] = block
-            self._key[block] = key
-            self._users[block] = 1
             session.shared_blocks += 1
 
     def release(self, session: Session) -> None:
-        """Take back the blocks of a session that has no row left in the ring."""
-        self.share(session)
+        """Take back the blocks of a session that has no row in flight."""
         private = session.blocks[session.shared_blocks :]
         self._free += private
-        self._held -= len(private)
-        self._set_aside -= session.spare_blocks
+        self.held -= len(private)
         # Safeguard: a child is evicted before its parent
         for block in reversed(session.blocks[: session.shared_blocks]):
-            self._users[block] -= 1
-            if not self._users[block]:
-                del self._users[block]
+            shared = self._shared[block]
+            shared.users -= 1
+            if not shared.users:
                 self._idle[block] = None
-                self._held -= 1
-
-    def _prefix(self, session: Session) -> Iterator[int]:
-        """The prompt's cached blocks, short of its last row, which must run to give a token."""
-        block = 0
-        # Safeguard: a prompt's last row always runs
-        for index in range((session.prompt_rows - 1) // BLOCK_ROWS):
-            found = self._found_by.get(_key(session, index, block))
-            if found is None:
-                return
-            yield (block := found)
+                self.held -= 1
+        session.tenant.blocks -= len(session.blocks)
+        session.blocks = []
+        session.shared_blocks = 0
 
     def _take(self) -> int:
-        self._held += 1
+        self.held += 1
         if self._free:
             return self._free.pop()
         if self._never_used < self._end:
             self._never_used += 1
             return self._never_used - 1
         block, _ = self._idle.popitem(last=False)
+        key = self._shared.pop(block).key
         # Safeguard: an evicted block is forgotten
-        del self._found_by[self._key.pop(block)]
+        if self._found_by.get(key) == block:
+            del self._found_by[key]
         return block
+
+    def check_invariants(self, holders: Iterable[Session]) -> None:
+        users: Counter[int] = Counter()
+        private: list[int] = []
+        for session in holders:
+            assert session.shared_blocks == session.returned // BLOCK_ROWS
+            users.update(session.blocks[: session.shared_blocks])
+            private += session.blocks[session.shared_blocks :]
+        assert len(set(private)) == len(private), "two sessions write to one block"
+        assert self._shared.keys().isdisjoint(private), "a session writes to a shared block"
+        assert all(self._shared[block].users == count for block, count in users.items())
+        assert len(self._shared) == len(users) + len(self._idle)
+        assert self.held == len(private) + len(users) <= self.size
+        unused = len(self._free) + len(self._idle) + self._end - self._never_used
+        assert self.held + unused == self.size, "a block is lost"
 
 
 def _key(session: Session, index: int, parent: int) -> bytes:

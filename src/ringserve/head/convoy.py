@@ -15,7 +15,7 @@ import math
 from collections import deque
 from collections.abc import Sequence
 
-from ringserve.head.epoch import Epoch, Turn
+from ringserve.head.epoch import Epoch, Step
 from ringserve.head.pace import Pace, bulk_rows
 from ringserve.head.tables import rows_of
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Hint, Lane
@@ -73,8 +73,8 @@ class Convoy:
         backlog = sum(epoch.work.waiting.rows for epoch in epochs)
         room = max(pace.convoy_rows_per_s(sum(streams)) * pace.period_s, pace.rows)
         # Rows that are slower than they should be on their way round are waiting too.
-        inside = sum(epoch.bulk_rows for epoch in epochs)
-        periods = pace.transit_s[Lane.BULK] / pace.period_s
+        inside = sum(epoch.prefill_rows for epoch in epochs)
+        periods = pace.transit_s[Lane.PREFILL] / pace.period_s
         backlog += max(0, round(inside - room * periods))
         self._window_rows = int(room * (periods + SPARE_PERIODS))
         self._pressure = max(backlog / room, self._pressure * PRESSURE_KEPT)
@@ -90,7 +90,7 @@ class Convoy:
 
     def _observe(self, epochs: Sequence[Epoch], pace: Pace, now: float) -> None:
         """Every generation learns, since any may come to set the pace."""
-        sent = (e.flights[Lane.BULK][0].sent_at for e in epochs if e.flights[Lane.BULK])
+        sent = (e.flights[Lane.PREFILL][0].sent_at for e in epochs if e.flights[Lane.PREFILL])
         # The oldest prompts in the ring will be back within this period.
         transit_s = now - min(sent, default=now) + pace.period_s / 2
         for epoch in epochs:
@@ -98,7 +98,7 @@ class Convoy:
                 epoch.pace.observe_slip(now - self._planned_at)
                 epoch.pace.observe_transit(transit_s)
 
-    def next_car(self, epochs: Sequence[Epoch], now: float) -> Turn | None:
+    def next_car(self, epochs: Sequence[Epoch], now: float) -> Step | None:
         while self._to_go:
             epoch = self._to_go[0]
             if epoch in epochs and now < self._planned_at + self._period_s:
@@ -113,14 +113,14 @@ class Convoy:
         self._to_go.popleft()
         self._own_cars = 0
 
-    def _car(self, epoch: Epoch, now: float) -> Turn | None:
+    def _car(self, epoch: Epoch, now: float) -> Step | None:
         pace, work = self._pace, epoch.work
         if epoch.in_flight > MAX_BATCHES_IN_FLIGHT - math.ceil(self._rows / MAX_BATCH_ROWS):
             return None
         spans = work.take_decodes(self._rows)
         if not spans:
             return None
-        spans += work.take_prompts(self._rows - len(spans), Lane.EXPRESS, pace, now, whole=True)
+        spans += work.take_prefill(self._rows - len(spans), Lane.DECODE, now, whole=True)
         rows, slot_s = rows_of(spans), self._slot_s
         # A late car could never catch up, so the next convoy waits for it and leaves closed up.
         closed_at = now - self._cars * slot_s + self._period_s - pace.margin_s
@@ -134,11 +134,11 @@ class Convoy:
             self._next_ring()
             next_s, next_rows = self.next_at - now, self._next_rows
         timed = self._cars == 1 and rows >= self._rows - 2 * HEADROOM_ROWS
-        return Turn(epoch, Lane.EXPRESS, spans, self._hint(next_rows), next_s, timed)
+        return Step(epoch, Lane.DECODE, spans, self._hint(next_rows), next_s, timed)
 
     @property
     def _slot_s(self) -> float:
-        return self._pace.costs.slowest.turn(self._rows)
+        return self._pace.costs.slowest.step(self._rows)
 
     def _needs_car(self, epoch: Epoch) -> bool:
         if self._cars >= self._most_cars:
@@ -153,7 +153,7 @@ class Convoy:
             for session in sessions
         )
 
-    def next_bulk(self, epochs: Sequence[Epoch], now: float) -> Turn | None:
+    def next_bulk(self, epochs: Sequence[Epoch], now: float) -> Step | None:
         pace = self._pace
         slowest, batch_rows = pace.costs.slowest, pace.bulk_batch_rows
         wanting = [epoch for epoch in epochs if epoch.work.waiting.rows]
@@ -164,22 +164,22 @@ class Convoy:
         free_at = max(now, self._slowest_free_at - EARLY_S)
         left_s = self.next_at - free_at - UNUSED_BATCHES * batch_rows * slowest.row_s
         longest_s = max((self.next_at - self._gap_at) / pace.bulk_turns, self._slot_s)
-        inside = sum(epoch.bulk_rows for epoch in epochs)
+        inside = sum(epoch.prefill_rows for epoch in epochs)
         rows = min(int(bulk_rows(slowest, left_s, longest_s)), self._window_rows - inside)
         batches = min(pace.bulk_window_rows // batch_rows + 1, MAX_BULK_BATCHES)
         for epoch in sorted(wanting, key=lambda epoch: epoch.work.waiting.first_due):
-            room = min(rows, (batches - len(epoch.flights[Lane.BULK])) * batch_rows)
+            room = min(rows, (batches - len(epoch.flights[Lane.PREFILL])) * batch_rows)
             if room >= FEWEST_BULK_ROWS and (
-                spans := epoch.work.take_prompts(room, Lane.BULK, pace, now)
+                spans := epoch.work.take_prefill(room, Lane.PREFILL, now)
             ):
                 self._occupy(rows_of(spans), now)
                 hint = self._hint(self._rows)
-                return Turn(epoch, Lane.BULK, spans, hint, batch_rows=batch_rows)
+                return Step(epoch, Lane.PREFILL, spans, hint, batch_rows=batch_rows)
         return None
 
     def _occupy(self, rows: int, now: float) -> None:
         free_at = max(self._slowest_free_at - EARLY_S, now)
-        self._slowest_free_at = free_at + self._pace.costs.slowest.turn(rows)
+        self._slowest_free_at = free_at + self._pace.costs.slowest.step(rows)
 
     def _hint(self, car_rows: int) -> Hint:
         return Hint(car_rows, self._pace.bulk_turns, self._pace.period_s)

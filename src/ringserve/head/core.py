@@ -1,31 +1,83 @@
-"""The head of one ring: it opens epochs, admits sessions, and feeds the first stage.
+"""The head of one ring: it opens epochs, takes sessions, and turns results into tokens.
 
-A lap that finds every stage and link up opens an epoch. Probes then go round, and the next lap
-brings the costs that they measured. From then on the ring is healthy for as long as it has a lease.
-A lapsed lease loses nothing. A closed epoch loses the cache, and gateways replay its sessions.
+- A heartbeat that finds every stage and link up opens an epoch. Probes then go round, and a later
+  heartbeat must show that nothing was lost meanwhile. Only then do sessions' rows leave.
+- A lost batch ends only the epoch. Sessions rewind and go on, and gateways see just a pause.
+- A lost KV cache ends the sessions too, and their gateways replay them, here or on another ring.
+  Every heartbeat is checked for that, so a stage that restarts between two epochs is not missed.
+- A lapsed lease loses nothing, and makes no prompt overdue.
+- The head judges each token before the next row starts, so no row runs past an answer's end.
 """
 
+from collections import OrderedDict, defaultdict
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from ringserve.answer import Finish
+from ringserve.backends.interface import Token
+from ringserve.head.admission import Admission
 from ringserve.head.costs import RingCosts
-from ringserve.head.epoch import Epoch
+from ringserve.head.epoch import Epoch, Flight
 from ringserve.head.pace import Pace
 from ringserve.head.session import Session
-from ringserve.head.work import Work
+from ringserve.head.work import Capacity, Work
 from ringserve.plan.schema import Limits, Ring
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.ring import Batch, Lane, Lap, Returned
-from ringserve.protocol.sessions import Cancel, Ended, HeadToGateway, Open, RingReport
-from ringserve.rows import blocks_for, cache_blocks
+from ringserve.protocol.ring import (
+    MAX_BATCHES_IN_FLIGHT,
+    Alarm,
+    Batch,
+    Heartbeat,
+    HeartbeatId,
+    Lane,
+    Returned,
+)
+from ringserve.protocol.sessions import (
+    Cancel,
+    Ended,
+    HeadToGateway,
+    Open,
+    Progress,
+    RingReport,
+    Tokens,
+)
+from ringserve.protocol.usage import Outcome
+from ringserve.rows import BLOCK_ROWS, blocks_for, cache_blocks
 
 IDLE_PROBE_S = 3.0
 """An idle ring is probed this often, so that a hung or slow stage shows before a request comes."""
 SLOW_PROBE_S = 0.5
-RATE_MEMORY_S, LEAST_ACHIEVED = 2.0, 0.1
-ACCEPTED_QUEUE = 0.8
-"""The longest expected wait, as a share of `queue_s`. The rest is for error in the estimate, so
-that few prompts are accepted only to be refused when `queue_s` is up."""
-LATE_QUEUE = 0.75
-"""A prompt that will be late anyway lets others pass until this share of `queue_s` has gone. The
-longer that is, the fewer of them a burst makes late."""
+GRACE_S = 0.75
+"""How long a ring with no epoch still counts as serving. A link that was reset is back sooner, and
+gateways would otherwise move every stream to a ring that lacks its cache."""
+PROGRESS_S = 1.0
+RECENT_CONVERSATIONS = 4096
+
+
+@dataclass(slots=True)
+class _Residence:
+    """All that the head loses with the stages' KV caches."""
+
+    fingerprint: int
+    first_epoch: int
+    work: Work
+    admission: Admission
+    conversations: OrderedDict[int, int]
+    """The rows of the most recent ones, by key."""
+    pace: Pace | None = None
+    """None until the stages have been timed."""
+
+
+@dataclass(slots=True)
+class _Totals:
+    refused: int = 0
+    finished: int = 0
+    late: int = 0
+    preempted: int = 0
+    """In caches that have since been lost."""
+    decode_tokens: int = 0
+    rows_done: int = 0
 
 
 class Head:
@@ -34,199 +86,417 @@ class Head:
         self.limits = limits
         self.out: list[tuple[int, HeadToGateway]] = []
         """Messages for gateways, by the number of the gateway's link."""
-        self.returned_tables: list[bytes] = []
-        """The tables of batches that are back, which a notary records before `out` is sent."""
+        self.outcomes: list[Outcome] = []
+        """Usage that must be recorded before `out` is sent."""
         self.epoch: Epoch | None = None
-        self.laps_sent = 0
-        self.wants_lap = False
-        """Progress waits for a lap, so the next tick is too late."""
+        self.wants_heartbeat = False
+        """Progress waits for a heartbeat, so the next tick is too late."""
         self._layers = [len(stage.layers) for stage in ring.stages]
+        self._relayed = ring.notary not in (None, ring.head)
         self._incarnation = incarnation
+        self._residence: _Residence | None = None
         self._last_epoch = 0
-        self._stale_laps = 0
-        """Laps up to this one left before the last change, and say nothing about it."""
+        self._heartbeats = 0
+        self._stale_heartbeats = 0
+        """Those up to this one left before the last change, and say nothing about it."""
+        self._returned_tables: list[bytes] = []
         self._served_s = 0.0
         """A clock that stops while the ring does, so that a pause makes no prompt overdue."""
-        self._achieved = 1.0
-        """The share of the predicted rate at which a standing queue has lately moved."""
         self._quiet_s = 0.0
         """Served time since a batch was last seen to move."""
+        self._grace_s = 0.0
+        self._trip_s = 0.0
+        self._totals = _Totals()
+        self._progress_at = 0.0
+        self._progress_rows = 0
+        self._new_conversations: dict[int, int] = {}
 
     @property
-    def pace(self) -> Pace | None:
-        """None until the ring can serve."""
-        return self.epoch.pace if self.epoch else None
+    def work(self) -> Work | None:
+        return self._residence.work if self._residence else None
+
+    @property
+    def serving(self) -> bool:
+        """Whether it takes sessions. It is healthy if it also has a lease."""
+        return self._grace_s > 0
 
     @property
     def idle(self) -> bool:
         return bool(self.epoch and self.epoch.pace and not self.epoch.work.sessions)
 
-    def lap_returned(self, lap: Lap) -> None:
-        # Safeguard: a lap from before a loss opens nothing
-        if lap.id[1] <= self._stale_laps:
-            return
-        epoch = self.epoch
-        if epoch is None:
-            # Safeguard: only a ready ring gets an epoch
-            if lap.ready:
-                self._open_epoch(lap)
-        # Safeguard: a lap that is not ready closes the epoch
-        # Safeguard: the laps' fingerprint
-        elif not lap.ready or lap.fingerprint != epoch.fingerprint:
-            self.close_epoch()
-        # Safeguard: a rival's epoch closes this one
-        elif lap.highest_epoch > epoch.number:
-            self.close_epoch()  # Another incarnation of this head has been at work.
-        else:
-            if lap.busy:
-                self._quiet_s = 0
-            if epoch.pace:
-                epoch.pace.update(self.limits, RingCosts(lap.costs, self._layers, lap.links))
-            elif not epoch.probes and not epoch.in_flight:
-                epoch.pace = Pace(self.limits, RingCosts(lap.costs, self._layers, lap.links))
+    # Epochs
 
-    def _open_epoch(self, lap: Lap) -> None:
-        # The low bits keep two incarnations of this head from ever opening the same epoch.
+    def next_heartbeat(self) -> HeartbeatId:
+        self._heartbeats += 1
+        self.wants_heartbeat = False
+        return self._incarnation, self._heartbeats
+
+    def heartbeat_returned(self, heartbeat: Heartbeat, now: float) -> None:
+        # Safeguard: a heartbeat from before a loss opens nothing
+        if heartbeat.id[1] <= self._stale_heartbeats:
+            return
+        residence = self._residence
+        epoch = self.epoch
+        if residence and (
+            # Safeguard: a stage that has restarted has no cache
+            heartbeat.cache_fingerprint != residence.fingerprint
+            # Safeguard: a rival head may have written to the cache
+            or heartbeat.highest_epoch > self._last_epoch
+        ):
+            self.close()
+        elif epoch is None or residence is None:
+            # Safeguard: only a ready ring gets an epoch
+            if heartbeat.ready:
+                self._open_epoch(heartbeat)
+        # Safeguard: a heartbeat that is not ready closes the epoch
+        # Safeguard: the heartbeats' flight fingerprint
+        elif not heartbeat.ready or heartbeat.flight_fingerprint != epoch.fingerprint:
+            self._close_epoch()
+        else:
+            if heartbeat.busy:
+                self._quiet_s = 0
+            if epoch.pace or not (epoch.probes or epoch.in_flight):
+                self._take_costs(residence, heartbeat)
+                epoch.pace = residence.pace
+                self._grace_s = GRACE_S
+
+    def _take_costs(self, residence: _Residence, heartbeat: Heartbeat) -> None:
+        costs = RingCosts(heartbeat.stage_costs(), self._layers)
+        pace = residence.pace = residence.pace or Pace(self.limits, costs)
+        pace.update(self.limits, costs)
+        residence.work.capacity = Capacity(
+            pace.prompt_rows_per_s(residence.work.decoding),
+            {lane: pace.likely_transit_s(lane) for lane in Lane},
+            pace.gap_s,
+            pace.most_lead_s,
+        )
+
+    def _open_epoch(self, heartbeat: Heartbeat) -> None:
         # Safeguard: a new epoch is above all others
-        count = (max(lap.highest_epoch, self._last_epoch) >> 32) + 1
+        count = (max(heartbeat.highest_epoch, self._last_epoch) >> 32) + 1
+        # The low bits keep two incarnations of this head from ever opening the same epoch.
         # Safeguard: two heads never open the same epoch
-        self._last_epoch = count << 32 | self._incarnation & 0xFFFF_FFFF
-        # Safeguard: the cache fits every stage
-        blocks = min(lap.blocks, cache_blocks(self.limits.cache_rows))
-        self.epoch = Epoch(self.id, self._last_epoch, lap.fingerprint, blocks)
-        self.epoch.relayed = lap.relayed
+        number = self._last_epoch = count << 32 | self._incarnation & 0xFFFF_FFFF
+        if self._residence is None:
+            # Safeguard: the cache fits every stage
+            work = Work(min(heartbeat.blocks, cache_blocks(self.limits.cache_rows)))
+            self._residence = _Residence(
+                heartbeat.cache_fingerprint, number, work, Admission(work), OrderedDict()
+            )
+        timed = self._residence.pace is not None
+        work = self._residence.work
+        self.epoch = Epoch(self.id, number, heartbeat.flight_fingerprint, work, timed=timed)
         self._quiet_s = 0
 
-    def close_epoch(self) -> None:
-        if self.epoch:
-            for session in self.epoch.work.sessions.values():
-                # Safeguard: a closed epoch's sessions are told
-                self.out.append((session.gateway, Ended(self.id, session.id, "lost")))
-        self.epoch = None
-        self._stale_laps = self.laps_sent
+    def alarm(self, alarm: Alarm, now: float) -> None:
+        # Safeguard: an alarm about an earlier cache ends no session
+        if alarm.cache_lost and self._residence and alarm.epoch >= self._residence.first_epoch:
+            self.close()
+        # Safeguard: an alarm's epoch
+        elif self.epoch and self.epoch.number == alarm.epoch:
+            self._close_epoch()
+        # It may also be the news that a link is back.
+        self.wants_heartbeat |= self.epoch is None
 
-    def tick(self, served_s: float) -> None:
+    def _close_epoch(self) -> None:
+        if epoch := self.epoch:
+            # Safeguard: sessions whose rows are lost are rewound
+            for session in epoch.sessions:
+                epoch.work.rewind(session)
+            epoch.work.make_room()
+            if not epoch.pace:
+                self._grace_s -= GRACE_S / 3  # Or a link that keeps breaking would look sound.
+        self.epoch = None
+        self._await_heartbeat()
+
+    def close(self) -> None:
+        """End all sessions, because the KV cache is lost or this host leaves the ring."""
+        if work := self.work:
+            self._totals.preempted += work.preemptions
+            for session in work.sessions.values():
+                self._record_failure(session)
+                # Safeguard: a lost cache's sessions are told
+                self.out.append((session.gateway, Ended(self.id, session.id, "lost")))
+        self._residence = None
+        self.epoch = None
+        self._grace_s = 0
+        self._new_conversations.clear()
+        self._await_heartbeat()
+
+    def _await_heartbeat(self) -> None:
+        self._stale_heartbeats = self._heartbeats
+        self.wants_heartbeat = True
+
+    # Time
+
+    def tick(self, served_s: float, now: float) -> None:
         """`served_s` is how much of the time since the last tick the ring had a lease for."""
-        self._served_s += served_s
-        self._quiet_s += served_s
         epoch = self.epoch
-        if epoch and epoch.moved:
-            self._quiet_s, epoch.moved = 0, False
+        if epoch is None or self._residence is None:
+            self._grace_s -= served_s
+            return
+        self._quiet_s = 0 if epoch.moved else self._quiet_s + served_s
+        epoch.moved = False
         # Safeguard: batches that never return close the epoch
-        if epoch and epoch.in_flight and self._quiet_s > self.limits.hung_s:
-            self.close_epoch()  # No stage has the batches, and they have not come back.
-        elif epoch and epoch.pace:
-            self._judge_load(epoch.work, epoch.pace, served_s)
-            epoch.work.age(served_s, epoch.pace.most_lead_s)
-            oldest = self._served_s - self.limits.queue_s
-            for session in list(epoch.work.waiting):
-                if session.opened_at < oldest and not session.started and not session.replay:
-                    epoch.work.close(session)
-                    self._refuse(session, self.limits.queue_s)
+        if epoch.in_flight and self._quiet_s > self.limits.hung_s:
+            self._close_epoch()  # No stage has the batches, and they have not come back.
+        elif epoch.pace:
+            self._served_s += served_s
+            self._residence.admission.tick(self.limits, served_s)
+            epoch.work.tick(served_s, now)
+            self._refuse_overdue(epoch.work)
+            self._report_progress(epoch.work)
             idle_s = SLOW_PROBE_S if epoch.pace.costs.slow_stages else IDLE_PROBE_S
             if self._quiet_s > idle_s and not epoch.in_flight and not epoch.probes:
-                epoch.probes.append((Lane.EXPRESS, 1))
+                epoch.probes.append((Lane.DECODE, 1))
 
-    def _judge_load(self, work: Work, pace: Pace, served_s: float) -> None:
-        # Neither replays nor one huge prompt may slow the streams that are already here.
-        rows_per_s, most_s = pace.prompt_rows_per_s(work.decoding), self.limits.first_token_s / 4
-        prompts = (session for session in work.waiting if not session.replay)
-        wait_s = sum(min(session.unsent_prompt_rows / rows_per_s, most_s) for session in prompts)
-        pace.observe_load(wait_s, work.cache.demand.rows_a_trip(self.limits.sessions), served_s)
-        # The prediction knows nothing of a full cache, or of another generation.
-        moved_s, work.waiting.rows_served = work.waiting.rows_served / rows_per_s, 0
-        if wait_s < self.limits.first_token_s:
-            moved_s = served_s
-        achieved = self._achieved + (moved_s - self._achieved * served_s) / RATE_MEMORY_S
-        self._achieved = min(max(achieved, LEAST_ACHIEVED), 1)
+    def _refuse_overdue(self, work: Work) -> None:
+        oldest = self._served_s - self.limits.queue_s
+        for session in list(work.waiting):
+            if session.refusable and session.opened_at < oldest:
+                work.close(session)
+                self._refuse(session, max(1, self.limits.queue_s / 2))
+
+    def _report_progress(self, work: Work) -> None:
+        if self._served_s < self._progress_at + min(PROGRESS_S, self.limits.stall_s / 4):
+            return
+        self._progress_at = self._served_s
+        # Safeguard: a ring that completes no rows reports no progress
+        if self._totals.rows_done == self._progress_rows:
+            return
+        self._progress_rows = self._totals.rows_done
+        silent: defaultdict[int, list[int]] = defaultdict(list)
+        for session in work.sessions.values():
+            if session.made == session.progress_mark:
+                silent[session.gateway].append(session.id)
+            session.progress_mark = session.made
+        self.out += ((gateway, Progress(self.id, ids)) for gateway, ids in silent.items())
+
+    # Sessions
 
     def open(self, gateway: int, request: Open, now: float) -> None:
-        if not (self.epoch and self.epoch.pace):
-            # Safeguard: a session with no epoch is told
+        if self._residence is None or not self.serving:
+            # Safeguard: a session that the ring cannot run is told
             self.out.append((gateway, Ended(self.id, request.session, "lost")))
             return
-        work = self.epoch.work
+        work = self._residence.work
+        admission = self._residence.admission
         # Safeguard: a session opens once
         if request.session in work.sessions:
             return
-        session = Session(gateway, request, self._served_s)
+        session = work.prepare(gateway, request, self._served_s)
         # Safeguard: a prompt that can never fit is refused
-        if not 0 < blocks_for(session.prompt_rows) <= work.cache.size:
+        if blocks_for(len(session.tokens)) > work.cache.size:
             self.out.append((gateway, Ended(self.id, session.id, "too_large")))
             return
-        rows_per_s = self.epoch.pace.prompt_rows_per_s(work.decoding)
-        wait_s = work.waiting.rows_ahead(session.tenant) / (rows_per_s * self._achieved)
-        wait_s = max(wait_s, self._served_s - work.waiting.waits_since(session.tenant))
-        # Safeguard: the limit on sessions
-        if len(work.sessions) >= self.limits.sessions or (
-            # Safeguard: a long wait is refused at once
-            wait_s > ACCEPTED_QUEUE * self.limits.queue_s and not session.replay
-        ):
-            self._refuse(session, wait_s)
-            return
-        session.cached = work.cache.reusable_rows(session)
-        extra_s = session.prompt_rows * self.limits.first_token_row_ms / 1000
-        session.token_due = now + self.limits.first_token_s + extra_s
-        session.rank = session.token_due - session.unsent_prompt_rows / rows_per_s
-        session.late_rank = now + LATE_QUEUE * self.limits.queue_s
-        work.sessions[session.id] = session
-        work.waiting.add(session)
+        admission.set_deadlines(session, self.limits, now)
+        if retry_after_s := admission.refusal(session, self.limits, now):
+            self._refuse(session, retry_after_s)
+        else:
+            work.add(session)
+            self._note_conversation(session)
 
-    def _refuse(self, session: Session, wait_s: float) -> None:
-        ended = Ended(self.id, session.id, "overloaded", max(1.0, wait_s / 2))
-        self.out.append((session.gateway, ended))
+    def _refuse(self, session: Session, retry_after_s: float) -> None:
+        self._totals.refused += session.request.purpose == "client"
+        self.out.append((session.gateway, Ended(self.id, session.id, "overloaded", retry_after_s)))
 
     def cancel(self, request: Cancel) -> None:
-        if self.epoch and (session := self.epoch.work.sessions.get(request.session)):
-            self.epoch.work.close(session)
+        work = self.work
+        session = work.sessions.get(request.session) if work else None
+        if request.outcome:
+            self.outcomes.append(request.outcome)
+        elif session:
+            self._record_failure(session)
+        if work and session:
+            if session.made:
+                work.forecast.learn(session, cut_short=False)
+            work.close(session)
+            work.make_room()
 
     def gateway_left(self, gateway: int) -> None:
-        if self.epoch:
-            for session in list(self.epoch.work.sessions.values()):
-                if session.gateway == gateway:
-                    self.epoch.work.close(session)
+        if work := self.work:
+            for session in [each for each in work.sessions.values() if each.gateway == gateway]:
+                self._record_failure(session)
+                work.close(session)
+            work.make_room()
 
-    def tables_to_relay(self, turn: list[Batch]) -> tuple[bytes, ...]:
-        """What another host must record before a turn that ended on this one may return."""
+    def _record_failure(self, session: Session) -> None:
+        if session.attempt:
+            self.outcomes += session.outcome("failed")
+
+    def _note_conversation(self, session: Session) -> None:
+        key = session.request.conversation
+        if key and self._residence:
+            recent = self._residence.conversations
+            recent[key] = self._new_conversations[key] = len(session.tokens)
+            recent.move_to_end(key)
+            if len(recent) > RECENT_CONVERSATIONS:
+                self._new_conversations.pop(recent.popitem(last=False)[0], None)
+
+    # Results
+
+    def tables_to_relay(self, batches: list[Batch]) -> tuple[bytes, ...]:
+        """What another host must record before a step that ended on this one may return."""
         epoch = self.epoch
-        if epoch is None or not epoch.relayed or turn[0].epoch != epoch.number:
+        if epoch is None or not self._relayed or batches[0].epoch != epoch.number:
             return ()
-        numbers = {batch.number for batch in turn}
-        return tuple(each.table for each in epoch.flights[turn[0].lane] if each.number in numbers)
+        numbers = {batch.number for batch in batches}
+        flights = epoch.flights[batches[0].lane]
+        return tuple(flight.table for flight in flights if flight.number in numbers)
+
+    def take_returned_tables(self) -> list[bytes]:
+        """The tables of batches that are back, which must be recorded before `out` is sent."""
+        tables = self._returned_tables
+        self._returned_tables = []
+        return tables
 
     def returned(self, returned: Returned, now: float) -> None:
         epoch = self.epoch
         # Safeguard: a result's epoch
         if epoch is None or returned.epoch != epoch.number:
             return
-        messages, in_order = epoch.receive(returned, self.returned_tables, now)
-        self.out += messages
-        # Safeguard: a result out of order closes the epoch
-        if not in_order:
-            self.close_epoch()
-        elif not epoch.pace and not epoch.probes:
-            self._stale_laps = self.laps_sent
-            self.wants_lap = True
+        messages: defaultdict[int, Tokens] = defaultdict(lambda: Tokens(self.id, [], {}))
+        outgrown: list[Session] = []
+        for lane, number, tokens in returned.batches:
+            flight = epoch.receive(lane, number, now)
+            # Safeguard: a result out of order closes the epoch
+            if flight is None:
+                self._close_epoch()
+                break
+            self._returned_tables.append(flight.table)
+            if lane == Lane.DECODE:
+                self._time_trip(flight, now)
+            outgrown += self._settle(epoch.work, flight, tokens, messages, now)
+        epoch.work.make_room()
+        self.out += messages.items()
+        self.out += ((each.gateway, Ended(self.id, each.id, "too_large")) for each in outgrown)
+        if not epoch.pace and not epoch.probes:
+            self._await_heartbeat()
+
+    def _time_trip(self, flight: Flight, now: float) -> None:
+        trip_s = now - flight.sent_at
+        # A pause says nothing about the next trip, and an idle ring has few to correct it with.
+        if trip_s < self._trip_s / 2 or not self._trip_s:
+            self._trip_s = (self._trip_s + trip_s) / 2 if flight.spans else trip_s
+        else:
+            self._trip_s += (min(trip_s, 2 * self._trip_s) - self._trip_s) * 0.1
+
+    def _settle(
+        self,
+        work: Work,
+        flight: Flight,
+        tokens: list[Token],
+        messages: defaultdict[int, Tokens],
+        now: float,
+    ) -> list[Session]:
+        """Take one batch's results. Return the sessions that have outgrown the whole cache."""
+        sampled = iter(tokens)
+        outgrown = []
+        inter_token_s = work.capacity.inter_token_s
+        latest = now + work.capacity.most_lead_s
+        for session, start, end in flight.spans:
+            self._totals.rows_done += end - start
+            work.rows_returned(session, end)
+            if end < len(session.tokens):
+                continue
+            token, text, ends = next(sampled)
+            if session.closed:
+                continue
+            message = messages[session.gateway]
+            index = session.ending.count
+            finish = session.ending.judge(text, ends)
+            message.tokens.append((session.id, index, token, text, finish))
+            if not session.streaming:
+                self._begin_stream(session, message, index, finish, now)
+            session.token_due = min(session.token_due + inter_token_s, latest)
+            # Safeguard: no row runs past the last token
+            if finish:
+                self._finish(work, session, finish, now)
+            elif end < work.cache.size * BLOCK_ROWS:
+                work.continue_with(session, token)
+            else:
+                self._record_failure(session)
+                work.close(session)
+                outgrown.append(session)
+        self._totals.decode_tokens += len(tokens) if flight.spans else 0
+        return outgrown
+
+    def _begin_stream(
+        self, session: Session, message: Tokens, index: int, finish: Finish, now: float
+    ) -> None:
+        """Take the token that follows a prefill, which is not the first after a preemption."""
+        if index == session.request.generated:
+            message.cached[session.id] = session.cached
+            session.first_token_at = now
+            session.first_token_late = now > session.token_due
+            if not finish and session.request.outcome and session.request.outcome.streamed:
+                self.outcomes += session.outcome("unknown")
+        session.token_due = now
+
+    def _finish(self, work: Work, session: Session, finish: Finish, now: float) -> None:
+        if finish in (Finish.FAILED, Finish.RETRY):
+            self._record_failure(session)
+        else:
+            self.outcomes += session.outcome("completed")
+            work.forecast.learn(session, cut_short=finish == Finish.LENGTH)
+            allowed_s = (session.made - 1) * self.limits.token_gap_ms / 1000
+            slow = now - session.first_token_at > allowed_s
+            self._totals.finished += 1
+            self._totals.late += session.first_token_late or slow
+            self._note_conversation(session)
+        work.close(session)
+
+    # Reports
 
     def report(self, leased: bool, now: float) -> RingReport:
-        if not (self.epoch and self.epoch.pace):
-            return RingReport(self.id, now, healthy=False)
-        work, pace = self.epoch.work, self.epoch.pace
-        waiting, rows_per_s = (
-            len(work.waiting),
-            pace.prompt_rows_per_s(work.decoding),
-        )
-        return RingReport(
+        totals = self._totals
+        work = self.work
+        report = RingReport(
             self.id,
             now,
             # Safeguard: a ring with no lease is not healthy
-            healthy=leased,
-            intact=True,
+            healthy=leased and self.serving,
+            intact=self.serving,
+            recovering=leased and not self.serving,
+            refused=totals.refused,
+            finished=totals.finished,
+            late=totals.late,
+            preempted=totals.preempted + (work.preemptions if work else 0),
+            decode_tokens=totals.decode_tokens,
+            rows_done=totals.rows_done,
+        )
+        if not (work and self._residence and self._residence.pace):
+            return report
+        waiting = sum(not session.attempt for session in work.waiting)
+        return replace(
+            report,
             running=len(work.sessions) - waiting,
             waiting=waiting,
-            wait_s=work.waiting.rows_ahead() / rows_per_s,
-            lap_s=self.epoch.lap_s,
-            rows_per_s=rows_per_s,
-            cache_used=work.cache.used,
-            slow_stages=pace.costs.slow_stages,
+            wait_s=work.waiting.rows / work.capacity.prefill_rows_per_s,
+            lap_s=self._trip_s,
+            rows_per_s=work.capacity.prefill_rows_per_s,
+            cache_used=work.cache.held / work.cache.size,
+            slow_stages=self._residence.pace.costs.slow_stages,
         )
+
+    def announce(self, leased: bool, now: float) -> RingReport:
+        """The report for all gateways, with the conversations that they have not heard of."""
+        news = tuple(self._new_conversations.items())
+        self._new_conversations.clear()
+        return replace(self.report(leased, now), conversations=news)
+
+    def greet(self, leased: bool, now: float) -> RingReport:
+        """The report for a gateway that has just connected."""
+        recent = tuple(self._residence.conversations.items()) if self._residence else ()
+        return replace(self.report(leased, now), conversations=recent)
+
+    def check_invariants(self) -> None:
+        epoch = self.epoch
+        if self._residence is None:
+            assert epoch is None and not self.serving
+            return
+        self._residence.work.check_invariants(epoch.sessions if epoch else ())
+        if epoch:
+            assert epoch.number == self._last_epoch
+            assert epoch.in_flight <= MAX_BATCHES_IN_FLIGHT
+            assert epoch.pace or not epoch.sessions, "rows have left ahead of the probes"

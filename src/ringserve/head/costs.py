@@ -1,12 +1,11 @@
 """What a turn costs on each stage, learnt by timing turns."""
 
 import statistics
-import struct
 from collections.abc import Sequence
 
+from ringserve.protocol.ring import StageCost
 from ringserve.rows import PROBE_ROWS
 
-_PACKED = struct.Struct("<Ifff")
 _GAIN = 0.1
 _HANDOVER_GAIN, _HANDOVER_STEP_S = 0.03, 0.0005
 _OUTLIER = 1.6
@@ -29,7 +28,7 @@ class Cost:
     def of(self, rows: int) -> float:
         return self.fixed_s + rows * self.row_s
 
-    def turn(self, rows: int) -> float:
+    def step(self, rows: int) -> float:
         """How long a turn keeps the place from starting another."""
         return self.fixed_s + self.handover_s + rows * self.row_s
 
@@ -63,25 +62,21 @@ class Cost:
             self.row_s *= scale
             self._outliers.clear()
 
-    def pack(self, stage: int) -> bytes:
-        return _PACKED.pack(stage, self.fixed_s, self.row_s, self.handover_s)
-
 
 class RingCosts:
     """Every stage's cost, as a lap has gathered them."""
 
-    def __init__(
-        self, packed: bytes, layers: Sequence[int], links: tuple[float, float] = (0, 0)
-    ) -> None:
-        self.link_row_s, self.links_row_s = links
+    def __init__(self, costs: Sequence[StageCost], layers: Sequence[int]) -> None:
+        self.link_row_s = max(cost.link_row_s for cost in costs)
+        self.links_row_s = sum(cost.link_row_s for cost in costs)
         """What a row costs on the slowest link, and on all together."""
-        self.stages = [Cost(*line) for _, *line in sorted(_PACKED.iter_unpack(packed))]
+        self.stages = [Cost(cost.fixed_s, cost.row_s, cost.handover_s) for cost in costs]
         self.lap = Cost(
             sum(cost.fixed_s for cost in self.stages),
             sum(cost.row_s for cost in self.stages),
             sum(cost.handover_s for cost in self.stages),
         )
-        self.slowest = max(self.stages, key=lambda cost: cost.turn(PROBE_ROWS))
+        self.slowest = max(self.stages, key=lambda cost: cost.step(PROBE_ROWS))
         self.slow_stages = self._find_slow(layers)
 
     def _find_slow(self, layers: Sequence[int]) -> tuple[int, ...]:

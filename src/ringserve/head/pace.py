@@ -99,14 +99,14 @@ class Pace:
         most_link_s = (SLOW_LINK if self.in_convoy else QUICK_LINK) * slowest.row_s
         quick_links = costs.link_row_s <= most_link_s
         self.suits_convoy = in_reach and 2 * self.rows < efficient and quick_links
-        self._slot_s = max(slowest.turn(self.rows), self.rows * costs.link_row_s)
+        self._slot_s = max(slowest.step(self.rows), self.rows * costs.link_row_s)
         self.period_s = self.period_of(self.rows)
         transit_s = limits.first_token_s * TRANSIT_SHARE * min(stretch, 2)
         periods = max(transit_s / self.period_s - 0.5, 0.01)
         self.bulk_turns = max(1, math.ceil(depth / periods - 0.2))
         self.transit_s = {
-            Lane.EXPRESS: self.period_s,
-            Lane.BULK: depth / self.bulk_turns * self.period_s,
+            Lane.DECODE: self.period_s,
+            Lane.PREFILL: depth / self.bulk_turns * self.period_s,
         }
         """About the least time that a prompt's last row takes to go round."""
         self.bulk_batch_rows = int(BULK_BATCH_ROWS * min(stretch, 2))
@@ -127,7 +127,7 @@ class Pace:
 
     def period_of(self, rows: int) -> float:
         return (
-            self.costs.lap.turn(rows) + rows * self.costs.links_row_s + self._hops_s + self.margin_s
+            self.costs.lap.step(rows) + rows * self.costs.links_row_s + self._hops_s + self.margin_s
         )
 
     def _rows_within(self, gap_s: float, slip_s: float) -> int:
@@ -147,7 +147,7 @@ class Pace:
         """The prompt rows that fit between convoys."""
         slowest = self.costs.slowest
         turns = max(1, streams / self.rows) + self.bulk_turns
-        taken_s = turns * slowest.turn(0) + streams * slowest.row_s
+        taken_s = turns * slowest.step(0) + streams * slowest.row_s
         return (1 - taken_s / self.period_s) / self._row_s
 
     def observe_trip(self, rows: int, seconds: float) -> None:
@@ -177,11 +177,11 @@ class Pace:
         self._overload = min(max(overload, -PATIENCE), math.log(min(max(most, 1), MOST_STRETCH)))
 
     def observe_transit(self, seconds: float) -> None:
-        error_s = seconds - self.transit_s[Lane.BULK] - self._bulk_delay_s
+        error_s = seconds - self.transit_s[Lane.PREFILL] - self._bulk_delay_s
         self._bulk_delay_s = max(0, self._bulk_delay_s + _step(min(error_s, self.period_s)))
 
     def likely_transit_s(self, lane: Lane) -> float:
-        return self.transit_s[lane] + (self._bulk_delay_s if lane == Lane.BULK else 0)
+        return self.transit_s[lane] + (self._bulk_delay_s if lane == Lane.PREFILL else 0)
 
     def observe_gap(self, seconds: float, rows: int, streams: int) -> None:
         """Take the mean gap that streams really had, while the largest car was of `rows`."""
@@ -209,4 +209,4 @@ def bulk_rows(cost: Cost, left_s: float, longest_s: float) -> float:
     A turn that ended short of the convoy would leave a remainder too small to be worth its cost.
     """
     turns = max(1, math.ceil(left_s / longest_s - 0.5))
-    return (left_s / turns - cost.turn(0)) / cost.row_s
+    return (left_s / turns - cost.step(0)) / cost.row_s

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from ringserve.head.convoy import Convoy
-from ringserve.head.epoch import Epoch, Turn
+from ringserve.head.epoch import Epoch, Step
 from ringserve.head.pace import Pace
 from ringserve.head.tables import rows_of
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Hint, Lane
@@ -55,11 +55,11 @@ class Schedule:
     def has_cars_to_go(self) -> bool:
         return self.convoy is not None and self.convoy.has_cars_to_go
 
-    def next_car(self, epochs: Sequence[Epoch], now: float) -> Turn | None:
+    def next_car(self, epochs: Sequence[Epoch], now: float) -> Step | None:
         """Take only the next car of a convoy that has begun to leave."""
         return self._count(self.convoy.next_car(epochs, now)) if self.convoy else None
 
-    def next_turn(self, epochs: Sequence[Epoch], now: float) -> Turn | None:
+    def next_turn(self, epochs: Sequence[Epoch], now: float) -> Step | None:
         """Take the next turn's rows from one of `epochs`, which are those that may run now."""
         # Generations that share places cost much the same, and the busiest is measured best.
         pace = max(epochs, key=lambda epoch: epoch.work.decoding).pace
@@ -74,15 +74,15 @@ class Schedule:
             return self.next_car(epochs, now) or self._count(self.convoy.next_bulk(epochs, now))
         return self._count(self._spread(epochs, pace, now))
 
-    def _count(self, turn: Turn | None) -> Turn | None:
+    def _count(self, turn: Step | None) -> Step | None:
         if turn:
-            rows = sum(end - start for s, start, end in turn.spans if start < s.prompt_rows)
+            rows = sum(end - start for s, start, end in turn.spans if not s.streaming)
             self._prompt_rows_per_s += rows / MEMORY_S
         return turn
 
     def _choose(self, epochs: Sequence[Epoch], pace: Pace, now: float) -> None:
         streams = self._streams
-        backlog = sum(epoch.work.waiting.rows + epoch.bulk_rows for epoch in epochs)
+        backlog = sum(epoch.work.waiting.rows + epoch.prefill_rows for epoch in epochs)
         need = max(self._prompt_rows_per_s, 2 * backlog / pace.limits.first_token_s)
         spread, convoy = pace.spread_rows_per_s(streams), pace.convoy_rows_per_s(streams)
         if self.convoy:
@@ -113,7 +113,7 @@ class Schedule:
                     )
             self._gaps = _Gaps(now)
 
-    def _spread(self, epochs: Sequence[Epoch], pace: Pace, now: float) -> Turn | None:
+    def _spread(self, epochs: Sequence[Epoch], pace: Pace, now: float) -> Step | None:
         rows, cars = pace.rows, pace.cars
         most_batches = MAX_BATCHES_IN_FLIGHT - math.ceil(rows / MAX_BATCH_ROWS)
         loads = [e.work.decoding + min(e.work.waiting.rows, cars * rows // 2) for e in epochs]
@@ -121,21 +121,21 @@ class Schedule:
             if not load or epoch.in_flight > most_batches:
                 continue
             work, own = epoch.work, max(1, round(cars * load / sum(loads)))
-            if epoch.cars_in_flight >= own:
+            if epoch.decode_steps >= own:
                 continue
             # Streams that all became ready at once would otherwise stay in one car for ever.
             seats, owed = min(rows, work.decoding // max(1, own - 1) + 1), []
             if min(seats, len(work.ready)) == rows:
                 kept = math.ceil(rows / OWED_SHARE)
-                owed = work.take_prompts(kept, Lane.EXPRESS, pace, now, owed=True)
+                owed = work.take_prefill(kept, Lane.DECODE, now, owed=True)
             spans = work.take_decodes(seats - rows_of(owed))
             tokens = len(spans)
             # Every car behind a large one is as slow as it is, so a prompt is spread out too.
             room = min(rows - len(spans), max(rows // SMALLEST_SHARE, work.waiting.rows // own))
-            if spans := spans + (owed or work.take_prompts(room, Lane.EXPRESS, pace, now)):
+            if spans := spans + (owed or work.take_prefill(room, Lane.DECODE, now)):
                 telling = rows_of(spans) == rows or pace.held_up
-                timed = telling and not any(each.bulk_rows for each in epochs)
+                timed = telling and not any(each.prefill_rows for each in epochs)
                 self._time_gaps(epochs, tokens, rows_of(spans), pace.period_s, now)
                 hint = Hint(rows, pace.bulk_turns, pace.period_s)
-                return Turn(epoch, Lane.EXPRESS, spans, hint, timed=timed)
+                return Step(epoch, Lane.DECODE, spans, hint, timed=timed)
         return None

@@ -1,79 +1,162 @@
-"""One attempt at a request, as the head holds it."""
+"""A request and its tenant, as the head holds them.
+
+A session keeps its id for the gateway. Stages know it by its `attempt`, which changes whenever
+positions are run again: usage records count each attempt's positions once, in rising order.
+"""
 
 import struct
 from array import array
+from dataclasses import dataclass, field
 
+import numpy as np
+import numpy.typing as npt
 from msgspec import msgpack
+from xxhash import xxh3_64_intdigest
 
 from ringserve.answer import Ending
+from ringserve.attachments import attachment
 from ringserve.protocol.ring import Lane
-from ringserve.protocol.sessions import Open
-from ringserve.rows import PROBE, tenant_id
+from ringserve.protocol.sessions import Open, Share
+from ringserve.protocol.usage import Outcome, Result
+from ringserve.rows import HAS_SAMPLER, PROBE, SAMPLE, tenant_id
 
 _CONSTANT = struct.Struct("<16sQQQffI")
-"""The leading fields of `rows.ENTRY`, which are the same for all of a session's rows."""
+"""The leading fields of `rows.ENTRY`, which are the same for all of an attempt's rows."""
+NO_SEAT = -1
+
+
+@dataclass(eq=False, slots=True)
+class Tenant:
+    """What one tenant holds of a ring. It exists while it has a session there."""
+
+    name: str
+    share: Share
+    sessions: int = 0
+    tokens: int = 0
+    """Of all its sessions, prompts and answers together."""
+    started: dict["Session", None] = field(default_factory=dict)
+    """Its sessions that hold blocks, oldest first."""
+    blocks: int = 0
+    """What those hold. A shared block counts for each."""
+    streams: int = 0
 
 
 class Session:
-    def __init__(self, gateway: int, request: Open, now: float) -> None:
+    def __init__(self, gateway: int, request: Open, tenant: Tenant, served_s: float) -> None:
         self.gateway = gateway
         self.id = request.session
-        self.tenant = request.tenant
-        self.options = request.options
+        self.request = request
+        self.tenant = tenant
         # Safeguard: a block's key has its tenant
+        # Safeguard: a block's key has the cache salt
         self.cache_root = b"t" + msgpack.encode((request.tenant, request.options.cache_salt))
-        self.flags = 0 if request.purpose == "client" else PROBE
-        """Those of every row."""
-        self.replay = request.generated > 0
-        self.opened_at = now
+        self.opened_at = served_s
+        """By the head's clock of time served."""
+        self.resumed = request.resumed or request.generated > 0
+        """It had been accepted before it came here, so it is not refused, and goes first."""
         self.ending = Ending(request.options, request.generated, request.text)
         self.tokens = array("I", request.tokens)
         """The prompt, and each token as it is generated."""
-        self.prompt_rows = len(self.tokens)
+        self.closed = False
+
+        # Its rows in the KV cache.
         self.cached = 0
-        """Rows found in the cache. Until the session starts, an estimate."""
+        """Rows that its first attempt found in the prefix cache."""
         self.sent = 0
-        """Positions below this are cached, or have been put in a batch."""
+        """Positions below this are cached or in a batch. Until it starts, an estimate."""
         self.returned = 0
         """Positions below this are in the cache of every stage."""
         self.blocks: list[int] = []
         self.shared_blocks = 0
-        """How many of `blocks`, from the first, other sessions can find."""
-        self.spare_blocks = 0
-        """Blocks set aside for the answer to grow into."""
-        self.seat = -1
+        """How many of `blocks`, from the first, are in the prefix cache."""
+        self.borrowed_rows = 0
+        """Rows of its prefix that another session was using already."""
+        self.expected_rows: npt.NDArray[np.float64] | None = None
+        """Its part of the forecast of the cache's use."""
+        self.preempted = False
+        """It gives up its blocks as soon as none of its rows is in flight."""
+
+        # Its attempt.
+        self.attempt = 0
+        """0 until it first starts."""
+        self.seat = NO_SEAT
         self.entry_prefix = b""
-        self.closed = False
-        self.lane = Lane.EXPRESS
+        self.flags = 0 if request.purpose == "client" else PROBE
+        """Those of every row."""
+        self.sample_flags = SAMPLE | HAS_SAMPLER if request.options.sampler else SAMPLE
+        self.attachment = _attachment(self)
+        """What must still go to the last stage, with this attempt's first `SAMPLE` row."""
+        self.lane = Lane.DECODE
         """Where its rows in flight are. Lanes overtake each other, so they are never in both."""
+
+        # Its deadlines.
+        self.streaming = False
+        """It has had a token, and needs no prefill for the next."""
         self.token_due = 0.0
-        """When the next token must be back, for the answer to meet the plan's aims so far."""
+        """When the next token must be back, for the answer to meet the plan's targets so far."""
         self.passed_over_s = 0.0
-        """How long its newest token has waited for a car, as far as ticks have seen."""
+        """How long its newest token has waited for a decode step, as far as ticks have seen."""
         self.rank = 0.0
         """Its place among waiting prompts: `token_due`, less the time that its rows take."""
         self.late_rank = 0.0
         """Where it steps back to, once it cannot meet `token_due`."""
-        self.late = False
-        self._request = request.request
+        self.stepped_back = False
+        self.first_token_at = 0.0
+        self.first_token_late = False
+        self.progress_mark = 0
+        """`made`, when the head last looked for sessions that show no progress."""
 
     @property
     def started(self) -> bool:
-        return self.seat >= 0
+        """Whether it holds a seat and blocks."""
+        return self.seat != NO_SEAT
 
     @property
-    def unsent_prompt_rows(self) -> int:
-        return max(0, self.prompt_rows - max(self.sent, self.cached))
+    def refusable(self) -> bool:
+        return not self.attempt and not self.resumed
 
-    def take_seat(self, seat: int) -> None:
-        options = self.options
+    @property
+    def unsent_rows(self) -> int:
+        return len(self.tokens) - self.sent
+
+    @property
+    def made(self) -> int:
+        """Tokens of the answer that this session has given."""
+        return self.ending.count - self.request.generated
+
+    def begin_attempt(self, seat: int) -> None:
+        request = self.request
+        options = request.options
         self.seat = seat
+        # Safeguard: rows that run again are a new attempt
+        self.attempt = _following(self.attempt) if self.attempt else self.id
         self.entry_prefix = _CONSTANT.pack(
-            self._request,
-            self.id,
-            tenant_id(self.tenant),
+            request.request,
+            self.attempt,
+            tenant_id(request.tenant),
             options.seed,
             options.temperature,
             options.top_p,
             seat,
         )
+        self.attachment = _attachment(self)
+
+    def end_attempt(self) -> None:
+        self.seat = NO_SEAT
+        self.preempted = False
+        self.attachment = _attachment(self)
+
+    def outcome(self, result: Result) -> list[Outcome]:
+        """The request's usage as of now, if its gateway asked for that to be recorded."""
+        known = self.request.outcome
+        return [known.advanced(result, self.cached, self.made)] if known else []
+
+
+def _attachment(session: Session) -> bytes:
+    sampler = session.request.options.sampler
+    return attachment(session.attempt, max(session.seat, 0), sampler) if sampler else b""
+
+
+def _following(attempt: int) -> int:
+    """An id that is as random as the gateway's, and like it from 1 to 2**63 - 1."""
+    return xxh3_64_intdigest(attempt.to_bytes(8)) % (2**63 - 1) + 1

@@ -22,7 +22,7 @@ def rows_of(spans: Sequence[Span]) -> int:
 
 
 def cut(spans: list[Span], most: int) -> list[list[Span]]:
-    """Divide a turn's rows into batches of at most `most`, in order."""
+    """Divide a step's rows into batches of at most `most`, in order."""
     if rows_of(spans) <= most:
         return [spans]
     batches: list[list[Span]] = []
@@ -44,7 +44,7 @@ def table_of(spans: Sequence[Span]) -> bytes:
     for session, start, end in spans:
         flags = session.flags
         if end == len(session.tokens):
-            flags |= SAMPLE | MAY_END if session.ending.may_end else SAMPLE
+            flags |= session.sample_flags | (MAY_END if session.ending.may_end else 0)
         index, offset = divmod(start, BLOCK_ROWS)
         slot = session.blocks[index] * BLOCK_ROWS + offset
         previous = slot - 1 if offset else (session.blocks[index - 1] + 1) * BLOCK_ROWS - 1
@@ -52,6 +52,16 @@ def table_of(spans: Sequence[Span]) -> bytes:
             parts += session.entry_prefix, pack(start, session.tokens[start], slot, previous, flags)
         else:
             parts.append(_run_of_rows(session, start, end, previous, flags))
+    return b"".join(parts)
+
+
+def attachment_of(spans: Sequence[Span]) -> bytes:
+    """Hand over the samplers of the attempts whose first `SAMPLE` row is among these."""
+    parts = []
+    for session, _, end in spans:
+        if end == len(session.tokens):
+            parts.append(session.attachment)
+            session.attachment = b""
     return b"".join(parts)
 
 

@@ -122,7 +122,7 @@ class RingReport(Struct, frozen=True, tag=True):
     rows_per_s: float = 0
     """How many prompt rows a second the ring could run, by its stages' measured costs."""
     cache_used: float = 0
-    """The share of the cache that running sessions hold, or have set aside for their answers."""
+    """The share of the cache that running sessions hold."""
     slow_stages: tuple[int, ...] = ()
     conversations: tuple[tuple[int, int], ...] = ()
     """The key and cached rows of each conversation whose turn has begun or ended since the last
@@ -150,4 +150,4 @@ class RingReport(Struct, frozen=True, tag=True):
 
 
 GatewayToHead = Open | Cancel | Confirm | Refused
-HeadToGateway = Tokens | Ended | RingReport | Refused
+HeadToGateway = Tokens | Ended | Progress | RingReport | Refused
