@@ -1,0 +1,93 @@
+"""Compares ways to admit sessions to a KV cache that is too small, for journal/full-cache.md.
+
+Run from the repository's root: PYTHONPATH=. python journal/experiments/full_cache.py
+400 clients ask again as soon as an answer ends, or a second after a refusal. Time is simulated.
+"""
+
+import itertools
+import math
+import sys
+from concurrent.futures import ProcessPoolExecutor
+
+from ringserve.head.work import Work
+from tests.head.ring import Pipeline
+
+CACHE_ROWS = 300_000
+CONTEXT = 32_768
+WARM_S = 400
+WINDOW_S = 800
+
+
+def fixed(random):
+    return {"prompt": 1000, "max_tokens": 1500, "options": {"ignore_eos": True}}
+
+
+def unannounced(random):
+    return {"prompt": 1000, "max_tokens": CONTEXT - 1000, "natural_length": 1500}
+
+
+def spread(median, sigma):
+    def draw(random):
+        length = min(random.lognormvariate(math.log(median), sigma), 8000)
+        return {"prompt": 1000, "max_tokens": CONTEXT - 1000, "natural_length": length}
+
+    return draw
+
+
+MIXES = {
+    "1,500 fixed": fixed,
+    "1,500 unannounced": unannounced,
+    "chat": spread(130, 0.8),
+    "reasoning": spread(1000, 1.0),
+}
+RESERVED = {"worst case": math.inf, "512 rows": 512, "nothing": 0, "forecast": None}
+
+
+def reserve(most):
+    """Replace the forecast by a fixed reservation for each answer."""
+
+    def rows(session):
+        made = session.ending.count
+        return (
+            len(session.tokens) + 16 + max(0, min(session.request.options.max_tokens, most) - made)
+        )
+
+    def overflows(work, new):
+        started = (each for tenant in work.tenants.values() for each in tenant.started)
+        return sum(map(rows, started)) + rows(new) > CACHE_ROWS
+
+    Work._would_overflow = overflows
+    Work.will_have_room = lambda work, new, steps: len(work.waiting) < 16
+
+
+def measure(mix, policy):
+    if RESERVED[policy] is not None:
+        reserve(RESERVED[policy])
+    ring = Pipeline(cache_rows=CACHE_ROWS)
+    clients = [None] * 400
+    began = ring.now + WARM_S
+    used = []
+    for second in range(WARM_S + WINDOW_S):
+        for number, request in enumerate(clients):
+            if request is None or request.finished or request.ended:
+                clients[number] = request = ring.ask(**MIXES[mix](ring.random))
+                if request.ended:
+                    del ring.requests[request.session]
+        ring.run(1)
+        if second >= WARM_S:
+            used.append(ring.head.report(True, 0).cache_used)
+    begun = [request for request in ring.requests.values() if request.times]
+    tokens = sum(time >= began for request in begun for time in request.times)
+    paused = sum(request.longest_gap > 2 for request in begun) / len(begun)
+    longest = max(request.longest_gap for request in begun)
+    late_refusals = sum(bool(request.ended) for request in ring.requests.values())
+    figures = f"{tokens / WINDOW_S:,.0f} | {sum(used) / len(used):.0%} | {paused:.1%}"
+    return f"| {mix} | {policy} | {figures} | {longest:.0f} | {late_refusals} |"
+
+
+if __name__ == "__main__":
+    cases = list(itertools.product(MIXES, sys.argv[1:] or RESERVED))
+    print("| Answers | Set aside | Tokens/s | Cache in use | Paused | Longest s | Refused late |")
+    with ProcessPoolExecutor(3, max_tasks_per_child=1) as pool:
+        for line in pool.map(measure, *zip(*cases, strict=True)):
+            print(line, flush=True)

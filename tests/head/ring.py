@@ -1,0 +1,263 @@
+"""A head and its scheduler on a plain pipeline, with the test as the gateway. Time is simulated.
+
+With a model folder the stages are real slices. Without one they compute nothing, and an answer
+ends where the test says.
+"""
+
+import heapq
+import itertools
+import math
+from array import array
+from collections import deque
+from dataclasses import dataclass, field
+from random import Random
+
+import numpy as np
+
+from ringserve.answer import Options
+from ringserve.attachments import samplers
+from ringserve.backends.registry import backend_for
+from ringserve.head.core import Head
+from ringserve.head.scheduler import Scheduler
+from ringserve.plan.schema import Limits, Ring, Stage
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.ring import Alarm, Heartbeat, Lane, Returned, StageCost
+from ringserve.protocol.sessions import Ended, Open, Progress, Tokens
+from ringserve.rows import ENTRY, HAS_SAMPLER, MAY_END, SAMPLE, cache_blocks
+
+RING = RingId(1, 1, "ring")
+TICK_S = 0.25
+
+
+@dataclass(eq=False)
+class Request:
+    prompt: list
+    options: Options
+    arrived: float
+    fields: dict
+    natural_length: float = math.inf
+    session: int = 0
+    tokens: list = field(default_factory=list)
+    times: list = field(default_factory=list)
+    progress: list = field(default_factory=list)
+    cached: int = 0
+    finished: bool = False
+    ended: str = ""
+    ended_at: float = math.inf
+
+    @property
+    def longest_gap(self):
+        return max(np.diff(self.times), default=0)
+
+    @property
+    def on_time(self):
+        return self.finished and self.times[0] <= self.arrived + 2 + len(self.prompt) / 4000
+
+    @property
+    def good(self):
+        mean_gap = (self.times[-1] - self.times[0]) / len(self.times) if self.times else 0
+        return self.on_time and mean_gap <= 0.2 and self.longest_gap <= 2
+
+
+class Pipeline:
+    def __init__(self, depth=12, step_s=0.008, row_s=40e-6, folder=None, checks=False, **limits):
+        self.now = 100.0
+        self.limits = Limits(**limits)
+        self.random = Random(0)
+        self.requests = {}
+        self.tables = []
+        """Every table that has left the head, if `checks` is on."""
+        self.rows_run = 0
+        self.stopped = False
+        """Stages run nothing while it is set."""
+        self._checks = checks
+        self._costs = [StageCost(index, step_s, row_s, 0) for index in range(depth)]
+        stages = tuple(Stage(f"h{index}", index, index) for index in range(depth))
+        self.head = Head(RING, Ring("ring", stages), self.limits, 1)
+        self._scheduler = Scheduler()
+        self._slices = [None] * depth
+        if folder:
+            backend = backend_for(folder)
+            self._pin = backend.pin(folder, {})
+            blocks = cache_blocks(self.limits.cache_rows)
+            self._slices = [
+                backend.load(folder, self._pin, stage.layers, blocks=blocks, device="", settings={})
+                for stage in stages
+            ]
+        self._queues = [{lane: deque() for lane in Lane} for _ in stages]
+        self._busy = [False] * depth
+        self._events = []
+        self._order = itertools.count()
+        self._sessions = itertools.count(2)
+        self._samplers = {}
+        self._losses = 0
+        self._wake_at = math.inf
+        self._tick()
+        while not self.head.serving:
+            self.run(TICK_S)
+
+    def ask(self, prompt, max_tokens, natural_length=math.inf, options=None, **fields):
+        """`prompt` is ids, or the length of a new one. `fields` are those of `Open`."""
+        if isinstance(prompt, int):
+            prompt = list(array("I", self.random.randbytes(4 * prompt)))
+        options = Options(max_tokens, **options or {})
+        request = Request(prompt, options, self.now, {"tenant": "t"} | fields, natural_length)
+        self.open(request)
+        return request
+
+    def offer(self, per_s, seconds, *arguments, **fields):
+        """Requests at random times. The list fills as time passes."""
+        requests = []
+        for _ in range(round(per_s * seconds)):
+            at = self.random.uniform(0, seconds)
+            self.after(at, lambda: requests.append(self.ask(*arguments, **fields)))
+        return requests
+
+    def open(self, request, **fields):
+        request.session = next(self._sessions)
+        self.requests[request.session] = request
+        tokens = array("I", request.prompt + request.tokens).tobytes()
+        message = Open(
+            RING,
+            request.session,
+            request.session.to_bytes(16, "little"),
+            tokens=tokens,
+            options=request.options,
+            **{"generated": len(request.tokens)} | request.fields | fields,
+        )
+        self.head.open(0, message, self.now)
+        self._settle()
+
+    def break_link(self, down_s=0.05):
+        """Lose every batch in flight, wherever it has got to."""
+        self._losses += 1
+        for queues in self._queues:
+            for queue in queues.values():
+                queue.clear()
+        if epoch := self.head.epoch:
+            self.head.alarm(Alarm(RING, epoch.number), self.now)
+            self.head.next_heartbeat()
+            self.after(down_s, self._heartbeat)
+
+    def break_gateway_link(self):
+        self.head.gateway_left(0)
+        for request in self.running:
+            del self.requests[request.session]
+            self.open(request, resumed=True)
+
+    @property
+    def running(self):
+        return [each for each in self.requests.values() if not (each.finished or each.ended)]
+
+    def after(self, seconds, action, *arguments):
+        heapq.heappush(self._events, (self.now + seconds, next(self._order), action, arguments))
+
+    def run(self, seconds):
+        until = self.now + seconds
+        while self._events[0][0] <= until:
+            self.now, _, action, arguments = heapq.heappop(self._events)
+            action(*arguments)
+            self._settle()
+        self.now = until
+
+    def run_dry(self, most_s=5000):
+        until = self.now + most_s
+        while self.running:
+            assert self.now < until, "an answer never ends"
+            self.run(TICK_S)
+
+    def _tick(self):
+        self.head.tick(TICK_S, self.now)
+        self._heartbeat()
+        self.after(TICK_S, self._tick)
+
+    def _heartbeat(self):
+        heartbeat = Heartbeat(
+            RING,
+            self.head.next_heartbeat(),
+            None,
+            busy=any(self._busy) or self.stopped,
+            flight_fingerprint=self._losses,
+            costs=b"".join(cost.pack() for cost in self._costs),
+        )
+        self.after(0.002, lambda: self.head.heartbeat_returned(heartbeat, self.now))
+
+    def _settle(self):
+        if self.head.wants_heartbeat:
+            self._heartbeat()
+        if not self._busy[0] and not self.stopped:
+            if step := self._scheduler.next_step([self.head], self.now):
+                self._start(0, [self._filled(*each) for each in step])
+            elif self.now < (wake_at := self._scheduler.wake_at) != self._wake_at:
+                self._wake_at = wake_at
+                self.after(wake_at - self.now, lambda: None)
+        self.head.take_returned_tables()
+        for _, message in self.head.out:
+            self._deliver(message)
+        self.head.out.clear()
+        if self._checks:
+            self.head.check_invariants()
+
+    def _filled(self, batch, data):
+        table = np.frombuffer(data, ENTRY, batch.rows)
+        assert len(data) == table.nbytes + batch.attachment_bytes
+        if self._checks:
+            self.tables.append(table)
+        rows = self._slices[0] and np.empty((batch.rows, self._pin.row_bytes), np.uint8)
+        return batch, table, rows, data[table.nbytes :]
+
+    def _start(self, index, step):
+        self._busy[index] = True
+        layers = self._slices[index]
+        tokens = layers.run([(table, rows) for _, table, rows, _ in step]) if layers else None
+        cost = self._costs[index]
+        took_s = cost.fixed_s + cost.row_s * sum(batch.rows for batch, *_ in step)
+        self.after(took_s, self._done, index, step, tokens, self._losses)
+
+    def _done(self, index, step, tokens, losses):
+        self._busy[index] = False
+        if losses == self._losses and index + 1 < len(self._busy):
+            self._queues[index + 1][step[0][0].lane].append(step)
+            self._dispatch(index + 1)
+        elif losses == self._losses:
+            tokens = tokens or [self._sample(table, attached) for _, table, _, attached in step]
+            results = [(b.lane, b.number, t) for (b, *_), t in zip(step, tokens, strict=True)]
+            self.rows_run += sum(batch.rows for batch, *_ in step)
+            self.head.returned(Returned(RING, step[0][0].epoch, results), self.now)
+        self._dispatch(index)
+
+    def _dispatch(self, index):
+        queue = self._queues[index][Lane.DECODE] or self._queues[index][Lane.PREFILL]
+        if queue and not self._busy[index]:
+            self._start(index, queue.popleft())
+
+    def _sample(self, table, attached):
+        self._samplers |= {seat: session for session, seat, _ in samplers(attached)}
+        tokens = []
+        rows = table[table["flags"] & SAMPLE > 0]
+        columns = (rows[name].tolist() for name in ("session", "seat", "position", "flags"))
+        for number, session, seat, position, flags in zip(
+            rows["request"][:, 0].tolist(), *columns, strict=True
+        ):
+            assert not flags & HAS_SAMPLER or self._samplers[seat] == session, "no sampler came"
+            request = self.requests.get(number)
+            ends = request and position + 2 - len(request.prompt) >= request.natural_length
+            tokens.append((position, b"", bool(ends and flags & MAY_END)))
+        return tokens
+
+    def _deliver(self, message):
+        match message:
+            case Ended():
+                self.requests[message.session].ended = message.reason
+                self.requests[message.session].ended_at = self.now
+            case Progress():
+                for session in message.sessions:
+                    self.requests[session].progress.append(self.now)
+            case Tokens():
+                for session, index, token, _, finish in message.tokens:
+                    request = self.requests[session]
+                    assert index == len(request.tokens), "a token is repeated or skipped"
+                    request.cached = message.cached.get(session, request.cached)
+                    request.tokens.append(token)
+                    request.times.append(self.now)
+                    request.finished = bool(finish)

@@ -1,0 +1,208 @@
+"""What the head does with a full cache, a flood, a long prompt and a loss."""
+
+import pytest
+
+from ringserve.protocol.sessions import Cancel, Share
+from ringserve.protocol.usage import Outcome
+from ringserve.rows import BLOCK_ROWS
+from tests.head.ring import RING, Pipeline
+
+FIXED = {"ignore_eos": True}
+
+
+def small(**limits):
+    """It runs about 2,000 rows a second, and has room for some 300 streams."""
+    return Pipeline(4, step_s=0.01, row_s=4e-4, **limits)
+
+
+def refused(requests):
+    return [request for request in requests if request.ended]
+
+
+def at_once(requests):
+    return all(each.ended_at == each.arrived for each in refused(requests))
+
+
+def test_answers_of_a_known_length_are_refused_at_once_or_never_pause():
+    ring = small(cache_rows=12_000)
+    requests = [ring.ask(100, 300, options=FIXED) for _ in range(80)]
+    ring.run_dry()
+    assert 25 <= sum(request.finished for request in requests) <= 30
+    assert at_once(requests)
+    assert not ring.head.report(True, 0).preempted
+
+
+def test_answers_that_grow_beyond_all_expectation_still_finish():
+    ring = small(cache_rows=12_000)
+    requests = [ring.ask(50, 8000, natural_length=1500) for _ in range(25)]
+    ring.run_dry()
+    assert ring.head.report(True, 0).preempted
+    assert all(len(request.tokens) == 1500 for request in requests if request.tokens)
+    for request in requests:
+        signs = sorted(request.times + request.progress)
+        assert all(b - a < 3 for a, b in zip(signs, signs[1:], strict=False))
+
+
+def test_a_high_max_tokens_costs_short_answers_no_room():
+    ring = small(cache_rows=12_000)
+    ring.offer(4, 10, 50, 10_000, 60)
+    ring.run(10)
+    requests = ring.offer(8, 30, 50, 10_000, 60)
+    ring.run(30)
+    ring.run_dry()
+    assert all(request.good for request in requests)
+
+
+def test_a_long_prompt_reports_progress_only_while_the_ring_moves():
+    ring = small()
+    request = ring.ask(30_000, 2)
+    ring.run(6)
+    assert len(request.progress) >= 5
+    ring.stopped = True
+    ring.run(4)
+    heard = len(request.progress)
+    ring.run(10)
+    assert len(request.progress) == heard
+    ring.stopped = False
+    ring.run_dry()
+    assert request.finished
+
+
+FLOODS = {
+    "long prompts": ({}, 2, 6000, 5),
+    "many streams": ({}, 50, 5, 400),
+    "the cache": ({"cache_rows": 12_000}, 10, 200, 800),
+    "sessions": ({"sessions": 60}, 20, 5, 800),
+}
+
+
+@pytest.mark.parametrize("resource", FLOODS)
+def test_a_small_tenant_is_served_beside_a_flood(resource):
+    limits, per_s, prompt, answer = FLOODS[resource]
+    ring = small(**limits)
+    flood = ring.offer(per_s, 50, prompt, answer, options=FIXED, tenant="flood")
+    ring.run(20)
+    quiet = ring.offer(1, 30, 50, 30, tenant="quiet")
+    ring.run(30)
+    ring.run_dry()
+    assert not refused(quiet)
+    assert sum(request.on_time for request in quiet) >= 29
+    assert len(refused(flood)) > len(flood) / 3
+    assert all(request.finished for request in flood if request.tokens)
+
+
+def test_tenants_that_compete_get_prefill_by_their_weights():
+    ring = small()
+    light = ring.offer(10, 60, 400, 1, tenant="light")
+    heavy = ring.offer(10, 60, 400, 1, tenant="heavy", share=Share(weight=3))
+    ring.run(60)
+    served = [sum(request.finished for request in each) for each in (light, heavy)]
+    assert 2 < served[1] / served[0] < 4
+
+
+@pytest.mark.parametrize("share", [Share(sessions=2), Share(cache_rows=150)])
+def test_a_tenants_own_limit_refuses_only_that_tenant(share):
+    ring = small()
+    limited = [ring.ask(100, 5, share=share) for _ in range(3)]
+    other = ring.ask(100, 5, tenant="other")
+    ring.run_dry()
+    assert [request.ended for request in (*limited, other)] == ["", "", "overloaded", ""]
+    assert not ring.ask(100, 5, share=share).ended
+
+
+def test_a_burst_waits():
+    ring = small()
+    requests = [ring.ask(100, 2) for _ in range(100)]
+    ring.run_dry()
+    assert not refused(requests)
+    assert not requests[-1].on_time
+
+
+def test_lasting_overload_is_refused_at_once_and_the_rest_is_on_time():
+    ring = small()
+    ring.offer(40, 20, 100, 2)
+    ring.run(2)
+    rows = ring.rows_run
+    ring.run(8)
+    backlogged_rows_per_s = (ring.rows_run - rows) / 8
+    ring.run(10)
+    during = ring.offer(40, 20, 100, 2)
+    ring.run(22)
+    after = ring.offer(8, 10, 100, 2)
+    ring.run(15)
+    accepted = [request for request in during if not request.ended]
+    assert at_once(during)
+    assert len(accepted) * 101 > 0.85 * 20 * backlogged_rows_per_s
+    assert sum(request.on_time for request in accepted) > 0.95 * len(accepted)
+    assert all(request.good for request in after)
+    assert not refused([ring.ask(100, 2) for _ in range(60)]), "a burst may wait again"
+
+
+def test_warming_takes_only_idle_time_and_a_trial_is_never_refused():
+    ring = small(sessions=2)
+    prompt = list(range(5000))
+    warm = ring.ask(prompt, 1, purpose="warm")
+    assert ring.ask(100, 1, purpose="warm").ended == "overloaded"
+    client = ring.ask(100, 1)
+    trial = ring.ask(10, 1, purpose="trial")
+    ring.run_dry()
+    assert client.times[0] < warm.times[0]
+    assert trial.finished
+    later = ring.ask([*prompt, 1], 1)
+    ring.run_dry()
+    assert later.cached > 5000 - BLOCK_ROWS
+
+
+@pytest.mark.parametrize("fault", ["break_link", "break_gateway_link"])
+def test_a_broken_link_costs_each_stream_a_block_and_a_short_pause(fault):
+    ring = Pipeline()
+    system = list(range(100))
+    requests = [ring.ask([*system, *[n] * 100], 120) for n in range(500)]
+    ring.run(14)
+    assert all(request.tokens for request in requests)
+    rows = ring.rows_run + sum(120 - len(request.tokens) for request in requests)
+    getattr(ring, fault)()
+    new = ring.ask(100, 2)
+    ring.run_dry()
+    assert all(request.finished for request in (*requests, new))
+    assert ring.rows_run - rows < 500 * (BLOCK_ROWS + 1)
+    assert max(request.longest_gap for request in requests) < 2
+
+
+def test_replays_run_at_the_rings_full_speed_and_are_never_refused():
+    ring = Pipeline(sessions=10)
+    requests = [ring.ask(30_000, 10, resumed=True) for _ in range(20)]
+    began = ring.now
+    ring.run_dry()
+    assert all(request.finished for request in requests)
+    assert 600_000 / (max(request.times[0] for request in requests) - began) > 0.85 * 25_000
+
+
+def test_gateways_hear_of_each_conversation_once_and_a_new_gateway_of_all():
+    ring = small()
+    ring.ask(40, 9, conversation=7)
+    assert ring.head.announce(True, 0).conversations == ((7, 40),)
+    assert not ring.head.announce(True, 0).conversations
+    ring.run_dry()
+    assert ring.head.announce(True, 0).conversations == ((7, 48),)
+    assert ring.head.greet(True, 0).conversations == ((7, 48),)
+    ring.head.close()
+    assert not ring.head.greet(True, 0).conversations
+
+
+@pytest.mark.parametrize("ending", ["completed", "cancelled", "failed"])
+def test_an_answers_beginning_and_end_are_recorded_once_across_a_rewind(ending):
+    ring = small()
+    outcome = Outcome(bytes(16), 1, "t", 0, "unknown", 40, 0, 0, streamed=True)
+    request = ring.ask(40, 30, outcome=outcome)
+    ring.run(0.3)
+    ring.break_link()
+    ring.run(0.5)
+    if ending == "cancelled":
+        last = outcome.advanced(ending, 0, len(request.tokens))
+        ring.head.cancel(Cancel(RING, request.session, last))
+    elif ending == "failed":
+        ring.head.close()
+    ring.run(5)
+    recorded = [(each.result, each.completion_tokens) for each in ring.head.outcomes]
+    assert recorded == [("unknown", 1), (ending, len(request.tokens))]
