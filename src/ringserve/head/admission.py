@@ -121,7 +121,8 @@ class Admission:
         overflow = self._overflows.get(session.tenant.name)
         if overflow and overflow.overloaded:
             slack_s = session.rank - now - self._work.capacity.transit_s[Lane.PREFILL]
-            return min(longest_s, max(slack_s, BUSY_QUEUE * limits.first_token_s))
+            # Half is kept for error. While prompts outrun the ring, a short queue keeps it busy.
+            return min(longest_s, max(slack_s / 2, BUSY_QUEUE * limits.first_token_s))
         return longest_s
 
     def _count(self, session: Session, accepted: bool) -> None:
