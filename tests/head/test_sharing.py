@@ -1,5 +1,7 @@
 """What the head does with a full cache, a flood, a long prompt and a loss."""
 
+import itertools
+
 import pytest
 
 from ringserve.protocol.sessions import Cancel, Share
@@ -40,7 +42,7 @@ def test_answers_that_grow_beyond_all_expectation_still_finish():
     assert all(len(request.tokens) == 1500 for request in requests if request.tokens)
     for request in requests:
         signs = sorted(request.times + request.progress)
-        assert all(b - a < 3 for a, b in zip(signs, signs[1:], strict=False))
+        assert all(b - a < 3 for a, b in itertools.pairwise(signs))
 
 
 def test_a_high_max_tokens_costs_short_answers_no_room():

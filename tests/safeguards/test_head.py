@@ -1,14 +1,17 @@
 """The head's epochs and cache, seen in the tables that it writes and the tokens that it sends."""
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from ringserve.agent import instructions as do
 from ringserve.agent.core import TICK_S
+from ringserve.answer import Options
 from ringserve.head.core import Head
 from ringserve.plan.schema import Limits
-from ringserve.protocol.ring import Alarm, Lane, Lap
-from ringserve.protocol.sessions import Cancel, Ended, Tokens
-from ringserve.rows import BLOCK_ROWS, PROBE_ROWS
+from ringserve.protocol.ring import Alarm, Heartbeat, Lane
+from ringserve.protocol.sessions import Cancel, Ended, Open, Tokens
+from ringserve.rows import BLOCK_ROWS, PROBE, PROBE_ROWS
 from tests.safeguards.rig import GATEWAY, LAPSE_S, LIMITS, RING, Leader
 
 LOST = [Ended(RING, 1, "lost")]
@@ -34,54 +37,113 @@ def first_position(agent, session, prompt, tenant="t"):
     return min(agent.finish()["position"], default=None)
 
 
-@pytest.mark.parametrize(
-    "news",
-    [{"ready": False}, {"fingerprint": 1}, {"highest_epoch": 2**62}],
-    ids=["down", "restarted", "rival"],
-)
-def test_a_lap_with_news_of_a_loss_ends_the_sessions(busy, news):
-    busy.lap()
+def recover(agent):
+    """Play a ring that has dropped its batches, and return the rows that the head then sends."""
+    agent.away.clear()
+    tables = []
+    for _ in range(8):
+        agent.heartbeat()
+        tables.append(agent.finish())
+    table = np.concatenate(tables)
+    return table[table["flags"] & PROBE == 0]
+
+
+def assert_rewound(busy):
+    assert busy.head.epoch is None
+    assert list(recover(busy)["position"]) == list(range(7))
     assert not busy.take(Ended)
-    busy.lap(**news)
+
+
+@pytest.mark.parametrize(
+    "news", [{"cache_fingerprint": 1}, {"highest_epoch": 2**62}], ids=["restarted", "rival"]
+)
+@pytest.mark.parametrize("between_epochs", [False, True])
+def test_a_heartbeat_with_news_of_a_lost_cache_ends_the_sessions(busy, news, between_epochs):
+    busy.heartbeat()
+    if between_epochs:
+        busy.hear(Alarm(RING, busy.head.epoch.number))
+    assert not busy.take(Ended)
+    busy.heartbeat(**news)
     assert busy.take(Ended) == LOST
 
 
-def test_only_an_alarm_of_its_own_epoch_ends_the_sessions(busy):
+@pytest.mark.parametrize(
+    "news", [{"ready": False}, {"flight_fingerprint": 1}], ids=["down", "lost"]
+)
+def test_a_heartbeat_with_news_of_a_lost_batch_rewinds_the_sessions(busy, news):
+    busy.heartbeat(**news)
+    assert_rewound(busy)
+
+
+def test_only_an_alarm_of_its_own_epoch_rewinds_the_sessions(busy):
     epoch = busy.head.epoch.number
     busy.hear(Alarm(RING, epoch - 1))
-    assert not busy.take(Ended)
+    assert busy.head.epoch
     busy.hear(Alarm(RING, epoch))
+    assert_rewound(busy)
+
+
+def test_only_an_alarm_about_its_own_cache_ends_the_sessions(busy):
+    epoch = busy.head.epoch.number
+    busy.hear(Alarm(RING, epoch - 1, cache_lost=True))
+    assert not busy.take(Ended)
+    busy.hear(Alarm(RING, epoch, cache_lost=True))
     assert busy.take(Ended) == LOST
 
 
-def test_a_broken_link_from_the_last_stage_ends_the_sessions(busy):
+def test_a_broken_link_from_the_last_stage_rewinds_the_sessions(busy):
     busy.call("peer_left", "h2")
-    assert busy.take(Ended) == LOST
+    assert_rewound(busy)
 
 
-def test_batches_that_never_return_end_the_sessions(busy):
+def test_batches_that_never_return_are_sent_again(busy):
+    epoch = busy.head.epoch
     for _ in range(round(LIMITS.hung_s / TICK_S) + 4):
-        busy.lap()
-    assert busy.take(Ended) == LOST
+        busy.heartbeat()
+    assert busy.head.epoch is not epoch
+    busy.away.clear()
+    busy.finish()
+    assert len(recover(busy)) == 7
 
 
-def test_no_epoch_opens_on_a_lap_that_is_not_ready_or_left_before_the_loss(agent):
-    early = agent.send_lap()
+def test_a_rewind_starts_at_a_block_as_a_new_attempt(agent):
+    agent.open(1, range(BLOCK_ROWS + 4), max_tokens=2)
+    first = agent.run_stage()
+    agent.give_back()
+    agent.run_stage()
+    agent.hear(Alarm(RING, agent.head.epoch.number))
+    again = recover(agent)
+    assert list(again["position"]) == list(range(BLOCK_ROWS, BLOCK_ROWS + 5))
+    assert not set(again["session"]) & set(first["session"])
+
+
+def test_no_sessions_rows_leave_until_the_probes_are_back(busy):
+    busy.hear(Alarm(RING, busy.head.epoch.number))
+    busy.heartbeat()
+    busy.open(2, range(5))
+    busy.heartbeat()
+    assert all(busy.run_stage()["flags"] & PROBE)
+
+
+def test_no_epoch_opens_on_a_heartbeat_that_is_not_ready_or_left_before_the_loss(agent):
+    early = agent.send_heartbeat()
     agent.hear(Alarm(RING, agent.head.epoch.number))
     agent.hear(early)
-    agent.lap(ready=False)
+    agent.heartbeat(ready=False)
     assert not agent.take(do.Fill)
-    agent.lap()
+    agent.heartbeat()
     assert agent.take(do.Fill)
 
 
-def test_a_new_epoch_is_above_every_other_and_no_other_heads(agent):
-    def opened_by(incarnation):
-        head = Head(RING, agent.member.ring, LIMITS, incarnation)
-        head.lap_returned(Lap(RING, (incarnation, 1), None, highest_epoch=2**40))
-        return head.epoch.number
+def new_head(agent, incarnation, **news):
+    head = Head(RING, agent.member.ring, LIMITS, incarnation)
+    head.heartbeat_returned(Heartbeat(RING, head.next_heartbeat(), None, **news), 0)
+    return head
 
-    assert 2**40 < opened_by(1) != opened_by(2)
+
+def test_a_new_epoch_is_above_every_other_and_no_other_heads(agent):
+    one, other = (new_head(agent, number, highest_epoch=2**40).epoch.number for number in (1, 2))
+    assert 2**40 < one != other
 
 
 def test_a_result_of_another_epoch_gives_no_token(busy):
@@ -89,11 +151,12 @@ def test_a_result_of_another_epoch_gives_no_token(busy):
     assert not busy.take(Tokens)
 
 
-def test_a_result_out_of_order_gives_no_token_and_ends_the_sessions(busy):
-    busy.away[0].batch.number += 1
+def test_a_result_out_of_order_gives_no_token_and_rewinds_the_sessions(busy):
+    buffer = busy.away[0].buffer
+    buffer.batch = replace(buffer.batch, number=buffer.batch.number + 1)
     busy.give_back()
     assert not busy.take(Tokens)
-    assert busy.take(Ended) == LOST
+    assert_rewound(busy)
 
 
 def test_rows_that_return_are_recorded_before_their_tokens_leave(busy):
@@ -106,8 +169,8 @@ def test_rows_that_return_are_recorded_before_their_tokens_leave(busy):
     ]
 
 
-def test_a_session_that_no_epoch_can_take_is_told_so(agent):
-    agent.hear(Alarm(RING, agent.head.epoch.number))
+def test_a_session_that_the_ring_cannot_run_is_told_so(agent):
+    agent.hear(Alarm(RING, agent.head.epoch.number, cache_lost=True))
     agent.open(1, range(5))
     assert agent.take(Ended) == LOST
 
@@ -146,15 +209,15 @@ def test_a_cancelled_session_keeps_its_blocks_and_seat_until_its_rows_are_back(a
     assert not set(away["slot"]) & set(beside["slot"])
     assert not set(away["seat"]) & set(beside["seat"])
     agent.finish()
-    assert agent.head.epoch.work.cache.used == 0
+    assert agent.head.epoch.work.cache.held == 0
 
 
 def test_a_sessions_rows_are_never_in_both_lanes(agent):
-    work, pace = agent.head.epoch.work, agent.head.pace
+    work = agent.head.work
     agent.now += LAPSE_S  # With no lease the agent takes no rows itself.
     agent.open(1, range(100))
-    assert work.take_prompts(10, Lane.BULK, pace, agent.now)
-    assert not work.take_prompts(10, Lane.EXPRESS, pace, agent.now)
+    assert work.take_prefill(10, Lane.PREFILL, agent.now)
+    assert not work.take_prefill(10, Lane.DECODE, agent.now)
 
 
 def test_no_session_is_given_the_blocks_that_probes_write(agent):
@@ -163,9 +226,7 @@ def test_no_session_is_given_the_blocks_that_probes_write(agent):
 
 
 def test_a_cache_is_no_larger_than_the_smallest_stages(agent):
-    head = Head(RING, agent.member.ring, LIMITS, 1)
-    head.lap_returned(Lap(RING, (1, 1), None, blocks=10))
-    assert head.epoch.work.cache.size == 10 - PROBE_ROWS // BLOCK_ROWS
+    assert new_head(agent, 1, blocks=10).work.cache.size == 10 - PROBE_ROWS // BLOCK_ROWS
 
 
 def test_tenants_share_no_cache(agent):
@@ -185,7 +246,7 @@ def test_the_last_row_of_a_cached_prompt_still_runs(agent):
     first_position(agent, 1, [*A, *B, 0])
     agent.now += LAPSE_S
     agent.open(2, A + B)
-    assert agent.head.epoch.work.sessions[2].cached == BLOCK_ROWS
+    assert agent.head.work.sessions[2].sent == BLOCK_ROWS
 
 
 def test_a_block_is_not_reused_before_every_stage_has_it(agent):
@@ -211,14 +272,36 @@ def test_an_evicted_block_is_forgotten_and_before_its_parent():
     first_position(agent, 2, [*C, 0])
     agent.now += LAPSE_S
     agent.open(3, [*A, *B, 0])
-    assert agent.head.epoch.work.sessions[3].cached == BLOCK_ROWS
+    assert agent.head.work.sessions[3].sent == BLOCK_ROWS
 
 
-def test_a_cache_does_not_outlive_its_epoch(agent):
+def test_a_cache_does_not_outlive_a_stage(agent):
     first_position(agent, 1, [*A, 0])
-    agent.hear(Alarm(RING, agent.head.epoch.number))
+    agent.hear(Alarm(RING, agent.head.epoch.number, cache_lost=True))
     agent.recover()
     assert first_position(agent, 2, [*A, 0]) == 0
+
+
+def test_salts_share_no_cache(agent):
+    def first_position_with(session, salt):
+        tokens = np.array([*A, 0], "<u4").tobytes()
+        request = Open(RING, session, bytes(16), "t", tokens, Options(1, cache_salt=salt))
+        agent.call("from_gateway", GATEWAY, request)
+        return min(agent.finish()["position"])
+
+    found = [first_position_with(n, salt) for n, salt in enumerate([b"x", b"x", b"y", b""], 1)]
+    assert found == [0, BLOCK_ROWS, 0, 0]
+
+
+def test_a_prefix_that_was_computed_twice_is_reused_whole_from_either_copy(agent):
+    agent.open(1, [*A, *B, 0])
+    first = agent.run_stage()
+    agent.open(2, [*A, *C, 0])
+    agent.finish()
+    assert first_position(agent, 3, [*A, *C, 0]) == 2 * BLOCK_ROWS
+    agent.open(4, [*A, *B, 0])
+    linked = list(first["slot"][: 2 * BLOCK_ROWS : BLOCK_ROWS] // BLOCK_ROWS)
+    assert agent.head.work.sessions[4].blocks[:2] == linked
 
 
 def test_a_prompt_that_can_never_fit_and_a_session_too_many_are_refused():

@@ -155,6 +155,7 @@ class Head:
         else:
             if heartbeat.busy:
                 self._quiet_s = 0
+            # Safeguard: no session's rows go before the probes are back
             if epoch.pace or not (epoch.probes or epoch.in_flight):
                 self._take_costs(residence, heartbeat)
                 epoch.pace = residence.pace

@@ -59,7 +59,6 @@ class Scheduler:
 
 
 def _carrying_sessions(heads: Sequence[Head]) -> list[Epoch]:
-    # Safeguard: no session's rows go before the probes are back
     return [head.epoch for head in heads if head.epoch and head.epoch.pace]
 
 
