@@ -64,9 +64,8 @@ class Forecast:
             total[:] = curves.sum(axis=0)
             for session, curve in zip(group, curves, strict=True):
                 session.expected_rows = curve
-        own_rows = sum(len(session.tokens) - session.borrowed_rows for session in started)
-        # Each curve has a block to spare, which covers what a session's last block leaves empty.
-        self._unowned_rows = max(0, held_rows - own_rows - BLOCK_ROWS * len(started))
+        own_rows = sum(len(each.blocks) * BLOCK_ROWS - each.borrowed_rows for each in started)
+        self._unowned_rows = max(0, held_rows - own_rows)
         self.stale = False
 
     def add(self, session: Session) -> None:
@@ -104,7 +103,8 @@ class Forecast:
         # An answer is sure to reach `least`, and ends like the others from there on.
         sure = np.interp(np.maximum(made, least), STEPS, self._survival)
         running = np.minimum(np.interp(length, STEPS, self._survival) / sure, 1) * (length < most)
-        curves: Curve = running * (rows + np.minimum(STEPS[1:], most - made) + BLOCK_ROWS)
+        last_rows = rows + np.minimum(STEPS[1:], most - made - 1)
+        curves: Curve = running * np.ceil(last_rows / BLOCK_ROWS) * BLOCK_ROWS
         return curves
 
 
