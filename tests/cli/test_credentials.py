@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from ringserve import credentials
 from ringserve.cluster import Cluster, Settings
+from ringserve.net.joining import SOCKETS
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import Join
@@ -153,11 +154,13 @@ def test_a_rotation_moves_every_link_and_replays_nothing(cluster, options):
         found = (each for agent in agents for each in agent.net_connections("tcp"))
         return {(each.laddr, each.raddr) for each in found if each.raddr}
 
+    # The sockets for rows hold no credential, and stay. Two links have two ends each.
+    kept = 2 * 2 * SOCKETS if options else 0
     with unharmed_traffic(cluster):
         for _ in range(3):
             old = connections()
             cluster.run("credentials", "rotate")
-            wait_for(lambda old=old: not old & connections(), "the old connections to close")
+            wait_for(lambda old=old: len(old & connections()) == kept, "the TLS links to move")
     assert not any(stage["repeated_rows"] for stage in cluster.json("usage")["stages"])
     assert not re.search("broke|cutting|link for rows ended", cluster.logs(10_000))
 

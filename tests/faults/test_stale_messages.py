@@ -4,26 +4,24 @@ Each test speaks for a stale node of its own cluster, with that cluster's creden
 """
 
 import asyncio
-import socket
-from contextlib import suppress
 
 import msgspec
 import pytest
 import uvloop
 from msgspec.structs import replace
 
-from ringserve.agent import frames
-from ringserve.agent.row_links import Accepted, Offer
 from ringserve.answer import Options
 from ringserve.cluster import Cluster
+from ringserve.net import joining
+from ringserve.net.meter import Meter
+from ringserve.net.wire import Sender
 from ringserve.protocol import link as links
 from ringserve.protocol.control import AgentToLoader, Current
 from ringserve.protocol.fence import Refused
-from ringserve.protocol.handshake import LENGTH, ROWS, Identity, frame, split_address
-from ringserve.protocol.ring import Alarm, Ask, Batch, Lane, Heartbeat, Returned, Route
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.ring import Alarm, Ask, Batch, Heartbeat, Lane, Returned
 from ringserve.protocol.sessions import Cancel, Confirm, HeadToGateway, Open
-from ringserve.rows import ENTRY
-from ringserve.stage.arena import HEADER_BYTES
+from ringserve.stage.arena import frame_bytes
 from ringserve.state_file import StateFile
 from tests.faults.scenario import BRISK, EAST, ONCE
 
@@ -51,22 +49,22 @@ def reloaded(cluster, start):
     assert {s.generation for each in run.process_lists()[-5:] for s in each.stages} == {2}
 
 
-def offer_rows(identity, origin, address, ring):
-    """Dial as the stage before, send a frame without waiting for leave, and return the reply."""
-    whole = memoryview(bytearray(HEADER_BYTES + ENTRY.itemsize + 16_384))
-    frames.seal(Batch(ring, 10**6, Lane.DECODE, 0, 1, probe=True, stage=2), whole)
-    with socket.create_connection(split_address(address), 60) as plain:
-        plain.sendall(ROWS)
-        with identity.cluster.tls("agent", server=False).wrap_socket(plain) as secured:
-            offer = Offer(
-                Route(ring, 2, Lane.DECODE), origin, (secured.getsockname(), secured.getpeername())
-            )
-            secured.sendall(frame(identity.hello("rows")) + frame(offer))
-            with secured.makefile("rb") as replies:
-                _, reply = (replies.read(*LENGTH.unpack(replies.read(4))) for _ in range(2))
-            with suppress(OSError):
-                secured.sendall(whole)
-    return msgspec.msgpack.decode(reply, type=Accepted | Refused)
+async def offer_rows(identity, address, ring):
+    """Make a link for rows, send one batch, and return what the agent says to that."""
+    messages = await links.dial(identity, address, "ring")
+    link = await links.dial(identity, address, "rows")
+    sockets, secret = await joining.join(link, "")
+    assert not secret
+    sender = Sender(sockets, None, None, Meter(0), lambda ticket: None, lambda why: None)
+    sender.start()
+    batch = Batch(ring, 10**6, Lane.DECODE, 0, 1, probe=True, stage=2)
+    sender.send(1, batch, memoryview(bytes(frame_bytes(1, 16_384))), 0)
+    try:
+        return await messages.receive(msgspec.msgpack.Decoder(Refused), 60)
+    finally:
+        sender.stop()
+        link.abort()
+        messages.abort()
 
 
 async def refusals(identity, address, purpose, messages):
@@ -90,11 +88,8 @@ def test_frames_of_another_generation_change_nothing(cluster, reloaded):
     credentials = Cluster(cluster.folder)
     for ring in (retired, same_number, replace(current, generation=3)):
         refusal = Refused(ring, True, notice) if ring is retired else Refused(ring, retired=False)
-        agent = Identity(credentials, "agent", "h1")
-        assert (
-            offer_rows(agent, cluster.node("h1").address, cluster.node("h2").address, ring)
-            == refusal
-        )
+        agent = Identity(credentials, "agent", "stale")
+        assert uvloop.run(offer_rows(agent, cluster.node("h2").address, ring)) == refusal
         between_agents = [
             Refused(ring, retired=True),
             Heartbeat(ring, (1, 2), (1, 1), ready=False),
@@ -104,7 +99,6 @@ def test_frames_of_another_generation_change_nothing(cluster, reloaded):
         ]
         for host in ("h1", "h2", "h3"):
             address = cluster.node(host).address
-            agent = Identity(credentials, "agent", "stale")
             assert uvloop.run(refusals(agent, address, "ring", between_agents)) == {refusal}
         from_gateway = [
             Refused(ring, retired=True),

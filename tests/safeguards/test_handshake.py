@@ -1,20 +1,11 @@
 """Each check of the handshake, alone."""
 
-import queue
-import socket
-from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from ringserve import credentials
-from ringserve.agent.row_links import Receiver, Sender
-from ringserve.cluster import Cluster, Settings
 from ringserve.protocol.handshake import Identity, RejectedError
-from ringserve.protocol.ring import Lane, Route
-from tests.agent.legs import new_leg
-from tests.safeguards.rig import RING
 
 CLUSTER = SimpleNamespace(id="ours")
 LOADER = Identity(CLUSTER, "loader", "l")
@@ -43,23 +34,3 @@ def test_a_credential_for_one_name_serves_no_other():
     assert LOADER.check(hello, certificate, dialled=None) == hello
     with pytest.raises(RejectedError, match="agent h2 holds the credential of agent h1"):
         LOADER.check(replace(hello, name="h2"), certificate, dialled=None)
-
-
-def test_no_rows_go_to_another_host_that_has_taken_the_address(tmp_path):
-    credentials.issue(tmp_path)
-    listener = socket.create_server(("127.0.0.1", 0))
-    address = "{}:{}".format(*listener.getsockname())
-    Settings("c", (address,)).write(tmp_path)
-    cluster, leg, news = Cluster(tmp_path), new_leg(16), queue.SimpleQueue()
-    events = SimpleNamespace(
-        accept=lambda *_: leg,
-        route_changed=lambda route, up: news.put("linked"),
-        receiver_ended=lambda *_: news.put("ended"),
-    )
-    sender = Sender(Identity(cluster, "agent", "h1"), events, Route(RING, 1, Lane.BULK), leg, "h2")
-    with listener, closing(sender):
-        sender.aim(address)
-        sock, _ = listener.accept()
-        sock.recv(1)
-        Receiver(Identity(cluster, "agent", "h3"), events, sock)
-        assert news.get(timeout=60) == "ended"

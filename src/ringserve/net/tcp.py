@@ -9,6 +9,8 @@ import asyncio
 import errno
 import os
 import socket
+import struct
+from collections.abc import Iterable
 from contextlib import suppress
 
 from ringserve.protocol.handshake import LinkError, split_address
@@ -23,6 +25,8 @@ RETRANSMIT_S = 2
 and four times after one more lost packet. Linux gives up after 15 unanswered probes of a closed
 window, so a shorter one would break links in short cuts."""
 TCP_RTO_MAX_MS = 44
+_INFO = struct.Struct("148xI")
+"""`struct tcp_info`, as far as `tcpi_min_rtt`."""
 _CAUSES = {
     errno.ECONNREFUSED: "refused the connection",
     errno.EHOSTUNREACH: "has no route from here",
@@ -49,6 +53,11 @@ def is_stalled(sock: socket.socket) -> bool:
     """Whether TCP's last two retransmissions or probes have gone unanswered."""
     _, _, retransmissions, probes = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)
     return max(retransmissions, probes) >= 2
+
+
+def least_round_trip_s(sockets: Iterable[socket.socket]) -> float:
+    infos = (sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _INFO.size) for sock in sockets)
+    return min(float(_INFO.unpack(info)[0]) for info in infos) / 1e6
 
 
 def hosts_of(sock: socket.socket) -> tuple[str, str]:

@@ -1,38 +1,54 @@
-"""The shared memory of one leg: consecutive stages of one ring on one host.
+"""The shared memory of one ring on one host, which its agent and its stages all map.
 
 The first page holds the lease. Then come equal buffers, each with room for one batch as it goes on
-the wire: header, table, rows. The memory is sparse, has no name, and goes with its last user.
+the wire: table, rows, attachment. The memory is sparse, has no name, and goes with its last user.
 """
 
 import mmap
-from contextlib import suppress
+import os
+from collections.abc import Callable
 
 import numpy as np
 
+from ringserve.attachments import MAX_ATTACHMENT_BYTES
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT
 from ringserve.rows import ENTRY, MAX_BATCH_ROWS, Rows, Table
-from ringserve.stage.linux import HUGE_BYTES, MADV_COLLAPSE, advise, map_aligned
+from ringserve.stage.linux import advise
 
-HEADER_BYTES = 256
 BUFFERS = MAX_BATCHES_IN_FLIGHT + 256
-"""The spare ones are for batches of a closed epoch that a stage holds, and for those
-that a socket has borrowed."""
+"""The spare ones are for batches of a closed epoch that a stage or a link still holds."""
 
 
 def _round_up(size: int, unit: int) -> int:
     return -(-size // unit) * unit
 
 
-def _rows_offset(rows: int) -> int:
-    return HEADER_BYTES + _round_up(rows * ENTRY.itemsize, 64)
+def rows_offset(rows: int) -> int:
+    return _round_up(rows * ENTRY.itemsize, 64)
+
+
+def frame_bytes(rows: int, row_bytes: int) -> int:
+    """The size of a batch without its attachment."""
+    return rows_offset(rows) + rows * row_bytes
+
+
+def write_table(frame_with: Callable[[int], memoryview], rows: int, data: bytes) -> None:
+    """`data` is a table and then an attachment, whose size `frame_with` takes."""
+    table_bytes = rows * ENTRY.itemsize
+    attachment = data[table_bytes:]
+    frame = frame_with(len(attachment))
+    frame[:table_bytes] = data[:table_bytes]
+    frame[len(frame) - len(attachment) :] = attachment
 
 
 class Arena:
     def __init__(self, descriptor: int, row_bytes: int) -> None:
         self._row_bytes = row_bytes
-        self._stride = _round_up(self.frame_bytes(MAX_BATCH_ROWS), HUGE_BYTES)
-        size = self.start(BUFFERS)
-        self._view = map_aligned(descriptor, size)
+        largest = frame_bytes(MAX_BATCH_ROWS, row_bytes) + MAX_ATTACHMENT_BYTES
+        self._stride = _round_up(largest, mmap.PAGESIZE)
+        size = self._start(BUFFERS)
+        os.ftruncate(descriptor, size)
+        self._view = memoryview(mmap.mmap(descriptor, size))
         self._lease = self._view[:8].cast("d")
 
     @property
@@ -43,33 +59,24 @@ class Arena:
     def lease_until(self, until: float) -> None:
         self._lease[0] = until
 
-    def frame_bytes(self, rows: int) -> int:
-        return _rows_offset(rows) + rows * self._row_bytes
+    def frame(self, index: int, rows: int, attachment_bytes: int) -> memoryview:
+        start = self._start(index)
+        return self._view[start : start + frame_bytes(rows, self._row_bytes) + attachment_bytes]
 
-    def frame(self, buffer: int, rows: int) -> memoryview:
-        start = self.start(buffer)
-        return self._view[start : start + self.frame_bytes(rows)]
+    def table(self, index: int, rows: int) -> Table:
+        return np.ndarray(rows, ENTRY, self._view, self._start(index))
 
-    def table(self, buffer: int, rows: int) -> Table:
-        return np.ndarray(rows, ENTRY, self._view, self.start(buffer) + HEADER_BYTES)
-
-    def rows(self, buffer: int, rows: int) -> Rows:
-        offset = self.start(buffer) + _rows_offset(rows)
+    def rows(self, index: int, rows: int) -> Rows:
+        offset = self._start(index) + rows_offset(rows)
         return np.ndarray((rows, self._row_bytes), np.uint8, self._view, offset)
 
-    def shrink(self, buffer: int, rows: int) -> None:
+    def attachment(self, index: int, rows: int, size: int) -> bytes:
+        return bytes(self.frame(index, rows, size)[frame_bytes(rows, self._row_bytes) :])
+
+    def shrink(self, index: int, rows: int) -> None:
         """Give the system back the part of a free buffer that `rows` rows would not use."""
-        keep = _round_up(self.frame_bytes(rows), mmap.PAGESIZE) if rows else 0
-        advise(self._view[self.start(buffer) + keep : self.start(buffer + 1)], mmap.MADV_REMOVE)
+        keep = _round_up(frame_bytes(rows, self._row_bytes), mmap.PAGESIZE)
+        advise(self._view[self._start(index) + keep : self._start(index + 1)], mmap.MADV_REMOVE)
 
-    def huge_pages(self, rows: int) -> int:
-        """How many huge pages such a batch would fill to a quarter or more."""
-        return (self.frame_bytes(rows) + HUGE_BYTES * 3 // 4) // HUGE_BYTES
-
-    def make_huge(self, buffer: int, page: int) -> None:
-        start = self.start(buffer) + page * HUGE_BYTES
-        with suppress(OSError):  # An old kernel, or no such page to spare, costs only time.
-            advise(self._view[start : start + HUGE_BYTES], MADV_COLLAPSE)
-
-    def start(self, buffer: int) -> int:
-        return HUGE_BYTES + buffer * self._stride
+    def _start(self, index: int) -> int:
+        return mmap.PAGESIZE + index * self._stride

@@ -1,0 +1,269 @@
+"""The agent's I/O with other agents: links for messages, links for rows, and rings' shared memory.
+
+- A link that breaks is dialled again at once. The core hears of every break and every replacement,
+  since either may have lost what the link carried.
+- A wire is stopped before the core takes its buffers back.
+- The core hears why a dial fails, so that `status` can say who cannot reach which address.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+
+import msgspec
+
+from ringserve import clock
+from ringserve.agent.arrivals import Arrivals
+from ringserve.agent.core import AgentCore
+from ringserve.agent.link import LinkOrder
+from ringserve.agent.pool import Pool
+from ringserve.errors import RingserveError
+from ringserve.net import joining, tcp
+from ringserve.net.cipher import Decryptor, Encryptor
+from ringserve.net.meter import Meter
+from ringserve.net.records import Inbox
+from ringserve.net.wire import Receiver, Sender
+from ringserve.protocol.fence import Refused, RingId
+from ringserve.protocol.handshake import HANDSHAKE_S, Identity, LinkError, Purpose
+from ringserve.protocol.link import REDIAL_S, Link, cause_of, dial
+from ringserve.protocol.ring import PeerMessage
+from ringserve.stage.flags import ReadyFlags
+from ringserve.usage.line import incarnations
+
+TRIM_S = 10.0
+TRIM_STEP_S = 0.02
+_MESSAGE = msgspec.msgpack.Decoder(PeerMessage)
+_ANYTHING = msgspec.msgpack.Decoder()
+log = logging.getLogger(__name__)
+
+
+class DataPlane:
+    def __init__(
+        self,
+        identity: Identity,
+        core: AgentCore,
+        drain: Callable[[], None],
+        flags: ReadyFlags,
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        self._identity = identity
+        self._core = core
+        self._drain = drain
+        self._flags = flags
+        self._tasks = tasks
+        self._loop = asyncio.get_running_loop()
+        self._pools: dict[RingId, Pool] = {}
+        self._addresses: dict[str, str] = {}
+        self._dialling: dict[tuple[str, str, Purpose], asyncio.Task[None]] = {}
+        self._failures: dict[tuple[str, str, Purpose], str] = {}
+        self._outgoing: dict[str, Link] = {}
+        self._incoming: dict[str, list[Link]] = {}
+        self._senders: dict[str, Sender] = {}
+        self._receivers: dict[str, tuple[Link, Arrivals[Pool]]] = {}
+        self._door = joining.Door(tasks)
+        self.take = self._door.take
+
+    def _feed(self, event: Callable[[float], None]) -> None:
+        event(clock.now())
+        self._drain()
+
+    def _feed_from_thread(self, event: Callable[[float], None]) -> None:
+        self._loop.call_soon_threadsafe(self._feed, event)
+
+    # Shared memory
+
+    def open(self, ring: RingId, row_bytes: int) -> Pool:
+        if ring not in self._pools:
+            self._pools[ring] = Pool(row_bytes)
+        return self._pools[ring]
+
+    def close(self, ring: RingId) -> None:
+        self._pools.pop(ring, None)
+
+    async def run(self) -> None:
+        """Give back memory after a burst, a buffer at a time so that no batch waits for it."""
+        while True:
+            await asyncio.sleep(TRIM_S)
+            for ring in list(self._pools):
+                while ring in self._pools and self._pools[ring].trim_one():
+                    await asyncio.sleep(TRIM_STEP_S)
+
+    # Dialling
+
+    def connect(
+        self, peers: frozenset[str], row_peers: frozenset[str], addresses: dict[str, str]
+    ) -> None:
+        self._addresses = addresses
+        wanted: set[tuple[str, str, Purpose]] = set()
+        wanted.update((host, addresses[host], "ring") for host in peers & addresses.keys())
+        wanted.update((host, addresses[host], "rows") for host in row_peers & addresses.keys())
+        for key in self._dialling.keys() - wanted:
+            self._dialling.pop(key).cancel()
+        for key in wanted - self._dialling.keys():
+            self._dialling[key] = self._tasks.create_task(self._stay_linked(*key))
+
+    def incarnations(self) -> dict[str, int]:
+        hosts = (host for host, _, purpose in self._dialling if purpose == "ring")
+        return incarnations(hosts, self._outgoing)
+
+    async def _stay_linked(self, host: str, address: str, purpose: Purpose) -> None:
+        use: Callable[[Link, Callable[[], None]], Awaitable[None]]
+        use = self._send_rows if purpose == "rows" else self._send_messages
+        report = partial(self._report_failure, host, address, purpose)
+        try:
+            while True:
+                began = clock.now()
+                try:
+                    link = await dial(self._identity, address, purpose, host)
+                    try:
+                        await use(link, report)
+                    finally:
+                        link.abort()
+                except (OSError, RingserveError) as error:
+                    report(cause_of(error) or "its sockets for rows gave no answer")
+                await asyncio.sleep(began + REDIAL_S - clock.now())
+        finally:
+            report()
+
+    def _report_failure(self, host: str, address: str, purpose: Purpose, cause: str = "") -> None:
+        if self._failures.get((host, address, purpose), "") == cause:
+            return
+        if cause:
+            log.info("waiting for agent %s: cannot reach %s: %s", host, address, cause)
+            self._failures[host, address, purpose] = cause
+        else:
+            del self._failures[host, address, purpose]
+        causes = (each for key, each in self._failures.items() if key[:2] == (host, address))
+        self._core.dial_failed(host, address, next(causes, ""))
+        self._drain()
+
+    async def converse(self, link: Link) -> None:
+        """Serve a link that another agent has dialled."""
+        if link.peer.purpose == "ring":
+            await self._receive_messages(link)
+            return
+        try:
+            await self._receive_rows(link)
+        except OSError as error:
+            log.info("agent %s could not join its link for rows: %r", link.peer.name, error)
+
+    # Messages
+
+    def send(self, host: str, message: PeerMessage) -> None:
+        """Send if there is a link. The protocol survives the loss of any of these messages."""
+        if isinstance(message, Refused) and host in self._incoming:
+            # Every incarnation that has dialled hears it, since the stale one needs it most.
+            for link in self._incoming[host]:
+                link.send(message)
+        elif host in self._outgoing:
+            self._outgoing[host].send(message)
+
+    async def _send_messages(self, link: Link, linked: Callable[[], None]) -> None:
+        host = link.peer.name
+        linked()
+        self._outgoing[host] = link
+        try:
+            self._feed(partial(self._core.peer_changed, host, True))
+            with suppress(LinkError):
+                await self._listen(link)
+        finally:
+            del self._outgoing[host]
+            self._feed(partial(self._core.peer_changed, host, False))
+
+    async def _receive_messages(self, link: Link) -> None:
+        host = link.peer.name
+        self._incoming.setdefault(host, []).append(link)
+        try:
+            await self._listen(link)
+        finally:
+            self._incoming[host].remove(link)
+            if not self._incoming[host]:
+                del self._incoming[host]
+                self._feed(partial(self._core.peer_left, host))
+
+    async def _listen(self, link: Link) -> None:
+        while True:
+            message = await link.receive(_MESSAGE)
+            self._core.from_peer(link.peer.name, message, clock.now())
+            self._drain()
+
+    # Rows
+
+    def carry_out(self, order: LinkOrder) -> None:
+        batch = order.batch
+        pool = self._pools[batch.ring.unplaced]
+        frame = pool.frame(order.index, batch.rows, batch.attachment_bytes)
+        self._senders[order.host].send(order.ticket, batch, frame, order.flag)
+
+    async def _send_rows(self, link: Link, linked: Callable[[], None]) -> None:
+        host = link.peer.name
+        sockets, secret = await joining.join(link, self._addresses.get(self._identity.name, ""))
+        meter = Meter(tcp.least_round_trip_s([link.socket, *sockets]) if secret else 0)
+
+        def sent(ticket: int, now: float) -> None:
+            self._core.links.measured(host, meter.round_trip_s / 2, meter.byte_s)
+            self._core.links.sent(host, ticket)
+
+        sender = Sender(
+            sockets,
+            Encryptor(secret, "dialler") if secret else None,
+            self._flags,
+            meter,
+            lambda ticket: self._feed_from_thread(partial(sent, ticket)),
+            partial(self._wire_ended, link),
+        )
+        sender.start()
+        linked()
+        self._senders[host] = sender
+        self._core.links.opened(host)
+        try:
+            for sock in sockets:  # Nothing comes this way but the end of a connection.
+                self._loop.add_reader(sock.fileno(), link.abort)
+            self._feed(partial(self._core.row_link_changed, host, True, True))
+            with suppress(LinkError):
+                await link.receive(_ANYTHING)
+        finally:
+            for sock in sockets:
+                self._loop.remove_reader(sock.fileno())
+            sender.stop()
+            del self._senders[host]
+            self._core.links.closed(host)
+            self._feed(partial(self._core.row_link_changed, host, True, False))
+
+    async def _receive_rows(self, link: Link) -> None:
+        host = link.peer.name
+        offer = await link.receive(joining.OFFER, HANDSHAKE_S)
+        # A machine that has lost its name to another would keep evicting that one's link.
+        if not self._core.accepts_rows(host, offer.origin):
+            link.send(joining.Declined(f"it expects {host} at another address"))
+            return
+        sockets, secret = await self._door.invite(link)
+        arrivals = Arrivals(host, self._core, self._pools, self._feed_from_thread)
+        receiver = Receiver(
+            sockets,
+            Decryptor(secret, "dialler") if secret else None,
+            Inbox(self._flags, arrivals),
+            partial(self._wire_ended, link),
+        )
+        receiver.start()
+        if host in self._receivers:
+            replaced_link, replaced = self._receivers[host]
+            replaced.is_current = False
+            replaced_link.abort()
+        self._receivers[host] = link, arrivals
+        try:
+            self._feed(partial(self._core.row_link_changed, host, False, True))
+            await link.receive(_ANYTHING)
+        finally:
+            receiver.stop()
+            if arrivals.is_current:
+                arrivals.is_current = False
+                del self._receivers[host]
+                self._feed(partial(self._core.row_link_changed, host, False, False))
+
+    def _wire_ended(self, link: Link, why: str) -> None:
+        """Called from the wire's thread."""
+        log.info("a link for rows ended, with agent %s: %s", link.peer.name, why)
+        self._loop.call_soon_threadsafe(link.abort)

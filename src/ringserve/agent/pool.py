@@ -1,0 +1,58 @@
+"""Which buffers of a ring's shared memory are free. Any thread of the agent may use this.
+
+- The lowest free buffer is taken first, so that few are ever touched.
+- Memory that a burst has touched is given back, so the burst does not set the agent's size.
+"""
+
+import heapq
+import os
+import threading
+import weakref
+from functools import partial
+
+from ringserve.stage.arena import BUFFERS, Arena, write_table
+from ringserve.stage.linux import memory_file
+
+
+class Pool:
+    def __init__(self, row_bytes: int) -> None:
+        self.descriptor = memory_file("ringserve-rows")
+        weakref.finalize(self, os.close, self.descriptor)
+        self.arena = Arena(self.descriptor, row_bytes)
+        self.frame = self.arena.frame
+        self._lock = threading.Lock()
+        self._free = list(range(BUFFERS))
+        self._recent: dict[int, int] = {}
+        """The most rows that each buffer has held since the last trim."""
+        self._resident: dict[int, int] = {}
+
+    def take(self, rows: int) -> int:
+        with self._lock:
+            if not self._free:
+                raise BufferError("more batches have arrived than a ring may have in flight")
+            index = heapq.heappop(self._free)
+            if rows > self._recent.get(index, 0):
+                self._recent[index] = rows
+        return index
+
+    def free(self, index: int) -> None:
+        with self._lock:
+            heapq.heappush(self._free, index)
+
+    def write_table(self, index: int, rows: int, data: bytes) -> None:
+        write_table(partial(self.frame, index, rows), rows, data)
+
+    def trim_one(self) -> bool:
+        """Shrink one buffer that is larger than it has lately needed to be. False if none is."""
+        with self._lock:
+            free = set(self._free)
+            for index, rows in self._resident.items():
+                needed = self._recent.get(index, 0)
+                if index in free and rows > 2 * needed:
+                    self.arena.shrink(index, needed)
+                    del self._resident[index]
+                    return True
+            for index, rows in self._recent.items():
+                self._resident[index] = max(rows, self._resident.get(index, 0))
+            self._recent = {}
+            return False

@@ -1,0 +1,78 @@
+"""Measures what a link can carry from the other end's acknowledgements, and sizes its window.
+
+- Only time in which the link had work counts, and both lanes' bytes count alike. So neither a light
+  load nor a wait behind the other lane makes the link look slow.
+- The start of each busy period is left out, since a traffic shaper lets a burst pass at any speed.
+- Only recent samples count, so a change of speed shows within seconds. When the traffic is too
+  light to give any, the meter asks for padding.
+- Prefill may have only a window's worth of bytes unacknowledged. So its queue stands in the sender,
+  where decode can pass it, and not in the kernel or a switch.
+"""
+
+from collections import deque
+
+from ringserve.net.records import MAX_RECORD_BYTES
+
+BURST_BYTES = 384 << 10
+SAMPLE_BYTES = 512 << 10
+SAMPLE_S = 0.002
+"""A sample is at least this large and this long."""
+MIN_SAMPLES = 3
+MAX_SAMPLES = 41
+FRESH_S = 2.0
+"""With no sample for this long, padding makes one. Samples count for twice as long."""
+QUEUE_S = 0.001
+"""How much wire time prefill may queue beyond the sender. It covers the sender's own wake-up."""
+MIN_WINDOW_BYTES = 256 << 10
+"""Each socket may wait for the delayed acknowledgement of one packet of up to 64 KiB."""
+RECORD_S = 0.00025
+MIN_RECORD_BYTES = 32 << 10
+FIRST_GUESS = 1.25e9
+"""Bytes a second, until there are samples."""
+
+
+class Meter:
+    def __init__(self, round_trip_s: float) -> None:
+        self.round_trip_s = round_trip_s
+        self.byte_s = 0.0
+        """The median sample, or 0 while there are too few."""
+        self._samples: deque[tuple[float, float]] = deque(maxlen=MAX_SAMPLES)
+        """When each was taken, and its bytes a second."""
+        self._looked_at = 0.0
+        self._acknowledged = 0
+        self._burst_ends = BURST_BYTES
+        self._bytes = 0
+        self._seconds = 0.0
+        self._size(FIRST_GUESS)
+
+    def observe(self, acknowledged: int, was_busy: bool, now: float) -> None:
+        """`was_busy` says that the link has had work ever since the last call."""
+        if not was_busy:
+            self._burst_ends = acknowledged + BURST_BYTES
+        elif self._acknowledged >= self._burst_ends:
+            self._bytes += acknowledged - self._acknowledged
+            self._seconds += now - self._looked_at
+            if self._bytes >= SAMPLE_BYTES and self._seconds >= SAMPLE_S:
+                self._take_sample(now)
+        self._acknowledged = acknowledged
+        self._looked_at = now
+
+    def wants_padding(self, now: float) -> bool:
+        return len(self._samples) < MIN_SAMPLES or now > self._samples[-1][0] + FRESH_S
+
+    def _take_sample(self, now: float) -> None:
+        self._samples.append((now, self._bytes / self._seconds))
+        self._bytes = 0
+        self._seconds = 0.0
+        while len(self._samples) > MIN_SAMPLES and self._samples[0][0] < now - 2 * FRESH_S:
+            self._samples.popleft()
+        if len(self._samples) >= MIN_SAMPLES:
+            rates = sorted(rate for _, rate in self._samples)
+            self.byte_s = 1 / rates[len(rates) // 2]
+            # A window that is too small slows the samples, so it follows the faster ones.
+            self._size(rates[len(rates) * 7 // 8])
+
+    def _size(self, rate: float) -> None:
+        self.rate = rate
+        self.window_bytes = max(int(rate * (2 * self.round_trip_s + QUEUE_S)), MIN_WINDOW_BYTES)
+        self.record_bytes = min(max(int(rate * RECORD_S), MIN_RECORD_BYTES), MAX_RECORD_BYTES)

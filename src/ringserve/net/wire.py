@@ -1,0 +1,242 @@
+"""The two threads that move a link's records between shared memory and its sockets.
+
+- They only copy, encrypt and report. The event loop decides what is sent, and fences what arrives.
+- Between machines, records are encrypted and dealt out in turn to several TCP sockets, since many
+  networks limit what one connection may carry. On one machine they cross a Unix socket as they are.
+- Rows go one way. Neither end holds a key for the other direction.
+- `stop` shuts the sockets before it returns. So a buffer that is reused afterwards cannot reach the
+  other end, even if a thread was still reading it.
+"""
+
+import fcntl
+import queue
+import socket
+import struct
+import termios
+import threading
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import Any
+
+from ringserve import clock
+from ringserve.net.cipher import TAG_BYTES, Decryptor, Encryptor
+from ringserve.net.meter import MIN_WINDOW_BYTES, Meter
+from ringserve.net.records import (
+    ABORT,
+    LAST_ROWS,
+    MAX_RECORD_BYTES,
+    PADDING,
+    Inbox,
+    Outbox,
+    Record,
+)
+from ringserve.protocol.handshake import LinkError
+from ringserve.protocol.ring import LEAD_S, Batch, Lane
+from ringserve.stage.flags import ReadyFlags
+from ringserve.stage.linux import wake_on_time
+
+PREFIX = struct.Struct("<B?2xIQ")
+"""Of each record: its kind, whether it announces, the size of its body, and its ticket."""
+ANNOUNCE_S = LEAD_S / 2
+"""How long before its last byte a batch is announced."""
+POLL_S = 0.005
+"""The longest sleep of a sender that has work which it cannot send."""
+LOCAL_BUFFER_BYTES = 4 << 20
+_INT = struct.Struct("i")
+_ZEROS = memoryview(bytes(MAX_RECORD_BYTES))
+
+
+class _Thread:
+    def __init__(self, sockets: Sequence[socket.socket], ended: Callable[[str], None]) -> None:
+        self.sockets = sockets
+        self._ended = ended
+        self._stopped = threading.Event()
+        self._records = 0
+
+    def start(self) -> None:
+        for sock in self.sockets:
+            sock.setblocking(True)
+        try:
+            threading.Thread(target=self._main, daemon=True).start()
+        except RuntimeError as error:  # At the limit on tasks, lose one link and not the host.
+            raise LinkError(f"cannot start a thread: {error}") from error
+
+    def stop(self) -> None:
+        for sock in self.sockets:
+            with suppress(OSError):
+                sock.shutdown(socket.SHUT_RDWR)
+        self._stopped.set()
+
+    def _main(self) -> None:
+        why = "its thread failed"
+        try:
+            self._run()
+        except (OSError, BufferError, LinkError) as error:
+            why = str(error)
+        finally:
+            self._ended(why)
+            self._stopped.wait()  # Until then, the event loop may use the sockets' numbers.
+            for sock in self.sockets:
+                sock.close()
+
+    def _run(self) -> None:
+        raise NotImplementedError
+
+    def _next_socket(self) -> socket.socket:
+        self._records += 1
+        return self.sockets[self._records % len(self.sockets)]
+
+
+class Sender(_Thread):
+    def __init__(
+        self,
+        sockets: Sequence[socket.socket],
+        encryptor: Encryptor | None,
+        flags: ReadyFlags,
+        meter: Meter,
+        sent: Callable[[int], None],
+        ended: Callable[[str], None],
+    ) -> None:
+        super().__init__(sockets, ended)
+        self.meter = meter
+        self._encryptor = encryptor
+        self._flags = flags
+        self._sent = sent
+        self._outbox = Outbox(flags)
+        self._handed: queue.SimpleQueue[tuple[int, Batch, memoryview, int] | None]
+        self._handed = queue.SimpleQueue()
+        self._written = 0
+        self._backlog = 0
+        """At most this many written bytes are unacknowledged."""
+        self._unlooked = 0
+        """Bytes written since the last look at the backlog."""
+        self._pads = False
+        size = PREFIX.size + MAX_RECORD_BYTES + TAG_BYTES if encryptor else 0
+        self._encrypted = memoryview(bytearray(size))
+        if not encryptor:
+            sockets[0].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, LOCAL_BUFFER_BYTES)
+
+    def send(self, ticket: int, batch: Batch, frame: memoryview, flag: int) -> None:
+        self._handed.put((ticket, batch, frame, flag))
+
+    def stop(self) -> None:
+        super().stop()
+        self._handed.put(None)
+
+    def _run(self) -> None:
+        wake_on_time()
+        meter = self.meter
+        while True:
+            while not self._handed.empty():
+                self._take(None)
+            has_room = self._backlog < meter.window_bytes
+            lead_bytes = int(meter.rate * ANNOUNCE_S)
+            record = self._outbox.next_record(meter.record_bytes, lead_bytes, has_room, clock.now())
+            if record is None and has_room and self._should_pad():
+                record = Record(PADDING, False, 0, _ZEROS[: meter.record_bytes])
+            if record is None:
+                self._rest()
+                continue
+            self._write(record)
+            if record.kind in (LAST_ROWS, ABORT):
+                self._sent(record.ticket)
+                self._pads = self._encryptor is not None
+            if self._unlooked >= meter.window_bytes // 2:
+                self._look(has_work=True)
+
+    def _should_pad(self) -> bool:
+        """Only a link between machines is padded, and only after it has carried a batch."""
+        self._pads = self._pads and self.meter.wants_padding(clock.now())
+        return self._pads and not self._outbox.due_flag
+
+    def _rest(self) -> None:
+        """Nothing may be written now. Sleep until that may have changed."""
+        has_work = self._pads or self._outbox.holds(Lane.PREFILL)
+        if flag := self._outbox.due_flag:
+            self._flags.wait(flag)
+            self._look(has_work=False)
+        elif self._backlog >= MIN_WINDOW_BYTES:
+            if not self._unlooked:
+                excess = max(self._backlog - self.meter.window_bytes, self.meter.window_bytes / 2)
+                self._take(min(excess / self.meter.rate, POLL_S))
+            self._look(has_work or self._unlooked > 0)
+        else:
+            self._take(POLL_S if has_work or self._outbox.holds(Lane.DECODE) else None)
+            # Unacknowledged bytes are few, so they are not worth a system call on this path.
+            self.meter.observe(self._written, False, clock.now())
+            self._unlooked = 0
+
+    def _take(self, within_s: float | None) -> None:
+        with suppress(queue.Empty):
+            handed = self._handed.get(timeout=within_s)
+            if handed is None:
+                raise LinkError("this end closed it")
+            self._outbox.add(*handed)
+
+    def _look(self, has_work: bool) -> None:
+        """Ask the kernel how much is still unacknowledged."""
+        counts = (fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(_INT.size)) for sock in self.sockets)
+        self._backlog = sum(_INT.unpack(count)[0] for count in counts)
+        self._unlooked = 0
+        was_busy = has_work or self._backlog >= MIN_WINDOW_BYTES
+        self.meter.observe(self._written - self._backlog, was_busy, clock.now())
+
+    def _write(self, record: Record) -> None:
+        body = record.body
+        prefix = PREFIX.pack(record.kind, record.announces, len(body), record.ticket)
+        sock = self._next_socket()
+        if self._encryptor:
+            whole = self._encrypted[: PREFIX.size + len(body) + TAG_BYTES]
+            whole[: PREFIX.size] = prefix
+            self._encryptor.encrypt(whole[: PREFIX.size], body, whole[PREFIX.size :])
+            sock.sendall(whole)
+            size = len(whole)
+        else:
+            size = PREFIX.size + len(body)
+            if (count := sock.sendmsg((prefix, body))) < size:  # A signal has cut it short.
+                sock.sendall((prefix + body)[count:])
+        self._written += size
+        self._backlog += size
+        self._unlooked += size
+
+
+class Receiver(_Thread):
+    def __init__(
+        self,
+        sockets: Sequence[socket.socket],
+        decryptor: Decryptor | None,
+        inbox: Inbox[Any],
+        ended: Callable[[str], None],
+    ) -> None:
+        super().__init__(sockets, ended)
+        self._decryptor = decryptor
+        self._inbox = inbox
+
+    def _run(self) -> None:
+        prefix = memoryview(bytearray(PREFIX.size))
+        encrypted = memoryview(bytearray(MAX_RECORD_BYTES + TAG_BYTES if self._decryptor else 0))
+        try:
+            while True:
+                sock = self._next_socket()
+                _fill(sock, prefix)
+                kind, announces, size, ticket = PREFIX.unpack(prefix)
+                # Safeguard: a record has a limit
+                if size > MAX_RECORD_BYTES:
+                    raise LinkError(f"a record of {size} bytes is over the limit")
+                body = self._inbox.destination(kind, ticket, size)
+                if self._decryptor:
+                    _fill(sock, encrypted[: size + TAG_BYTES])
+                    self._decryptor.decrypt(prefix, encrypted[: size + TAG_BYTES], body)
+                else:
+                    _fill(sock, body)
+                self._inbox.received(Record(kind, announces, ticket, body))
+        finally:
+            self._inbox.close()
+
+
+def _fill(sock: socket.socket, view: memoryview) -> None:
+    while view:
+        count = sock.recv_into(view, 0, socket.MSG_WAITALL)
+        if not count:
+            raise LinkError("the other end closed it")
+        view = view[count:]
