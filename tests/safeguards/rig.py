@@ -60,7 +60,7 @@ class Agent:
         self.out = []
         self.call("assign", assignment(hosts, RING, limits=limits))
         [self.member] = self.core.members
-        self.stage = self.core.pipelines[RING].queues[self.index].stage
+        self.stage = self.core.rings[RING].stages[self.index]
         self.sent = []
         """The buffers that it has given to its links."""
         self.core.links.send = lambda host, buffer: self.sent.append(buffer)
@@ -144,7 +144,7 @@ class Leader(Agent):
         for _ in range(20):
             self.heartbeat()
             self.finish()
-            if self.head.serving:
+            if self.head.epoch and self.head.epoch.pace:
                 return self.out.clear()
         raise RuntimeError("the head never became healthy")
 

@@ -121,7 +121,7 @@ def test_a_batch_that_is_passed_on_early_keeps_its_flag_and_buffer_until_the_sta
     buffer = agent.arrive(1)
     agent.say(NearlyDone(9))
     assert (agent.sent, buffer.flag) == ([buffer], 9)
-    agent.core.pipelines[RING].release(buffer)
+    agent.core.rings[RING].buffers.release(buffer)
     agent.tick()
     assert not agent.take(do.Free)
     agent.finish()
@@ -134,7 +134,7 @@ def test_a_stage_that_ends_after_its_notice_voids_its_flag(agent):
     LOSSES["stage"](agent)
     assert agent.take(do.VoidFlag) == [do.VoidFlag(9)]
     assert buffer.flag == 9, "without its flag, a link would send the rows as if they were whole"
-    agent.core.pipelines[RING].release(buffer)
+    agent.core.rings[RING].buffers.release(buffer)
     agent.tick()
     assert agent.take(do.Free) == [do.Free(RING, buffer)]
 

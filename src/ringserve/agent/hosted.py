@@ -13,7 +13,7 @@ from operator import or_
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from ringserve.agent.buffer import Buffers
+from ringserve.agent.buffer import Buffer, Buffers
 from ringserve.agent.instructions import Free, Instruction, Log, SetLease, VoidFlag
 from ringserve.agent.link import Links
 from ringserve.agent.membership import Connection, Membership
@@ -246,7 +246,7 @@ class HostedRing:
 
     def check_invariants(self) -> None:
         assert self.stages, "a ring with no stage is still hosted"
-        owned = []
+        owned: list[Buffer] = []
         for index, stage in self.stages.items():
             stage.check_invariants()
             owned += (each for queue in self._queues(index) for each in queue.waiting)

@@ -112,7 +112,7 @@ class RunStep:
     notice_s: float
     """How far into the step the stage is to say `NearlyDone`, or 0 for never."""
 
-    def message(self, new_flag: Callable[[], int]) -> Run:
+    def for_stage(self, new_flag: Callable[[], int]) -> Run:
         first = self.buffers[0].batch
         batches = [(b.index, b.batch.rows, b.batch.attachment_bytes) for b in self.buffers]
         flag = new_flag() if self.notice_s else 0

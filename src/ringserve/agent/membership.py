@@ -91,7 +91,6 @@ class Membership:
             self.head.limits = load.plan.limits
             if draining and not self._draining:
                 self._draining = True
-                self.head.hand_over()
                 self.send_heartbeat(now)
 
     def tick(self, elapsed_s: float, now: float) -> None:
@@ -122,7 +121,7 @@ class Membership:
         if self.head and now < self._confirmed_until:
             # Safeguard: the head vouches only for returned heartbeats
             ids = (self.head.next_heartbeat(), self._returned)
-            self._forward(Heartbeat(self.id, *ids, keeps=self.head.keeps()), now)
+            self._forward(Heartbeat(self.id, *ids), now)
 
     def receive_heartbeat(self, heartbeat: Heartbeat, now: float) -> None:
         if self.head is None:

@@ -127,7 +127,7 @@ class Stages:
             child.kill()
 
     def run(self, order: RunStep) -> None:
-        self._running[order.ring, order.index].send(order.message(self._flags.new))
+        self._running[order.ring, order.index].send(order.for_stage(self._flags.new))
 
     def verify(self, question: Verify, answer: Callable[[Verified], None]) -> None:
         slices = {

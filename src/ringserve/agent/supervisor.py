@@ -180,8 +180,9 @@ class Supervisor:
     def retire(self) -> None:
         if self.state is State.RETIRING:
             return
+        has_process = self.state is not State.DOWN
         self.happen(Event.RETIRE)
-        if self.state is State.RETIRING:
+        if has_process:
             # Safeguard: a retired ring's stages are killed
             self._out.append(KillStage(self.ring_id.unplaced, self.index))
 

@@ -5,7 +5,6 @@ Conda's builds of Python are made for old systems, so on any kernel they also la
 """
 
 import ctypes
-import mmap
 import os
 import signal
 import struct
@@ -20,9 +19,6 @@ _SYS_PIDFD_OPEN = 434
 _SYS_FUTEX = {"x86_64": 202, "ppc64le": 221, "s390x": 238}.get(os.uname().machine, 98)
 _FUTEX_WAIT, _FUTEX_WAKE = 0, 1
 _MFD_CLOEXEC = 1
-_MAP_FIXED = 0x10
-MADV_COLLAPSE = 25
-HUGE_BYTES = 2 << 20
 _libc = ctypes.CDLL(None, use_errno=True)
 _futex = ctypes.CFUNCTYPE(ctypes.c_long, *[ctypes.c_long] * 4, ctypes.c_char_p)(("syscall", _libc))
 _TIMESPEC = struct.Struct("ll")
@@ -65,24 +61,10 @@ def memory_file(name: str) -> int:
     return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
 
 
-def _address(view: memoryview) -> int:
-    return ctypes.addressof(ctypes.c_char.from_buffer(view))
-
-
-def map_aligned(descriptor: int, size: int) -> memoryview:
-    """Size and map a file at a multiple of `HUGE_BYTES`, without which it can have no huge page."""
-    os.ftruncate(descriptor, size + HUGE_BYTES)
-    room = memoryview(mmap.mmap(descriptor, size + HUGE_BYTES))
-    view = room[-_address(room) % HUGE_BYTES :][:size]
-    access, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | _MAP_FIXED
-    if _libc.mmap(*map(ctypes.c_long, (_address(view), size, access, flags, descriptor, 0))) == -1:
-        _checked(-1)
-    return view
-
-
 def advise(view: memoryview, advice: int) -> None:
     """Unlike `mmap.madvise`, this lets other threads run meanwhile."""
-    _checked(_libc.madvise(*map(ctypes.c_long, (_address(view), len(view), advice))))
+    address = ctypes.addressof(ctypes.c_char.from_buffer(view))
+    _checked(_libc.madvise(*map(ctypes.c_long, (address, len(view), advice))))
 
 
 def open_pidfd(pid: int) -> int:

@@ -72,11 +72,11 @@ class Agent(Process):
 
     def leak(self) -> str:
         """What an agent with no request left still holds, if anything."""
-        if any(buffers.held for buffers in self.buffers.values()):
+        if any(pool.held for pool in self.pools.values()):
             return f"{self.name} still holds buffers"
-        for member in self.core.members.values():
-            work = member.head.epoch.work if member.head and member.head.epoch else None
-            if work and (work.sessions or work.seated or work.cache.used or work.decoding):
+        for member in self.core.members:
+            work = member.head.work if member.head else None
+            if work and (work.sessions or work.cache.held or work.decoding):
                 return f"the head of {member.id} still holds sessions or their cache"
         return ""
 
@@ -183,7 +183,7 @@ class Agent(Process):
                 self._data_plane.send(order.host, order.message)
             case do.RunStep():
                 if stage := self.stages.get((order.ring, order.index)):
-                    stage.take(order.message(self._flags.new))
+                    stage.take(order.for_stage(self._flags.new))
             case Transmit():
                 self._data_plane.carry_out(order)
             case do.Fill(ring, buffer, table):
