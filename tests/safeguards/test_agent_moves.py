@@ -1,5 +1,7 @@
 """One agent's part when stages of its ring move to another host, and when generations overlap."""
 
+from itertools import count
+
 import pytest
 from msgspec.structs import replace
 
@@ -24,6 +26,17 @@ def moved_to(hosts):
     move = Move(RING.generation, RING.ring, 1, tuple(hosts.split()))
     load = replace(known.loads[0].load, placements={RING.ring: 1})
     return changed(known, Tombstones(moves=frozenset({move})), load=load)
+
+
+def draining(agent):
+    """Move h3's stage to h7, while the old placement drains."""
+    known = assignment("h1 h2 h7", RING, sequence=2)
+    load = replace(known.loads[0].load, placements={RING.ring: 1})
+    outgoing = {RING.ring: ring(RING.ring, "h1 h2 h3", 12)}
+    agent.call("assign", changed(known, load=load, outgoing=outgoing))
+    agent.hear(Heartbeat(MOVED, (1, 1), None))
+    agent.hear(Heartbeat(MOVED, (1, 2), (1, 1)))
+    agent.take(Heartbeat)
 
 
 def reported(agent):
@@ -94,6 +107,35 @@ def test_an_incoming_stage_loads_ahead_and_runs_nothing(moves):
     )
     assert not agent.take(do.StartStage)
     assert agent.take(do.KillStage) == ([] if moves else [do.KillStage(RING, 2)])
+
+
+def test_a_draining_placement_runs_on_but_opens_no_new_epoch(agent):
+    draining(agent)
+    assert agent.take(do.Connect)[-1].row_peers == {"h3", "h7"}
+    agent.arrive(0, ring=MOVED, probe=True)
+    agent.finish()
+    agent.arrive(1)
+    agent.finish()
+    agent.arrive(0, epoch=EPOCH + 1, probe=True)
+    assert [step.buffers[0].batch.ring for step in agent.take(do.RunStep)] == [MOVED, RING]
+
+
+def test_the_new_head_hears_what_the_draining_one_keeps(agent):
+    numbers = count(10)
+
+    def taken(keeps, upstream=b""):
+        agent.hear(Heartbeat(RING, (1, next(numbers)), None, keeps=keeps))
+        agent.hear(Heartbeat(MOVED, (1, next(numbers)), None, taken=upstream))
+        return agent.take(Heartbeat)[-1].taken
+
+    draining(agent)
+    assert taken(None) is None
+    assert taken((EPOCH - 1, b"\1")) is None
+    assert taken((EPOCH, b"\1")) == b"\1"
+    assert taken((EPOCH, b"\1"), upstream=b"\2\4") == b"\3\4"
+    assert taken((EPOCH, b"\1"), upstream=None) is None
+    agent.call("row_link_changed", "h3", True, False)
+    assert taken((EPOCH, b"\1")) == b""
 
 
 def test_a_generation_waits_for_the_other_to_leave_the_device(agent):
