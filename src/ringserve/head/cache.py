@@ -40,7 +40,8 @@ class KvCache:
         """Blocks that some session uses. All others are free, or can be evicted."""
         self._free: list[int] = []
         self._shared: dict[int, _Shared] = {}
-        self._found_by: dict[bytes, int] = {}
+        self._copies: dict[bytes, tuple[int, ...]] = {}
+        """The blocks that have each key, which is nearly always one."""
         self._idle: OrderedDict[int, None] = OrderedDict()
         """Shared blocks with no user, least recently used first."""
         self._prefixes = itertools.count()
@@ -50,10 +51,10 @@ class KvCache:
         prefix = block = count = 0
         # Safeguard: a prompt's last row always runs
         while count < (len(session.tokens) - 1) // BLOCK_ROWS:
-            found = self._found_by.get(_key(session, count, prefix))
-            if found is None:
+            copies = self._copies.get(_key(session, count, prefix))
+            if copies is None:
                 break
-            block = found
+            block = copies[0]
             prefix = self._shared[block].prefix
             count += 1
         # Safeguard: a prefix's blocks are those that the stages have linked
@@ -97,12 +98,10 @@ class KvCache:
             block = session.blocks[index]
             parent = session.blocks[index - 1] if index else 0
             key = _key(session, index, self._shared[parent].prefix if index else 0)
-            first_copy = self._found_by.setdefault(key, block)
-            is_new = first_copy == block
-            prefix = next(self._prefixes) if is_new else self._shared[first_copy].prefix
+            copies = self._copies.get(key, ())
+            prefix = self._shared[copies[0]].prefix if copies else next(self._prefixes)
             self._shared[block] = _Shared(key, prefix, parent)
-            # The newer copy is in use now, so it will be evicted later than an idle one.
-            self._found_by[key] = block
+            self._copies[key] = (*copies, block)
             session.shared_blocks += 1
 
     def release(self, session: Session) -> None:
@@ -131,8 +130,8 @@ class KvCache:
         block, _ = self._idle.popitem(last=False)
         key = self._shared.pop(block).key
         # Safeguard: an evicted block is forgotten
-        if self._found_by.get(key) == block:
-            del self._found_by[key]
+        if others := tuple(copy for copy in self._copies.pop(key) if copy != block):
+            self._copies[key] = others
         return block
 
     def check_invariants(self, holders: Iterable[Session]) -> None:
@@ -146,6 +145,7 @@ class KvCache:
         assert self._shared.keys().isdisjoint(private), "a session writes to a shared block"
         assert all(self._shared[block].users == count for block, count in users.items())
         assert len(self._shared) == len(users) + len(self._idle)
+        assert len(self._copies) <= len(self._shared), "a key has outlived its block"
         assert self.held == len(private) + len(users) <= self.size
         unused = len(self._free) + len(self._idle) + self._end - self._never_used
         assert self.held + unused == self.size, "a block is lost"
