@@ -130,12 +130,12 @@ def test_the_new_head_hears_what_the_draining_one_keeps(agent):
 
     draining(agent)
     assert taken(None) is None
-    assert taken((EPOCH - 1, b"\1")) is None
     assert taken((EPOCH, b"\1")) == b"\1"
     assert taken((EPOCH, b"\1"), upstream=b"\2\4") == b"\3\4"
     assert taken((EPOCH, b"\1"), upstream=None) is None
-    agent.call("row_link_changed", "h3", True, False)
-    assert taken((EPOCH, b"\1")) == b""
+    assert taken((0, b"")) == b""
+    agent.arrive(1)
+    assert not agent.take(do.RunStep), "its blocks have been given away"
 
 
 def test_a_generation_waits_for_the_other_to_leave_the_device(agent):

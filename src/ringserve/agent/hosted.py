@@ -190,10 +190,13 @@ class HostedRing:
 
     # Heartbeats
 
-    def inspect(self, heartbeat: Heartbeat) -> Heartbeat | None:
+    def inspect(self, heartbeat: Heartbeat, now: float) -> Heartbeat | None:
         """Add this host's condition to a heartbeat, or withhold it."""
         pipeline = self.pipelines[heartbeat.ring.placement]
         pipeline.keeps = heartbeat.keeps
+        # Safeguard: what a placement keeps counts for one epoch
+        if heartbeat.keeps and heartbeat.keeps[0] != pipeline.epoch and pipeline.epoch_open:
+            pipeline.lose("its head has given it up", now)
         queues = pipeline.queues.values()
         stages = [queue.stage for queue in queues]
         # Safeguard: a hung stage withholds heartbeats
@@ -237,7 +240,6 @@ class HostedRing:
         bitmaps = [heartbeat.taken]
         for placement, earlier in self.pipelines.items():
             if placement < heartbeat.ring.placement and earlier.epoch_open:
-                # Safeguard: what a placement keeps counts for one epoch
                 if earlier.keeps is None or earlier.keeps[0] != earlier.epoch:
                     return None
                 bitmaps.append(earlier.keeps[1])

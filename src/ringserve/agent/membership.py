@@ -91,6 +91,7 @@ class Membership:
             self.head.limits = load.plan.limits
             if draining and not self._draining:
                 self._draining = True
+                self.head.hand_over()
                 self.send_heartbeat(now)
 
     def tick(self, elapsed_s: float, now: float) -> None:
@@ -119,9 +120,10 @@ class Membership:
     def send_heartbeat(self, now: float) -> None:
         # Safeguard: the head needs confirmation
         if self.head and now < self._confirmed_until:
+            keeps = (self.head.keeps() or (0, b"")) if self._draining else None
             # Safeguard: the head vouches only for returned heartbeats
-            ids = (self.head.next_heartbeat(), self._returned)
-            self._forward(Heartbeat(self.id, *ids), now)
+            heartbeat = Heartbeat(self.id, self.head.next_heartbeat(), self._returned, keeps=keeps)
+            self._forward(heartbeat, now)
 
     def receive_heartbeat(self, heartbeat: Heartbeat, now: float) -> None:
         if self.head is None:
@@ -148,7 +150,7 @@ class Membership:
         self._hosted.publish_lease()
 
     def _forward(self, heartbeat: Heartbeat, now: float) -> None:
-        inspected = self._hosted.inspect(heartbeat)
+        inspected = self._hosted.inspect(heartbeat, now)
         # Safeguard: an old heartbeat is not forwarded
         if inspected is None or not self.lease.stamp(heartbeat.id, now, self.lease_s):
             return

@@ -121,8 +121,8 @@ class Heartbeat(Struct, frozen=True, tag=True):
     costs: bytes = b""
     """Each stage's packed `StageCost`. A host on the way appends its own, and decodes none."""
     keeps: tuple[int, bytes] | None = None
-    """From the head of a placement that drains: its epoch, and a bitmap of the blocks and sequence
-    slots that it may still use."""
+    """From the head of a placement that drains: its epoch or 0, and a bitmap of the blocks and
+    sequence slots that it may still use."""
     taken: bytes | None = b""
     """The union of what earlier placements keep of this one's stages. None means everything."""
 
