@@ -60,7 +60,16 @@ class Request:
 
 
 class Pipeline:
-    def __init__(self, depth=12, step_s=0.008, row_s=40e-6, folder=None, checks=False, **limits):
+    def __init__(
+        self,
+        depth=12,
+        step_s=0.008,
+        row_s=40e-6,
+        folder=None,
+        checks=False,
+        taken=lambda: b"",
+        **limits,
+    ):
         self.now = 100.0
         self.limits = Limits(**limits)
         self.random = Random(0)
@@ -70,6 +79,8 @@ class Pipeline:
         self.rows_run = 0
         self.stopped = False
         """Stages run nothing while it is set."""
+        self.taken = taken
+        """What heartbeats say that an older head keeps."""
         self._checks = checks
         self._costs = [StageCost(index, step_s, row_s, 0) for index in range(depth)]
         stages = tuple(Stage(f"h{index}", index, index) for index in range(depth))
@@ -93,7 +104,7 @@ class Pipeline:
         self._losses = 0
         self._wake_at = math.inf
         self._tick()
-        while not self.head.serving:
+        while not self.head.serving and taken() is not None:
             self.run(TICK_S)
 
     def ask(self, prompt, max_tokens, natural_length=math.inf, options=None, **fields):
@@ -177,6 +188,7 @@ class Pipeline:
             self.head.next_heartbeat(),
             None,
             busy=any(self._busy) or self.stopped,
+            taken=self.taken(),
             flight_fingerprint=self._losses,
             costs=b"".join(cost.pack() for cost in self._costs),
         )

@@ -15,6 +15,7 @@ from collections import Counter, OrderedDict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from ringserve.head.pool import Pool
 from ringserve.head.session import Session
 from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, blocks_for
 
@@ -33,18 +34,21 @@ class _Shared:
 class KvCache:
     def __init__(self, blocks: int) -> None:
         # Safeguard: probes have blocks of their own
-        self._never_used = blocks_for(PROBE_ROWS)
-        self._end = blocks
-        self.size = blocks - self._never_used
+        self.pool = Pool(blocks_for(PROBE_ROWS), blocks)
+        self.whole_size = self.pool.size
         self.held = 0
         """Blocks that some session uses. All others are free, or can be evicted."""
-        self._free: list[int] = []
         self._shared: dict[int, _Shared] = {}
         self._copies: dict[bytes, tuple[int, ...]] = {}
         """The blocks that have each key, which is nearly always one."""
         self._idle: OrderedDict[int, None] = OrderedDict()
         """Shared blocks with no user, least recently used first."""
         self._prefixes = itertools.count()
+
+    @property
+    def size(self) -> int:
+        """It is less than `whole_size` only while two heads share the stages."""
+        return self.pool.size
 
     def find(self, session: Session) -> list[int]:
         """The session's cached blocks, short of its last row, which must run to give a token."""
@@ -107,7 +111,7 @@ class KvCache:
     def release(self, session: Session) -> None:
         """Take back the blocks of a session that has no row in flight."""
         private = session.blocks[session.shared_blocks :]
-        self._free += private
+        self.pool.give_back(private)
         self.held -= len(private)
         # Safeguard: a child is evicted before its parent
         for block in reversed(session.blocks[: session.shared_blocks]):
@@ -122,11 +126,14 @@ class KvCache:
 
     def _take(self) -> int:
         self.held += 1
-        if self._free:
-            return self._free.pop()
-        if self._never_used < self._end:
-            self._never_used += 1
-            return self._never_used - 1
+        return self.pool.take() if self.pool.free else self._evict()
+
+    def shrink(self, spare: int) -> list[int]:
+        """Give away all but the held blocks and `spare` more. Return those more."""
+        self.pool.give_back([self._evict() for _ in range(len(self._idle))])
+        return self.pool.keep_only(spare)
+
+    def _evict(self) -> int:
         block, _ = self._idle.popitem(last=False)
         key = self._shared.pop(block).key
         # Safeguard: an evicted block is forgotten
@@ -147,8 +154,7 @@ class KvCache:
         assert len(self._shared) == len(users) + len(self._idle)
         assert len(self._copies) <= len(self._shared), "a key has outlived its block"
         assert self.held == len(private) + len(users) <= self.size
-        unused = len(self._free) + len(self._idle) + self._end - self._never_used
-        assert self.held + unused == self.size, "a block is lost"
+        assert self.held + self.pool.free + len(self._idle) == self.size, "a block is lost"
 
 
 def _key(session: Session, index: int, parent: int) -> bytes:

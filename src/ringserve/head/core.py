@@ -95,6 +95,7 @@ class Head:
         self._relayed = ring.notary not in (None, ring.head)
         self._incarnation = incarnation
         self._residence: _Residence | None = None
+        self._handed_over = False
         self._last_epoch = 0
         self._heartbeats = 0
         self._stale_heartbeats = 0
@@ -146,7 +147,7 @@ class Head:
             self.close()
         elif epoch is None or residence is None:
             # Safeguard: only a ready ring gets an epoch
-            if heartbeat.ready:
+            if heartbeat.ready and not self._handed_over:
                 self._open_epoch(heartbeat)
         # Safeguard: a heartbeat that is not ready closes the epoch
         # Safeguard: the heartbeats' flight fingerprint
@@ -157,9 +158,18 @@ class Head:
                 self._quiet_s = 0
             # Safeguard: no session's rows go before the probes are back
             if epoch.pace or not (epoch.probes or epoch.in_flight):
-                self._take_costs(residence, heartbeat)
-                epoch.pace = residence.pace
-                self._grace_s = GRACE_S
+                self._serve(residence, epoch, heartbeat)
+
+    def _serve(self, residence: _Residence, epoch: Epoch, heartbeat: Heartbeat) -> None:
+        """Take a heartbeat that left after the epoch's probes had returned, and shows no loss."""
+        if heartbeat.taken is not None:
+            residence.work.avoid(heartbeat.taken)
+        # Safeguard: a new head waits to hear what the old one keeps
+        elif residence.pace is None:
+            return
+        self._take_costs(residence, heartbeat)
+        epoch.pace = residence.pace
+        self._grace_s = GRACE_S
 
     def _take_costs(self, residence: _Residence, heartbeat: Heartbeat) -> None:
         costs = RingCosts(heartbeat.stage_costs(), self._layers)
@@ -197,9 +207,11 @@ class Head:
         elif self.epoch and self.epoch.number == alarm.epoch:
             self._close_epoch()
         # It may also be the news that a link is back.
-        self.wants_heartbeat |= self.epoch is None
+        self.wants_heartbeat |= self.epoch is None and not self._handed_over
 
     def _close_epoch(self) -> None:
+        if self._handed_over:
+            self.close()
         if epoch := self.epoch:
             # Safeguard: sessions whose rows are lost are rewound
             for session in epoch.sessions:
@@ -215,18 +227,45 @@ class Head:
         if work := self.work:
             self._totals.preempted += work.preemptions
             for session in work.sessions.values():
-                self._record_failure(session)
-                # Safeguard: a lost cache's sessions are told
-                self.out.append((session.gateway, Ended(self.id, session.id, "lost")))
+                self._send_back(session)
         self._residence = None
         self.epoch = None
         self._grace_s = 0
         self._new_conversations.clear()
         self._await_heartbeat()
 
+    def _send_back(self, session: Session) -> None:
+        self._record_failure(session)
+        # Safeguard: a lost cache's sessions are told
+        self.out.append((session.gateway, Ended(self.id, session.id, "lost")))
+
     def _await_heartbeat(self) -> None:
         self._stale_heartbeats = self._heartbeats
-        self.wants_heartbeat = True
+        self.wants_heartbeat = not self._handed_over
+
+    # Draining beside a newer placement
+
+    def hand_over(self) -> None:
+        """Finish the sessions that have started, and leave all else to the next head."""
+        self._handed_over = True
+        if self.epoch and self.epoch.pace:
+            self._make_room(self.epoch.work)
+            self.keeps()
+        else:
+            self.close()
+
+    def keeps(self) -> tuple[int, bytes] | None:
+        """After `hand_over`: the open epoch, and the blocks and seats that it may still use."""
+        if not (self._handed_over and self.epoch):
+            return None
+        return self.epoch.number, self.epoch.work.keep_least(self.epoch.sessions)
+
+    def _make_room(self, work: Work) -> None:
+        work.make_room()
+        if self._handed_over:
+            for session in [each for each in work.waiting if not each.started]:
+                self._send_back(session)
+                work.close(session)
 
     # Time
 
@@ -276,7 +315,7 @@ class Head:
     # Sessions
 
     def open(self, gateway: int, request: Open, now: float) -> None:
-        if self._residence is None or not self.serving:
+        if self._residence is None or not self.serving or self._handed_over:
             # Safeguard: a session that the ring cannot run is told
             self.out.append((gateway, Ended(self.id, request.session, "lost")))
             return
@@ -287,7 +326,7 @@ class Head:
             return
         session = work.prepare(gateway, request, self._served_s)
         # Safeguard: a prompt that can never fit is refused
-        if blocks_for(len(session.tokens)) > work.cache.size:
+        if blocks_for(len(session.tokens)) > work.cache.whole_size:
             self.out.append((gateway, Ended(self.id, session.id, "too_large")))
             return
         admission.set_deadlines(session, self.limits, now)
@@ -312,14 +351,14 @@ class Head:
             if session.made:
                 work.forecast.learn(session, cut_short=False)
             work.close(session)
-            work.make_room()
+            self._make_room(work)
 
     def gateway_left(self, gateway: int) -> None:
         if work := self.work:
             for session in [each for each in work.sessions.values() if each.gateway == gateway]:
                 self._record_failure(session)
                 work.close(session)
-            work.make_room()
+            self._make_room(work)
 
     def _record_failure(self, session: Session) -> None:
         if session.attempt:
@@ -358,20 +397,23 @@ class Head:
             return
         messages: defaultdict[int, Tokens] = defaultdict(lambda: Tokens(self.id, [], {}))
         outgrown: list[Session] = []
+        in_order = True
         for lane, number, tokens in returned.batches:
             flight = epoch.receive(lane, number, now)
-            # Safeguard: a result out of order closes the epoch
             if flight is None:
-                self._close_epoch()
+                in_order = False
                 break
             self._returned_tables.append(flight.table)
             if lane == Lane.DECODE:
                 self._time_trip(flight, now)
             outgrown += self._settle(epoch.work, flight, tokens, messages, now)
-        epoch.work.make_room()
         self.out += messages.items()
+        self._make_room(epoch.work)
         self.out += ((each.gateway, Ended(self.id, each.id, "too_large")) for each in outgrown)
-        if not epoch.pace and not epoch.probes:
+        # Safeguard: a result out of order closes the epoch
+        if not in_order:
+            self._close_epoch()
+        elif not epoch.pace and not epoch.probes:
             self._await_heartbeat()
 
     def _time_trip(self, flight: Flight, now: float) -> None:
@@ -413,7 +455,7 @@ class Head:
             # Safeguard: no row runs past the last token
             if finish:
                 self._finish(work, session, finish, now)
-            elif end < work.cache.size * BLOCK_ROWS:
+            elif end < work.cache.whole_size * BLOCK_ROWS:
                 work.continue_with(session, token)
             else:
                 self._record_failure(session)
@@ -476,7 +518,7 @@ class Head:
             wait_s=work.waiting.rows / work.capacity.prefill_rows_per_s,
             lap_s=self._trip_s,
             rows_per_s=work.capacity.prefill_rows_per_s,
-            cache_used=work.cache.held / work.cache.size,
+            cache_used=work.cache.held / work.cache.whole_size,
             slow_stages=self._residence.pace.costs.slow_stages,
         )
 

@@ -14,7 +14,6 @@ This state lasts until a stage loses its cache. Batches in flight are apart from
 - A tenant within its share of the cache need not wait for one beyond it, and may preempt it.
 """
 
-import heapq
 import math
 from collections import deque
 from collections.abc import Iterable
@@ -24,12 +23,14 @@ from operator import attrgetter
 from ringserve.attachments import MAX_ATTACHMENT_BYTES
 from ringserve.head.cache import KvCache
 from ringserve.head.forecast import Forecast
+from ringserve.head.handover import bitmap_of, seats_and_blocks
+from ringserve.head.pool import Pool
 from ringserve.head.session import Session, Tenant
 from ringserve.head.tables import Span
 from ringserve.head.waiting import Waiting
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open
-from ringserve.rows import BLOCK_ROWS, MAX_SESSIONS
+from ringserve.rows import BLOCK_ROWS, MAX_SESSIONS, blocks_for
 
 CATCH_UP_ROWS = 2 * BLOCK_ROWS
 """An interrupted session that lacks no more than this goes ahead of all prefill."""
@@ -80,8 +81,7 @@ class Work:
         self._crowded = False
         """There are more streams than decode steps have room for."""
         self._weights = 0.0
-        self._seats = 0
-        self._free_seats: list[int] = []
+        self._seats = Pool(0, MAX_SESSIONS)
 
     # Opening and closing
 
@@ -145,7 +145,7 @@ class Work:
             return
         self.forecast.remove(session)
         self.cache.release(session)
-        heapq.heappush(self._free_seats, session.seat)
+        self._seats.give_back([session.seat])
         session.end_attempt()
         self._leaving -= 1
         if not session.closed:
@@ -342,7 +342,7 @@ class Work:
         prefix = self._estimate(session)
         if session in self.waiting:
             self.waiting.recount(session)
-        if self._needs_block or not (self._free_seats or self._seats < MAX_SESSIONS):
+        if self._needs_block or not self._seats.free:
             return False
         if self._is_within_share(session):
             # Preempting frees blocks, and evicts none, so the prefix stays.
@@ -354,12 +354,9 @@ class Work:
             return False
         self.forecast.remove(session)
         self.cache.allocate(session, prefix)
-        if not self._free_seats:
-            self._free_seats.append(self._seats)
-            self._seats += 1
         if not session.attempt:
             session.cached = session.sent
-        session.begin_attempt(heapq.heappop(self._free_seats))
+        session.begin_attempt(self._seats.take())
         session.tenant.started[session] = None
         self.forecast.add(session)
         return True
@@ -408,6 +405,24 @@ class Work:
         fair_blocks = self.share_of(richest) * self.cache.size
         return richest is not session.tenant and richest.blocks > fair_blocks
 
+    # Sharing the stages with another head
+
+    def avoid(self, taken: bytes) -> None:
+        seats, blocks = seats_and_blocks(taken)
+        self._seats.avoid(seats)
+        self.cache.pool.avoid(blocks)
+
+    def keep_least(self, in_flight: Iterable[Session]) -> bytes:
+        """Give away what the sessions do not need, and return the bitmap of the rest.
+
+        They keep room to grow, but at most half of what the whole cache has left.
+        """
+        holders = {*self.sessions.values(), *in_flight}
+        growth = sum(blocks_for(_most_rows(s)) - len(s.blocks) for s in self.sessions.values())
+        spare = self.cache.shrink(min(growth, (self.cache.whole_size - self.cache.held) // 2))
+        blocks = [block for session in holders for block in session.blocks]
+        return bitmap_of((session.seat for session in holders), blocks + spare)
+
     def check_invariants(self, in_flight: Iterable[Session]) -> None:
         away = set(in_flight)
         sessions = self.sessions.values()
@@ -419,7 +434,7 @@ class Work:
         assert away == {session for session in holders if session.returned < session.sent}
         assert all(session.sent <= len(session.blocks) * BLOCK_ROWS for session in holders)
         assert len({session.seat for session in holders}) == len(holders)
-        assert len(holders) + len(self._free_seats) == self._seats, "a seat is lost"
+        assert len(holders) + self._seats.free == self._seats.size, "a seat is lost"
         assert self._leaving == sum(session.closed or session.preempted for session in holders)
         assert not self._needs_block or self._leaving, "a stream waits for a block in vain"
         assert self.decoding == sum(session.streaming for session in sessions)
