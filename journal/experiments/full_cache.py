@@ -6,6 +6,7 @@ Run from the repository's root: PYTHONPATH=. python journal/experiments/full_cac
 
 import itertools
 import math
+import statistics
 import sys
 from concurrent.futures import ProcessPoolExecutor
 
@@ -78,16 +79,21 @@ def measure(mix, policy):
             used.append(ring.head.report(True, 0).cache_used)
     begun = [request for request in ring.requests.values() if request.times]
     tokens = sum(time >= began for request in begun for time in request.times)
-    paused = sum(request.longest_gap > 2 for request in begun) / len(begun)
-    longest = max(request.longest_gap for request in begun)
-    late_refusals = sum(bool(request.ended) for request in ring.requests.values())
-    figures = f"{tokens / WINDOW_S:,.0f} | {sum(used) / len(used):.0%} | {paused:.1%}"
-    return f"| {mix} | {policy} | {figures} | {longest:.0f} | {late_refusals} |"
+    paused = [
+        statistics.mean(request.longest_gap > 2 for request in group)
+        for group in (
+            [request for request in begun if request.arrived < began],
+            [request for request in begun if request.arrived >= began],
+        )
+    ]
+    longest = max(request.longest_gap for request in begun if request.arrived >= began)
+    figures = f"{tokens / WINDOW_S:,.0f} | {statistics.mean(used):.0%}"
+    return f"| {mix} | {policy} | {figures} | {paused[0]:.1%} | {paused[1]:.1%} | {longest:.0f} |"
 
 
 if __name__ == "__main__":
     cases = list(itertools.product(MIXES, sys.argv[1:] or RESERVED))
-    print("| Answers | Set aside | Tokens/s | Cache in use | Paused | Longest s | Refused late |")
+    print("| Answers | Set aside | Tokens/s | Cache used | Paused, cold | Later | Longest s |")
     with ProcessPoolExecutor(3, max_tasks_per_child=1) as pool:
         for line in pool.map(measure, *zip(*cases, strict=True)):
             print(line, flush=True)
