@@ -214,13 +214,13 @@ class DataPlane:
             lambda ticket: self._feed_from_thread(partial(sent, ticket)),
             partial(self._wire_ended, link),
         )
-        sender.start()
-        linked()
         self._senders[host] = sender
         self._core.links.opened(host)
         try:
             for sock in sockets:  # Nothing comes this way but the end of a connection.
                 self._loop.add_reader(sock.fileno(), link.abort)
+            sender.start()  # Only now, since `add_reader` makes a socket non-blocking.
+            linked()
             self._feed(partial(self._core.row_link_changed, host, True, True))
             with suppress(LinkError):
                 await link.receive(_ANYTHING)

@@ -86,6 +86,7 @@ async def join(link: Link, origin: str) -> Sockets:
                 sock = await tcp.open_socket(link.socket.family, link.socket.getpeername())
                 sockets.append(on_failure.enter_context(sock))
                 tcp.tune(sock, KEEPALIVE_S)
+                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, tcp.CONGESTION_CONTROL)
                 await loop.sock_sendall(sock, ROWS + ticket)
             link.send(Joined(local))
             await link.receive(_JOINED)
@@ -116,7 +117,6 @@ class Door:
             async with asyncio.timeout(HANDSHAKE_S):
                 ticket = await _read_ticket(sock)
         self._joining -= 1
-        # Safeguard: a ticket serves once
         awaited = self._awaited.pop(ticket, None)
         if awaited and not awaited.done():
             awaited.set_result(sock)

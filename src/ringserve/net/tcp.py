@@ -25,6 +25,9 @@ RETRANSMIT_S = 2
 and four times after one more lost packet. Linux gives up after 15 unanswered probes of a closed
 window, so a shorter one would break links in short cuts."""
 TCP_RTO_MAX_MS = 44
+CONGESTION_CONTROL = b"reno"
+"""For rows. Every kernel has it and lets any user choose it. It does not pace, so a decode batch
+leaves at the wire's speed, and the link's own window keeps queues short (journal/links.md)."""
 _INFO = struct.Struct("148xI")
 """`struct tcp_info`, as far as `tcpi_min_rtt`."""
 _CAUSES = {

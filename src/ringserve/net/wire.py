@@ -50,6 +50,7 @@ class _Thread:
     def __init__(self, sockets: Sequence[socket.socket], ended: Callable[[str], None]) -> None:
         self.sockets = sockets
         self._ended = ended
+        self._stopping = False
         self._stopped = threading.Event()
         self._records = 0
 
@@ -62,6 +63,7 @@ class _Thread:
             raise LinkError(f"cannot start a thread: {error}") from error
 
     def stop(self) -> None:
+        self._stopping = True
         for sock in self.sockets:
             with suppress(OSError):
                 sock.shutdown(socket.SHUT_RDWR)
@@ -74,7 +76,8 @@ class _Thread:
         except (OSError, BufferError, LinkError) as error:
             why = str(error)
         finally:
-            self._ended(why)
+            if not self._stopping:
+                self._ended(why)
             self._stopped.wait()  # Until then, the event loop may use the sockets' numbers.
             for sock in self.sockets:
                 sock.close()
@@ -220,7 +223,6 @@ class Receiver(_Thread):
                 sock = self._next_socket()
                 _fill(sock, prefix)
                 kind, announces, size, ticket = PREFIX.unpack(prefix)
-                # Safeguard: a record has a limit
                 if size > MAX_RECORD_BYTES:
                     raise LinkError(f"a record of {size} bytes is over the limit")
                 body = self._inbox.destination(kind, ticket, size)
