@@ -2,8 +2,8 @@
 
 import pytest
 from msgspec.structs import replace
-
 from ringserve.agent.worker import LAST_BACKOFF_S
+
 from ringserve.plan.schema import Limits
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import RingState
