@@ -111,7 +111,7 @@ class Gateway:
                 view.redial_until = 0
             self._review(now)
 
-    def from_head(self, now: float, host: str, message: HeadToGateway | Progress) -> None:
+    def from_head(self, now: float, host: str, message: HeadToGateway) -> None:
         self._heard_at[host] = now
         view = self.rings.views.get(message.ring)
         # Safeguard: only a ring's head speaks for it
@@ -228,7 +228,7 @@ class Gateway:
         for view in self._headed_by(host):
             self._break(view, lost=True)
 
-    def _refuse(self, host: str, message: HeadToGateway | Progress) -> None:
+    def _refuse(self, host: str, message: HeadToGateway) -> None:
         if isinstance(message, Refused):
             return
         if isinstance(message, Tokens):

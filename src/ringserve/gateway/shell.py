@@ -61,7 +61,7 @@ from ringserve.protocol.link import (
     stay_with_loader,
     try_dials,
 )
-from ringserve.protocol.sessions import HeadToGateway, Progress
+from ringserve.protocol.sessions import HeadToGateway
 from ringserve.state_file import StateFile
 from ringserve.usage.line import incarnations
 from ringserve.usage.outcomes import OutcomeReporter
@@ -75,7 +75,7 @@ SOCKET_BUFFER_BYTES = 64 << 10
 FLUSH_S = 2.0
 """How long a gateway that is leaving waits for its last words to be sent."""
 
-_FROM_HEAD: Decoder[HeadToGateway | Progress] = Decoder(HeadToGateway | Progress)
+_FROM_HEAD: Decoder[HeadToGateway] = Decoder(HeadToGateway)
 _FROM_LOADER: Decoder[LoaderToGateway | Restored | Verify] = Decoder(
     LoaderToGateway | Restored | Verify
 )
