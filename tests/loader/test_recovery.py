@@ -22,7 +22,7 @@ from ringserve.protocol.operator import (
     Unloaded,
     Wait,
 )
-from tests.loader.world import PIN, UNIX_TIME, World, placement, plan, signed
+from tests.loader.world import PIN, UNIX_TIME, Node, World, placement, plan, signed
 
 
 @pytest.fixture
@@ -88,6 +88,7 @@ def test_many_loads_leave_a_small_state_and_a_whole_history(world):
 
 
 def test_numbers_go_on_after_a_restart_but_jump_if_a_node_is_missing(world):
+    world.nodes["g2"] = Node("gateway", "g2")
     world.restart()
     assert world.load(plan("b")) == Settled(2)
     world["g1"].up = False

@@ -2,12 +2,11 @@
 
 import pytest
 from msgspec.structs import replace
-from ringserve.agent.worker import LAST_BACKOFF_S
 
 from ringserve.plan.schema import Limits
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import RingState
-from tests.loader.world import PIN, World, placement, plan
+from tests.loader.world import PIN, Node, World, placement, plan
 
 BOTH = {(1, "east"), (1, "west")}
 
@@ -57,7 +56,7 @@ def test_an_added_ring_that_fails_harms_nothing_and_can_be_taken_out(world):
     ("request_", "words"),
     [
         (op.Amend(plan("a"), replace(PIN, digests={"w": "1"})), "cannot change the weights"),
-        (op.Amend(plan("a", {"east": "h1 h5"}), PIN), "the stages of ring east"),
+        (op.Amend(plan("a", {"east": "h1 h2 h5"}), PIN), "the stages of ring east"),
         (op.Amend(replace(plan("a"), name="other"), PIN), "the model name"),
         (op.Save(9, plan("b", strategy="swap"), PIN, share=0.1), 'use strategy "overlap"'),
         (op.Save(9, plan("b"), PIN, share=float("nan")), "from 0 to 1"),
@@ -215,7 +214,12 @@ def test_status_names_each_cause(world):
     assert (status.problems[0].kind, status.progress) == ("no_ring", "")
     assert "ring east cannot answer: no contact with host h2" in problems
     assert "ring west stage 0 on host h3 failed: no memory" in problems
-    assert [stage.state for stage in status.stages] == ["ready", "unknown", "failed", "ready"]
+    assert [stage.state for stage in status.stages] == [
+        "suspended",
+        "unknown",
+        "failed",
+        "suspended",
+    ]
 
 
 def test_history_says_who_and_why(world):
@@ -261,6 +265,7 @@ def test_a_load_says_so_when_every_ring_old_and_new_is_drained(world):
 
 
 def test_a_load_that_is_run_again_as_a_cut_heals_does_not_repeat_its_failure(world):
+    world.nodes["g2"] = Node("gateway", "g2")
     cut, new = ("h1", "h2", "g1"), plan("b", {"west": "h3 h4"}, drain_s=1)
     for name in cut:
         world[name].up = False
@@ -285,7 +290,7 @@ def test_an_amendment_that_is_run_again_fails_only_once_its_hosts_have_tried_aga
     assert isinstance(failure, op.Failure)
     world.ask(amend)
     waiting = world.begin(op.Wait(1))
-    assert world.answer(waiting, LAST_BACKOFF_S) is None
+    assert world.answer(waiting, 10) is None
     if mended:
         getattr(world["h5"], fault).clear()
     assert world.answer(waiting, 60) == (op.Settled(1) if mended else failure)

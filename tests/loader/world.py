@@ -5,8 +5,10 @@ from itertools import count
 
 import msgspec
 
+from ringserve import __version__
 from ringserve.backends.interface import Pin
 from ringserve.loader.core import TICK_S, Close, Commit, Loader
+from ringserve.loader.preflight import links
 from ringserve.loader.records import Entry, JournalLost
 from ringserve.loader.state import State
 from ringserve.plan.schema import Plan, Reload
@@ -21,9 +23,10 @@ UNIX_TIME = 1_800_000_000
 PIN = Pin("fake", "1", 12, 8, {}, can_slow=True)
 
 
-def plan(model="a", rings=None, **reload):
+def plan(model="a", rings=None, standby="", **reload):
     rings = rings or {"east": "h1 h2", "west": "h3 h4"}
     placed = tuple(ring(name, hosts, 12) for name, hosts in rings.items())
+    placed = tuple(msgspec.structs.replace(each, standby=tuple(standby.split())) for each in placed)
     return Plan("m", model, placed, Reload(**reload))
 
 
@@ -40,9 +43,17 @@ class Node:
     unread: list = field(default_factory=list)
     """What reached its socket while it was paused."""
     said_at: float = 0
+    recovering: tuple = ()
     bad_models: set = field(default_factory=set)
     crashing_models: set = field(default_factory=set)
     slow_models: set = field(default_factory=set)
+    mute_models: set = field(default_factory=set)
+    """A gateway's trial of these fails for good."""
+    odd_models: set = field(default_factory=set)
+    """A gateway's trial of these has an answer of its own."""
+    unreachable: set = field(default_factory=set)
+    """The hosts that it cannot dial."""
+    cut_from_loader: bool = False
     busy: bool = False
     """A gateway has requests on every ring, or a head has sessions."""
 
@@ -52,10 +63,31 @@ class Node:
                 yield assigned, each, assigned.load.ring_id(each.name), assigned.states[each.name]
 
     def running(self):
-        return {ring_id: a.load.plan.model for a, _, ring_id, at in self.rings() if at.has_stages}
+        own = (entry for entry in self.rings() if self.name in entry[1].hosts)
+        return {ring_id: a.load.plan.model for a, _, ring_id, at in own if at.has_stages}
 
-    def stage(self, ring_id, index):
-        model = self.running()[ring_id]
+    def placements(self, kind):
+        """The "incoming" or "outgoing" placements that the node has been told of."""
+        for assigned, each, ring_id, state in self.rings():
+            if state.has_stages and (other := getattr(assigned, kind).get(each.name)):
+                number = ring_id.placement + (1 if kind == "incoming" else -1)
+                yield assigned, each, other, msgspec.structs.replace(ring_id, placement=number)
+
+    def failed_dials(self, hosts):
+        failed = sorted(self.unreachable.intersection(hosts))
+        return tuple(control.Unreachable(host, f"{host}:1", "refused") for host in failed)
+
+    def trials(self):
+        for assigned, each, ring_id, _ in self.rings():
+            model = assigned.load.plan.model
+            if each.name in assigned.on_trial and each.head not in self.unreachable:
+                if model in self.mute_models:
+                    yield control.Trial(ring_id, problem="the template fails", final=True)
+                else:
+                    yield control.Trial(ring_id, b"odd" if model in self.odd_models else b"usual")
+
+    def stage(self, ring_id, index, model=None):
+        model = model or self.running()[ring_id]
         if model in self.bad_models:
             return control.StageStatus(ring_id, index, "failed", error="bad bytes", bad_model=True)
         if model in self.crashing_models:
@@ -103,7 +135,9 @@ class World:
         self.restart()
 
     def hello(self, node):
-        return Hello(WIRE_VERSION, "0", "c", node.role, node.name, node.incarnation, "control")
+        return Hello(
+            WIRE_VERSION, __version__, "c", node.role, node.name, node.incarnation, "control"
+        )
 
     def run(self, seconds):
         for _ in range(round(seconds / TICK_S)):
@@ -112,12 +146,13 @@ class World:
     def step(self):
         self.now += TICK_S
         for node in self.nodes.values():
-            if node.up:
+            if node.up and not node.cut_from_loader:
                 self._speak(node)
         self.core.tick(self.now)
         self._obey()
         if self._commit and not self.frozen:
             self._store()
+        self.core.check_invariants()
         for observer in self.observers:
             observer()
 
@@ -147,7 +182,7 @@ class World:
             elif node := by_link.get(order.link):
                 if isinstance(order, Close):
                     node.link = None
-                elif node.up:
+                elif node.up and not node.cut_from_loader:
                     self._hear(node, order.message)
                 else:
                     node.unread.append(order.message)
@@ -166,8 +201,13 @@ class World:
                 assert (message.term, message.sequence) >= (known.term, known.sequence)
             node.known = message
         elif isinstance(message, control.Verify):
-            error = "bad bytes" * (message.plan.model in node.bad_models)
-            self.core.node_said(self.now, node.link, control.Verified(message.question, error))
+            fault = "bad bytes" if node.role == "agent" else "bad tokenizer"
+            bad = message.plan.rings and message.plan.model in node.bad_models
+            failed = node.failed_dials(message.dial)
+            verified = control.Verified(message.question, fault if bad else "", failed)
+            self.core.node_said(self.now, node.link, verified)
+        elif isinstance(message, control.Current):
+            node.recovering = message.recovering
 
     def _speak(self, node):
         unread, node.unread = node.unread, []
@@ -197,19 +237,38 @@ class World:
                 if a.load.plan.model in node.bad_models | node.slow_models
             }
             status = control.GatewayStatus(self.now, sequence, drained, unready)
+            status = msgspec.structs.replace(status, trials=tuple(node.trials()))
         else:
             status = control.AgentStatus(self.now, sequence, *self._stages_and_reports(node))
-        self.core.node_said(self.now, node.link, status)
+        failed = node.failed_dials(node.known.addresses if node.known else ())
+        self.core.node_said(
+            self.now, node.link, msgspec.structs.replace(status, unreachable=failed)
+        )
 
     def _stages_and_reports(self, node):
         stages, reports = [], []
         for _, each, ring_id, state in node.rings():
             if state.has_stages:
                 own = [i for i, stage in enumerate(each.stages) if stage.host == node.name]
-                stages += [node.stage(ring_id, index) for index in own]
+                healthy = all(self._ready(self.nodes.get(h), ring_id) for h in each.hosts)
+                healthy &= not any(b in self[a].unreachable for a, b in links(each) if healthy)
+                for stage in (node.stage(ring_id, index) for index in own):
+                    lapsed = stage.state == "ready" and not healthy
+                    stages.append(
+                        msgspec.structs.replace(stage, state="suspended") if lapsed else stage
+                    )
                 if each.head == node.name:
-                    healthy = all(self._ready(self.nodes.get(h), ring_id) for h in each.hosts)
                     reports.append(RingReport(ring_id, 0, healthy, running=int(node.busy)))
+        for assigned, now, incoming, ring_id in node.placements("incoming"):
+            for index, (old, new) in enumerate(
+                zip(now.stage_hosts, incoming.stage_hosts, strict=True)
+            ):
+                if old != new == node.name:
+                    stages.append(node.stage(ring_id, index, assigned.load.plan.model))
+        for _, _, outgoing, ring_id in node.placements("outgoing"):
+            if outgoing.head == node.name:
+                healthy = all(self[host].up for host in outgoing.hosts)
+                reports.append(RingReport(ring_id, 0, healthy, running=int(node.busy)))
         return tuple(stages), tuple(reports)
 
     def _ready(self, node, ring_id):

@@ -120,7 +120,7 @@ def test_an_amendment_cannot_change_the(world, what):
     amendment = {
         "weights": Amend(plan("a"), replace(PIN, digests={"embed": "other"})),
         "context": Amend(replace(plan("a"), limits=Limits(context_tokens=5)), PIN),
-        "stages": Amend(plan("a", {"east": "h2 h1", "west": "h3 h4"}), PIN),
+        "stages": Amend(plan("a", {"east": "h1 h2 h2", "west": "h3 h4"}), PIN),
     }[what]
     refusal = world.ask(amendment)
     assert isinstance(refusal, Failure) and f"cannot change the {what}" in refusal.message

@@ -8,10 +8,12 @@ import argparse
 import importlib
 import io
 import os
+import signal
 import sys
+from typing import NoReturn
 
 from ringserve import __version__
-from ringserve.cli.terminal import plain
+from ringserve.cli.terminal import json_results, plain, show_result
 from ringserve.errors import RingserveError
 from ringserve.plan.values import suggestion
 
@@ -23,13 +25,14 @@ COMMANDS = {
     "loader": "run a loader",
     "agent": "run a host's agent",
     "gateway": "run an HTTP gateway",
-    "plan": "write a plan from a table of hosts",
+    "plan": "write a plan from a table of hosts, or a manifest of its model",
     "check": "validate a plan and compare it with the running one",
     "load": "journal a plan and place it",
     "unload": "retire one generation",
     "promote": "let a canary replace the older generations, or change its share",
     "abort": "end a canary",
     "rollback": "load an earlier plan and its weights again",
+    "replace": "move one host's stages to another host",
     "drain": "take hosts or rings out for maintenance",
     "undrain": "put hosts or rings back into service",
     "forget": "stop waiting for a node that is gone for good",
@@ -37,7 +40,7 @@ COMMANDS = {
     "page": "open the live page on this machine",
     "history": "list every load",
     "usage": "report the rows that stages have run",
-    "slow": "slow one place down, to rehearse a fault",
+    "slow": "slow one stage down, to rehearse a fault",
     "stand-in": "write a stand-in model folder",
     "reference": "answer requests in one process, with no ring",
     "chat": "talk to the model in a terminal",
@@ -47,12 +50,38 @@ COMMANDS = {
 }
 
 
+TIMED_OUT = 124
+"""The exit status after `--timeout`, as with timeout(1)."""
+
+
+class TimedOut(KeyboardInterrupt):
+    """`--timeout` ends the waiting just as Ctrl-C does."""
+
+
+class _Parser(argparse.ArgumentParser):
+    def error(self, message: str) -> NoReturn:
+        if "--json" in sys.argv:
+            show_result(True, {"error": message})
+        super().error(message)
+
+
+def _time_out(*_: object) -> NoReturn:
+    raise TimedOut
+
+
+def _fail(args: argparse.Namespace, message: str, status: int) -> NoReturn:
+    if "--json" in sys.argv and not json_results:
+        show_result(True, {"error": message, **args.known_so_far})
+    print("\n".join(map(plain, f"ringserve: {message}".split("\n"))), file=sys.stderr)
+    sys.exit(status)
+
+
 def main() -> None:
     # BLAS threads would cost every node memory, and make forking stages unsafe.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
-    parser = argparse.ArgumentParser(
+    parser = _Parser(
         prog="ringserve",
         description="Serve one large language model across many hosts. Start with `ringserve up`.",
     )
@@ -67,14 +96,23 @@ def main() -> None:
     word = sys.argv[1] if sys.argv[1:] else "--help"
     if word not in COMMANDS and not word.startswith("-"):
         parser.error(f"unknown command {word!r}; {suggestion(word, COMMANDS)}")
+    # A command puts in `known_so_far` what the JSON of an error should have besides.
+    args = argparse.Namespace(known_so_far={}, give_up_s=None)
     try:
-        args = parser.parse_args(sys.argv[1:] or [word])
+        parser.parse_args(sys.argv[1:] or [word], args)
+        if args.give_up_s:
+            signal.signal(signal.SIGALRM, _time_out)
+            signal.setitimer(signal.ITIMER_REAL, args.give_up_s)
         args.run(args)
+        signal.setitimer(signal.ITIMER_REAL, 0)
     except BrokenPipeError:
         # The reader, such as `head`, has had enough. Python would flush again at exit.
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
         sys.exit(141)
     except (RingserveError, OSError) as error:
-        sys.exit("\n".join(map(plain, f"ringserve: {error}".split("\n"))))
+        _fail(args, str(error), 1)
+    except TimedOut:
+        args.known_so_far["timed_out"] = True
+        _fail(args, f"timed out after {args.give_up_s:g} s; a saved change goes on", TIMED_OUT)
     except KeyboardInterrupt:
         sys.exit(130)

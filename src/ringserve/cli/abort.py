@@ -14,5 +14,5 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> None:
     client = Client(args.cluster)
-    request = Abort(changes.held_generation(client, args), **changes.signature(args))
+    request = Abort(changes.held_generation(client, args, "abort"), **changes.signature(args))
     changes.show_unloaded(args, client.call(request, Unloaded))

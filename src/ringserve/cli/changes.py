@@ -2,6 +2,7 @@
 
 import argparse
 import secrets
+from pathlib import Path
 from typing import TypedDict
 
 from ringserve.backends.interface import Pin
@@ -9,8 +10,21 @@ from ringserve.cli import options
 from ringserve.cli.client import Client, whoami
 from ringserve.cli.terminal import listed, say, show_result
 from ringserve.errors import RingserveError
+from ringserve.plan.diff import on_running_hosts
+from ringserve.plan.file import read_plan
+from ringserve.plan.parse import DAY_S
 from ringserve.plan.schema import Plan
-from ringserve.protocol.operator import Fetched, GetLoad, Save, Saved, Settled, Unloaded, Wait
+from ringserve.protocol.operator import (
+    Fetched,
+    GetHistory,
+    GetLoad,
+    History,
+    Save,
+    Saved,
+    Settled,
+    Unloaded,
+    Wait,
+)
 
 MAX_REASON_CHARACTERS = 500
 
@@ -24,6 +38,7 @@ class Signature(TypedDict, total=False):
 def add_change(parser: argparse.ArgumentParser) -> None:
     options.add_cluster(parser)
     options.add_json(parser)
+    add_timeout(parser)
     parser.add_argument("--reason", type=_reason, default="", help="why, for the history")
     parser.add_argument(
         "--if-generation",
@@ -31,6 +46,50 @@ def add_change(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help="refuse unless N is the newest live generation (0: none is live)",
     )
+
+
+def add_timeout(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--timeout",
+        dest="give_up_s",
+        type=_seconds,
+        metavar="SECONDS",
+        help="stop waiting after this long, with exit status 124",
+    )
+
+
+def add_plan(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("plan", type=Path, metavar="PLAN")
+    parser.add_argument(
+        "--manifest",
+        type=Path,
+        metavar="FILE",
+        help="take the model's digests from this output of `plan manifest`, and read no weights",
+    )
+    add_keep_hosts(parser)
+
+
+def add_keep_hosts(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--keep-hosts",
+        action="store_true",
+        help="use the hosts that the rings run on now, after any moves, in place of the plan's",
+    )
+
+
+def given_plan(args: argparse.Namespace) -> tuple[Plan, Pin]:
+    plan, pin = read_plan(args.plan, args.manifest)
+    if args.keep_hosts:
+        plan = on_running_hosts(plan, running_plan(Client(args.cluster)))
+    return plan, pin
+
+
+def running_plan(client: Client) -> Plan:
+    load = client.call(GetLoad("newest"), Fetched).load
+    load = load or client.call(GetLoad("previous"), Fetched).load
+    if load is None:
+        raise RingserveError("--keep-hosts: nothing has been loaded, so there are none to keep")
+    return load.plan
 
 
 def add_no_wait(parser: argparse.ArgumentParser) -> None:
@@ -59,6 +118,13 @@ def percent(text: str) -> float:
     return share
 
 
+def _seconds(text: str) -> float:
+    seconds = float(text.strip().removesuffix("s"))
+    if not 0 < seconds <= 30 * DAY_S:
+        raise argparse.ArgumentTypeError(f"expected seconds, up to 30 days: {text!r}")
+    return seconds
+
+
 def _reason(text: str) -> str:
     if len(text) > MAX_REASON_CHARACTERS:
         raise argparse.ArgumentTypeError(f"at most {MAX_REASON_CHARACTERS} characters")
@@ -82,24 +148,31 @@ def new_save(
     return Save(load_id, plan, pin, force, share, client.highest_generation + 1, **signed)
 
 
-def held_generation(client: Client, args: argparse.Namespace) -> int:
+def held_generation(client: Client, args: argparse.Namespace, action: str) -> int:
+    """The load that is held, or else the one to which `action` was the last thing done."""
     if args.generation is not None:
         return int(args.generation)
     load = client.call(GetLoad("newest"), Fetched).load
-    if load is None or load.share is None:
-        raise RingserveError("no load is held; `ringserve load PLAN --hold 5%` starts a canary")
-    return load.generation
+    if load and load.share is not None:
+        return load.generation
+    events = client.call(GetHistory(), History).events
+    steps = [event for event in events if event.action in ("load", "promote", "abort", "unload")]
+    if steps and steps[-1].action == action and steps[-1].generation:
+        return steps[-1].generation
+    raise RingserveError("no load is held; `ringserve load PLAN --hold 5%` starts a canary")
 
 
 def see_through(client: Client, args: argparse.Namespace, saved: Saved, done: str) -> None:
     """Report a change that is saved, and unless told not to, wait until it has taken effect."""
     result: dict[str, object] = {"generation": saved.generation}
     name = f"generation {saved.generation}"
-    news = f"{name} already has this plan and these weights" if saved.joined else f"{name} {done}"
+    args.known_so_far["generation"] = saved.generation
+    if saved.notes:
+        result["notes"] = saved.notes
     if args.no_wait:
-        show_result(args.json, result, news)
+        show_result(args.json, result, f"{name} {done}", *saved.notes)
         return
-    say(news)
+    say("; ".join((f"{name} {done}", *saved.notes)))
     try:
         settled = client.call(Wait(saved.generation), Settled)
     except KeyboardInterrupt:
@@ -117,7 +190,9 @@ def see_through(client: Client, args: argparse.Namespace, saved: Saved, done: st
         lines.append(f"placed once their hosts return: {listed(settled.missing_rings)}")
     if settled.unconfirmed_hosts:
         result["unconfirmed_hosts"] = settled.unconfirmed_hosts
-    show_result(args.json, result, *lines, *_unconfirmed(settled.unconfirmed_hosts))
+    if notes := saved.notes + settled.notes:
+        result["notes"] = notes
+    show_result(args.json, result, *lines, *notes, *_unconfirmed(settled.unconfirmed_hosts))
 
 
 def show_unloaded(args: argparse.Namespace, unloaded: Unloaded) -> None:

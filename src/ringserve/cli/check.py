@@ -7,17 +7,18 @@ from msgspec import Struct
 from msgspec.structs import asdict
 
 from ringserve.backends.interface import Pin
-from ringserve.cli import options
+from ringserve.cli import changes, options
 from ringserve.cli.client import Client, NoLoaderError
 from ringserve.cli.terminal import count, listed, show_result, table
 from ringserve.cluster import SETTINGS_FILE
 from ringserve.errors import RingserveError
 from ringserve.plan import diff
-from ringserve.plan.file import read_plan
 from ringserve.plan.schema import Plan
 from ringserve.protocol.operator import CheckHosts, Fetched, GetLoad, HostsChecked
 
 MAX_ROWS = 24
+SWITCH_S = 2.0
+"""A swap's time besides loading: to stop the old stages, to probe the ring and to try a chat."""
 
 
 class Comparison(Struct):
@@ -27,25 +28,27 @@ class Comparison(Struct):
     outage: bool | None = False
     """None if the loader could not be asked."""
     outage_cause: str = ""
+    outage_s: float | None = None
+    """For a swap: how long no ring will answer."""
+    advice: list[str] = []
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("plan", type=Path, metavar="PLAN")
+    changes.add_plan(parser)
     parser.add_argument(
         "--hosts",
         action="store_true",
-        help="also verify that each host is up and has the right bytes for its slices",
+        help="also have the hosts and gateways check their files, devices, memory and links",
     )
     parser.add_argument("--all", action="store_true", help="list every stage and difference")
     options.add_cluster(parser)
     options.add_json(parser)
+    changes.add_timeout(parser)
 
 
 def run(args: argparse.Namespace) -> None:
-    plan, pin = read_plan(args.plan)
-    hosts: dict[str, str] = {}
-    if args.hosts:
-        hosts = Client(args.cluster).call(CheckHosts(plan, pin), HostsChecked).errors
+    plan, pin = changes.given_plan(args)
+    checked = Client(args.cluster).call(CheckHosts(plan, pin), HostsChecked) if args.hosts else None
     comparison = _compare(args.cluster, plan, pin)
     stages = [
         {"ring": ring.name, "index": index, "host": stage.host, "layers": stage.layers_text}
@@ -54,13 +57,16 @@ def run(args: argparse.Namespace) -> None:
         for index, stage in enumerate(ring.stages)
     ]
     result = {"name": plan.name, "model": plan.model, "layers": pin.layers, "stages": stages}
-    result |= asdict(comparison) | ({"hosts": hosts} if args.hosts else {})
+    result |= {"standby": {ring.name: ring.standby for ring in plan.rings if ring.standby}}
+    result |= asdict(comparison)
+    standbys = [f"Standby of {r.name}: {listed(r.standby)}" for r in plan.rings if r.standby]
     lines = [
         f"{args.plan} is valid: {plan.name}, {count(pin.layers, 'layer')} from {plan.model}",
         f"{count(len(plan.rings), 'ring')}, {count(len(stages), 'stage')} on "
         f"{count(len({stage['host'] for stage in stages}), 'host')}",
         "",
         *_placement(plan, args.all or len(stages) <= MAX_ROWS),
+        *_cut(standbys, args.all),
         "",
         comparison.summary,
         *(f"  {line}" for line in _cut(comparison.differences, args.all)),
@@ -68,13 +74,60 @@ def run(args: argparse.Namespace) -> None:
     if comparison.differences:
         cause = comparison.outage_cause
         lines.append(f"Loading it means an OUTAGE: {cause}." if cause else "No outage is expected.")
-    bad = {host: error for host, error in hosts.items() if error}
-    if args.hosts:
-        lines += ["", f"Up, with the right bytes: {len(hosts) - len(bad)} of {len(hosts)} hosts."]
-        lines += _cut([f"  {host}: {error}" for host, error in bad.items()], args.all)
-    show_result(args.json, result, *lines)
-    if bad:
-        raise RingserveError(f"not ready for this plan: {listed(list(bad))}")
+    lines += comparison.advice
+    error = ""
+    if checked:
+        result |= {"hosts": checked.errors, "gateways": checked.gateways, "notes": checked.notes}
+        result |= {"memory": checked.memory}
+        lines += ["", *_memory(checked, plan, comparison, args.all), *_verdicts(checked, args.all)]
+        error = _obstacles(checked)
+    show_result(args.json, result | ({"error": error} if error else {}), *lines)
+    if error:
+        raise RingserveError(error)
+
+
+def _verdicts(checked: HostsChecked, everything: bool) -> list[str]:
+    lines = []
+    for noun, errors in (("host", checked.errors), ("gateway", checked.gateways)):
+        faults = [f"  {name}: {error}" for name, error in errors.items() if error]
+        sound = len(errors) - len(faults)
+        lines.append(f"Up, with the right bytes and links: {sound} of {count(len(errors), noun)}.")
+        lines += _cut(faults, everything)
+    return lines + [f"Note: {note}." for note in checked.notes]
+
+
+def _obstacles(checked: HostsChecked) -> str:
+    unready = [host for host, error in checked.errors.items() if error]
+    unready += [f"gateway {name}" for name, error in checked.gateways.items() if error]
+    obstacles = [f"not ready for this plan: {listed(unready)}"] if unready else []
+    return "; ".join(filter(None, (*obstacles, checked.refusal)))
+
+
+def _memory(
+    checked: HostsChecked, plan: Plan, comparison: Comparison, everything: bool
+) -> list[str]:
+    """What is available now is what an overlap can use, since the running stages keep theirs."""
+    known = {h: m for h, m in checked.memory.items() if m.needs_bytes and m.available_bytes}
+    if not known:
+        return []
+    rows = (
+        (host, gibibytes(memory.needs_bytes), gibibytes(memory.available_bytes))
+        for host, memory in known.items()
+    )
+    lines = _cut(table(("HOST", "NEEDS", "AVAILABLE NOW"), rows), everything)
+    short = [host for host, memory in known.items() if memory.needs_bytes > memory.available_bytes]
+    swap = plan.reload.strategy == "swap"
+    if short and not (swap and comparison.running_generation):
+        lines.append(
+            f"Full caches would not fit on {listed(short)}: lower cache_rows, or use swap."
+        )
+    elif not short and comparison.outage_s and len(known) == len(checked.memory):
+        lines.append('Every host has the memory for strategy = "overlap", which has no outage.')
+    return lines
+
+
+def gibibytes(size: int) -> str:
+    return f"{size / 2**30:,.2f} GiB"
 
 
 def _compare(folder: Path, plan: Plan, pin: Pin) -> Comparison:
@@ -86,13 +139,28 @@ def _compare(folder: Path, plan: Plan, pin: Pin) -> Comparison:
         return Comparison(f"Not compared with the running plan: {error}", outage=None)
     if load is None:
         return Comparison("Nothing is loaded now.")
-    changes = list(diff.differences(load.plan, load.pin, plan, pin))
-    if not changes:
+    differences = list(diff.differences(load.plan, load.pin, plan, pin))
+    if not differences:
         summary = f"It is the same as generation {load.generation}, which `load` would join."
         return Comparison(summary, load.generation)
     cause = diff.outage(load.plan, plan)
     summary = f"Compared with generation {load.generation}:"
-    return Comparison(summary, load.generation, changes, bool(cause), cause)
+    comparison = Comparison(summary, load.generation, differences, bool(cause), cause)
+    if diff.swap_stops_all(load.plan, plan):
+        comparison.outage_s = pin.load_s + SWITCH_S
+        comparison.advice.append(
+            f"No ring will answer for about {comparison.outage_s:.0f} s. A request that could "
+            f"outlast the running answers also waits for those, at most {plan.reload.drain_s:g} s."
+        )
+    for ring in load.plan.rings:
+        if placement := load.placements.get(ring.name):
+            comparison.advice.append(
+                f"Ring {ring.name} has moved, and runs as placement {placement} on "
+                f"{listed(ring.hosts)}. --keep-hosts stays there."
+            )
+    if diff.only_hosts_differ(load.plan, plan) and diff.same_model(load.pin, pin):
+        comparison.advice.append("`load --amend` would move only these stages, and cut no answer.")
+    return comparison
 
 
 def _placement(plan: Plan, each_stage: bool) -> list[str]:

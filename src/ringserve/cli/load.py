@@ -1,17 +1,25 @@
 """`ringserve load`: journal a plan and place it."""
 
 import argparse
-from pathlib import Path
 
-from ringserve.cli import changes
+from ringserve.cli import changes, rollback
 from ringserve.cli.client import Client
+from ringserve.cli.terminal import say
 from ringserve.errors import RingserveError
-from ringserve.plan.file import read_plan
-from ringserve.protocol.operator import Amend, Saved
+from ringserve.protocol.operator import (
+    Amend,
+    Fetched,
+    GetLoad,
+    GetStatus,
+    Saved,
+    Settled,
+    Status,
+    Wait,
+)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("plan", type=Path, metavar="PLAN")
+    changes.add_plan(parser)
     changes.add_no_wait(parser)
     kind = parser.add_mutually_exclusive_group()
     kind.add_argument(
@@ -20,7 +28,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     kind.add_argument(
         "--amend",
         action="store_true",
-        help="add or remove whole rings, or change limits, within the running generation",
+        help="add or remove rings, move stages, or change limits, within the running generation",
     )
     parser.add_argument(
         "--hold",
@@ -37,12 +45,44 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> None:
     if args.amend and args.hold is not None:
         raise RingserveError("--amend makes no new generation, so there is none to --hold")
-    plan, pin = read_plan(args.plan)
+    plan, pin = changes.given_plan(args)
     client = Client(args.cluster, patient=True)
     signed = changes.signature(args)
     if args.amend:
-        saved = client.call(Amend(plan, pin, **signed), Saved)
+        saved = client.call(Amend(plan, pin, not args.no_wait, **signed), Saved)
+        done = "is amended"
     else:
         save = changes.new_save(client, plan, pin, signed, force=args.force, share=args.hold)
         saved = client.call(save, Saved)
-    changes.see_through(client, args, saved, "is amended" if args.amend else "is saved")
+        done = "is saved"
+    if saved.joined:
+        done = "already has this plan and these weights"
+    try:
+        changes.see_through(client, args, saved, done)
+    except RingserveError as error:
+        if plan.reload.strategy != "swap" or not _left_nothing(client, saved.generation):
+            raise
+        say(f"{error}; the swap had stopped the generation before it, which is loaded again")
+        raise RingserveError(f"{error}; {_restore(client, args, saved.generation)}") from error
+
+
+def _left_nothing(client: Client, generation: int) -> bool:
+    """Whether the load took the place of a live one, failed, and left no ring behind."""
+    status = client.call(GetStatus(), Status)
+    failed = any(row.generation == generation and row.state == "failed" for row in status.loads)
+    load = client.call(GetLoad(generation), Fetched).load
+    return failed and not status.rings and bool(load and load.follows)
+
+
+def _restore(client: Client, args: argparse.Namespace, failed: int) -> str:
+    signed = changes.signature(args)
+    signed["reason"] = f"generation {failed} failed"
+    signed["if_generation"] = 0
+    try:
+        earlier = rollback.earlier_load(client, None)
+        restored = rollback.save(client, earlier, signed).generation
+        client.call(Wait(restored), Settled)
+    except RingserveError as error:
+        return f"nothing serves, since the rollback failed too: {error}"
+    args.known_so_far["restored_as"] = restored
+    return f"the weights of generation {earlier.generation} serve again, as generation {restored}"

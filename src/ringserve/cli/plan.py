@@ -1,10 +1,10 @@
-"""`ringserve plan expand`: write an explicit plan from a table of hosts."""
+"""`ringserve plan`: write an explicit plan from a table of hosts, or a plan's manifest."""
 
 import argparse
 from pathlib import Path
 
 from ringserve.plan.expand import expand, read_hosts, read_split, ring_toml
-from ringserve.plan.file import naming, read_file
+from ringserve.plan.file import make_manifest, naming, read_file
 from ringserve.plan.parse import parse_plan, parse_toml
 from ringserve.plan.values import PlanError
 
@@ -27,9 +27,22 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="each stage's number of layers: 7,8,9 or, for 12 stages of 8, 12x8. "
         "Give one for each number of stages that a ring has",
     )
+    action.set_defaults(action=_expand)
+    summary = "print the digests of PLAN's model, with which `load` and `check` need no weights"
+    action = actions.add_parser("manifest", help=summary, description=summary)
+    action.add_argument("plan", type=Path, metavar="PLAN")
+    action.set_defaults(action=_manifest)
 
 
 def run(args: argparse.Namespace) -> None:
+    args.action(args)
+
+
+def _manifest(args: argparse.Namespace) -> None:
+    print(make_manifest(args.plan).encode())
+
+
+def _expand(args: argparse.Namespace) -> None:
     splits = [read_split(text) for text in args.split]
     if len(depths := sorted({sum(split) for split in splits})) > 1:
         raise PlanError(f"--split: one has {depths[0]} layers in all, and another {depths[-1]}")

@@ -20,9 +20,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> None:
     client = Client(args.cluster)
-    generation, signed = changes.held_generation(client, args), changes.signature(args)
+    generation = changes.held_generation(client, args, "promote")
+    signed = changes.signature(args)
     if args.share is None:
-        saved, done = client.call(Promote(generation, **signed), Saved), "is promoted"
+        saved = client.call(Promote(generation, **signed), Saved)
+        done = "is promoted"
     else:
         saved = client.call(Share(generation, args.share, **signed), Saved)
         done = f"takes {args.share * 100:g}% of new conversations"

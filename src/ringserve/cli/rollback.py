@@ -2,10 +2,14 @@
 
 import argparse
 
+from msgspec.structs import replace
+
 from ringserve.cli import changes
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import listed
 from ringserve.errors import RingserveError
+from ringserve.plan.parse import check_depth
+from ringserve.protocol.control import Load
 from ringserve.protocol.operator import Fetched, GetLoad, Saved
 
 
@@ -16,25 +20,40 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         nargs="?",
         help="default: the last one that served before the current one",
     )
+    changes.add_keep_hosts(parser)
     changes.add_no_wait(parser)
     changes.add_change(parser)
 
 
 def run(args: argparse.Namespace) -> None:
     client = Client(args.cluster)
-    named = args.generation is not None
-    fetched = client.call(GetLoad(args.generation if named else "previous"), Fetched)
-    load = fetched.load
-    if load is None:
-        missing = f"generation {args.generation}" if named else "earlier load that served"
+    load = earlier_load(client, args.generation)
+    if args.keep_hosts:
+        plan = replace(load.plan, rings=changes.running_plan(client).rings)
+        check_depth(plan, load.pin.layers)
+        load = replace(load, plan=plan)
+    saved = save(client, load, changes.signature(args))
+    origin = f"a rollback to generation {load.generation}"
+    news = f"is {origin} already" if saved.joined else f"is saved, as {origin}"
+    changes.see_through(client, args, saved, news)
+
+
+def earlier_load(client: Client, generation: int | None) -> Load:
+    fetched = client.call(GetLoad("previous" if generation is None else generation), Fetched)
+    if fetched.load is None:
+        missing = "earlier load that served" if generation is None else f"generation {generation}"
         raise RingserveError(f"the journal has no {missing}; `ringserve history` lists the loads")
     if fetched.unknown_rings:
         raise RingserveError(
             f"since the journal was lost, no node has described these rings of generation "
-            f"{load.generation}: {listed(fetched.unknown_rings)}; load its plan from the file"
+            f"{fetched.load.generation}: {listed(fetched.unknown_rings)}; "
+            "load its plan from the file"
         )
-    signed = changes.signature(args)
-    origin = f"rollback to generation {load.generation}"
-    signed["reason"] = f"{origin}: {args.reason}" if args.reason else origin
-    saved = client.call(changes.new_save(client, load.plan, load.pin, signed, force=True), Saved)
-    changes.see_through(client, args, saved, f"is saved, as a {origin}")
+    return fetched.load
+
+
+def save(client: Client, load: Load, signed: changes.Signature) -> Saved:
+    reasons = filter(None, (f"rollback to generation {load.generation}", signed.get("reason")))
+    request = changes.new_save(client, load.plan, load.pin, signed, force=True)
+    request = replace(request, reason=": ".join(reasons), rolls_back=load.generation)
+    return client.call(request, Saved)

@@ -8,6 +8,8 @@ from datetime import datetime
 import msgspec
 
 MAX_LISTED = 12
+json_results: list[object] = []
+"""What this command has printed as JSON. An error after that must not add a second object."""
 
 
 def plain(text: str) -> str:
@@ -27,6 +29,7 @@ def say(line: str) -> None:
 
 def show_result(as_json: bool, result: object, *lines: str) -> None:
     if as_json:
+        json_results.append(result)
         print(json.dumps(msgspec.to_builtins(result)), flush=True)
     else:
         show(*lines)

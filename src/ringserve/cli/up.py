@@ -94,7 +94,7 @@ def run(args: argparse.Namespace) -> None:
         given = read_plan(write_example(folder))
     os.environ.pop("RINGSERVE_STORE", None)  # That is a real deployment's, not this folder's.
     raise_file_limit()
-    hosts = [host for ring in given[0].rings for host in ring.hosts] if given else []
+    hosts = [host for ring in given[0].rings for host in ring.hosts + ring.standby] if given else []
     nodes, reservations = lay_out(args, folder, memory, hosts)
     start.settle_folder(folder, nodes, memory)
     try:
@@ -113,13 +113,14 @@ async def _supervise(
     given: tuple[Plan, Pin] | None,
 ) -> None:
     loop = asyncio.get_running_loop()
-    stop, hurry = asyncio.Event(), asyncio.Event()
+    stop = asyncio.Event()
+    hurry = asyncio.Event()
     early_deaths: list[str] = []
 
     async def come_up() -> None:
         try:
             client = Client(folder, patient=True, quiet_s=STARTING_S)
-            await start.load_or_resume(client, memory, given)
+            await start.load_or_resume(client, memory, given, nodes)
             _announce(args, folder, memory, nodes, await start.wait_until_serving(client, nodes))
         except Exception:
             stop.set()
@@ -147,7 +148,8 @@ async def _supervise(
 
     on_signals(interrupted)
     processes = Processes(ended)
-    coming_up, trimming = asyncio.create_task(come_up()), asyncio.create_task(trim_logs(nodes))
+    coming_up = asyncio.create_task(come_up())
+    trimming = asyncio.create_task(trim_logs(nodes))
     try:
         roles = [node.role for node in nodes]
         counts = ", ".join(count(roles.count(role), role) for role in dict.fromkeys(roles))

@@ -12,11 +12,13 @@ class Assignments:
     """Indexes the state by host once, so that an agent's share costs only its own size."""
 
     def __init__(self, state: State, term: int, signers: tuple[bytes, ...]) -> None:
-        self._state, self._term, self._signers = state, term, signers
+        self._state = state
+        self._term = term
+        self._signers = signers
         self._rings: dict[str, list[LiveRing]] = {}
         for live in state.live.values():
             for ring in live.rings.values():
-                for host in ring.hosts:
+                for host in ring.all_hosts:
                     self._rings.setdefault(host, []).append(ring)
         self._unplaced_tombstones = frozenset(
             (generation, name)
@@ -37,6 +39,7 @@ class Assignments:
         state = self._state
         rings = list(state.rings())
         heads = [ring.ring.head for ring in rings if ring.state.has_stages]
+        heads += (ring.outgoing.ring.head for ring in rings if ring.outgoing)
         assignment = self._assignment(rings, heads, state.tombstones, None)
         return replace(assignment, rest_orders=tuple(state.rest_orders.values()))
 
@@ -45,13 +48,13 @@ class Assignments:
         own = self._rings.get(host, [])
         rings = [ring for ring in own if ring.state != RingState.RETIRED]
         retired = {(r.id.generation, r.id.ring) for r in own if r.state == RingState.RETIRED}
-        tombstones = Tombstones(state.tombstones.generations, self._unplaced_tombstones | retired)
-        hosts = [other for ring in rings if ring.state.has_stages for other in ring.hosts]
+        tombstones = replace(state.tombstones, rings=self._unplaced_tombstones | retired)
+        hosts = [other for ring in rings if ring.state.has_stages for other in ring.all_hosts]
         assignment = self._assignment(rings, hosts, tombstones, host)
         slowdowns = tuple(
             (name, index, factor)
             for (name, index), factor in state.slowdowns.items()
-            if any(runs_place(ring, name, index) == host for ring in rings)
+            if any(slot_host(ring, name, index) == host for ring in rings)
         )
         order = state.rest_orders.get(("host", host))
         return replace(assignment, slowdowns=slowdowns, rest_orders=(order,) if order else ())
@@ -66,7 +69,12 @@ class Assignments:
                 resting = (ring.id.ring for ring in own if not agent and state.rests(ring))
                 assigned = _assigned(live, own, frozenset(resting))
                 assigned = replace(assigned, completion=self._completion(live, agent))
-                if not agent:
+                outgoing = {ring.id.ring: ring.outgoing.ring for ring in own if ring.outgoing}
+                assigned = replace(assigned, outgoing=outgoing)
+                if agent:
+                    incoming = {ring.id.ring: to for ring in own if (to := ring.incoming)}
+                    assigned = replace(assigned, incoming=incoming)
+                else:
                     on_trial = frozenset(ring.id.ring for ring in own if live.on_trial(ring))
                     assigned = replace(assigned, on_trial=on_trial)
                 loads.append(assigned)
@@ -93,8 +101,8 @@ def _assigned(live: LiveLoad, rings: list[LiveRing], resting: frozenset[str]) ->
     return AssignedLoad(replace(live.load, plan=plan), states, live.ring_names, resting)
 
 
-def runs_place(ring: LiveRing, name: str, index: int) -> str | None:
-    """The host of that place, if it is one of this ring's."""
+def slot_host(ring: LiveRing, name: str, index: int) -> str | None:
+    """The host of that device slot, if it is one of this ring's."""
     stages = ring.ring.stages
     return stages[index].host if ring.id.ring == name and 0 <= index < len(stages) else None
 

@@ -16,7 +16,16 @@ from typing import assert_never
 import msgspec
 
 from ringserve.errors import RingserveError
-from ringserve.loader import loads, maintenance, records, retirement, rollout, summary
+from ringserve.loader import (
+    loads,
+    maintenance,
+    moves,
+    placements,
+    records,
+    retirement,
+    rollout,
+    summary,
+)
 from ringserve.loader.assignments import Assignments, differs
 from ringserve.loader.fleet import UNSIGNED, Fleet, Node
 from ringserve.loader.journal import Journal
@@ -94,7 +103,9 @@ class Loader:
         self.state = state
         """For reading only. Between a review and `committed`, it is ahead of the store."""
         self.ledger_problem = ""
-        self._name, self._signer, self._held_term = name, signer, term
+        self._name = name
+        self._signer = signer
+        self._held_term = term
         self._unix_offset = unix_time - now
         self._journal = Journal(state, term, unix_time)
         self.fleet = Fleet()
@@ -146,11 +157,11 @@ class Loader:
         elif not node.joined:
             self._close(now, link)
         elif isinstance(message, control.Verified):
-            if message.question in node.questions.values():
-                node.verdicts[message.question] = message.error
-                if message.error:
-                    node.refused_at[message.question] = now
-                self._news = True
+            for question in node.questions.values():
+                if question.number == message.question:
+                    question.answer = message
+                    question.failed_at = now if message.error or message.unreachable else None
+                    self._news = True
         elif isinstance(message, control.Leave):
             self._journal.write(records.NodeLeft(node.role, node.hello.name))
             self._close(now, link)
@@ -167,7 +178,8 @@ class Loader:
         """After a rotation, every node gets its assignment again under the new keys."""
         if signer is not self._signer:
             # Safeguard: a rotation signs every assignment again
-            self._signer, self._assigned = signer, 0
+            self._signer = signer
+            self._assigned = 0
 
     def tick(self, now: float) -> None:
         if self._committing:
@@ -177,19 +189,30 @@ class Loader:
 
     def committed(self, now: float) -> None:
         self._committing = False
-        messages, self._review.messages = self._review.messages, []
-        self.out += [Send(link, message) for link, message in messages]
+        self.out += [Send(link, message) for link, message in self._review.messages]
+        self._review.messages = []
         self._requests = {link: r for link, r in self._requests.items() if not r.answered}
 
     def status(self) -> operator.Status:
         return summary.status(self._review, self._name, self._outlooks, self.ledger_problem)
+
+    def check_invariants(self) -> None:
+        self.state.check_invariants()
+        assert self._committing or not self._review.messages, "a message is held with no commit"
+        assert self._committing or self._held_term <= self._journal.term, "the term went back"
+        joined = [node for node in self._nodes.values() if node.joined]
+        assert len(joined) == len(self.fleet.joined()), "a name has two links, or a link no name"
+        for node in joined:
+            assert self.fleet.nodes[node.role][node.name] is node, f"{node} has another's link"
+            assert node.name in self.state.roster(node.role), f"{node} is not in the journal"
 
     def _close(self, now: float, link: int) -> None:
         self.disconnected(now, link)
         self.out.append(Close(link))
 
     def _join(self, now: float, node: Node, join: control.Join) -> None:
-        journal, key = self._journal, (node.role, node.hello.name)
+        journal = self._journal
+        key = (node.role, node.hello.name)
         earlier = self.fleet.nodes[node.role].get(node.hello.name)
         if earlier is not node and self.objection(now, node.hello):
             return self._close(now, node.link)
@@ -208,7 +231,8 @@ class Loader:
             return self._close(now, node.link)
         if earlier and earlier is not node:
             self._close(now, earlier.link)
-        node.joined = self._news = True
+        node.joined = True
+        self._news = True
         self.fleet.nodes[node.role][node.hello.name] = node
         if key not in self.fleet.heard:
             self._listen_until = max(self._listen_until, now + QUIET_S)
@@ -237,7 +261,8 @@ class Loader:
             present = all(name in self.fleet.nodes[role] for role, name in self._expected)
             over = now >= min(self._listen_until, self._listen_limit)
             self._listening = not (over or (present and self._expected))
-        journal, review = self._journal, self._review
+        journal = self._journal
+        review = self._review
         journal.unix_time = now + self._unix_offset
         review.begin(now, keep_timers=not stalled)
         self._news = False
@@ -250,15 +275,19 @@ class Loader:
         self._unsnapshotted += len(journal.unsaved)
         snapshot = None
         if journal.unsaved and self._unsnapshotted >= SNAPSHOT_ENTRIES:
-            snapshot, self._unsnapshotted = msgspec.msgpack.encode(journal.state), 0
+            snapshot = msgspec.msgpack.encode(journal.state)
+            self._unsnapshotted = 0
         self.out.append(Commit(self._held_term, journal.term, tuple(journal.unsaved), snapshot))
         self._news |= bool(journal.unsaved)
+        self._held_term = journal.term
+        journal.unsaved = []
         # Safeguard: nothing leaves until the commit
-        self._held_term, journal.unsaved, self._committing = journal.term, [], True
+        self._committing = True
 
     def _act(self) -> None:
         review = self._review
         retirement.confirm(review)
+        moves.advance(review)
         self._outlooks = rollout.advance(review)
         retirement.end_drains(review)
         for link, request in self._requests.items():
@@ -272,20 +301,27 @@ class Loader:
         fresh = review.state.sequence != self._assigned
         if due := [node for node in nodes if fresh or node.sent is None]:
             self._assign(due)
+        recovering = moves.recovering(review)
         for node in nodes:
             if node.asked_at is not None:
-                review.messages.append((node.link, control.Current(node.asked_at)))
+                current = control.Current(
+                    node.asked_at, recovering if node.role == "gateway" else ()
+                )
+                review.messages.append((node.link, current))
                 node.asked_at = None
 
     def _assign(self, nodes: list[Node]) -> None:
-        state, term = self._journal.state, self._journal.term
-        assignments, self._assigned = Assignments(state, term, self._signer.signers), state.sequence
+        state = self._journal.state
+        term = self._journal.term
+        assignments = Assignments(state, term, self._signer.signers)
+        self._assigned = state.sequence
         due = []
         for node in nodes:
             assignment = assignments.of(node.role, node.hello.name)
             node.compared_at = state.sequence
             if differs(node.sent, assignment):
-                node.sent, node.first_sent = assignment, node.first_sent or state.sequence
+                node.sent = assignment
+                node.first_sent = node.first_sent or state.sequence
                 self._told_term[node.role, node.hello.name] = term
                 due.append((node.link, self._signer.sign(assignment)))
         self._review.messages[:0] = due
@@ -312,13 +348,15 @@ class Loader:
             case operator.Save():
                 return loads.save(review, request)
             case operator.Amend():
-                return loads.amend(review, request)
+                return loads.amend(review, request, begun)
+            case operator.Replace():
+                return placements.replace_host(review, request, link, begun)
             case operator.Wait():
                 return self._wait(request.generation)
             case operator.Share():
                 return loads.share(review, request, begun)
             case operator.Promote():
-                return loads.promote(review, request)
+                return loads.promote(review, request, link)
             case operator.Abort():
                 return loads.abort(review, request)
             case operator.Unload():
@@ -346,7 +384,8 @@ class Loader:
 
     def _wait(self, generation: int) -> LoaderToOperator:
         state = self._review.state
-        live, past = state.live.get(generation), state.past.get(generation)
+        live = state.live.get(generation)
+        past = state.past.get(generation)
         outlook = self._outlooks.get(generation)
         if live and outlook and not state.stopped(live):
             if outlook.error:

@@ -12,15 +12,31 @@ from ringserve.protocol.control import (
     StageStatus,
     Trial,
     Unreachable,
+    Verified,
 )
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Hello
 from ringserve.protocol.sessions import RingReport
+from ringserve.protocol.traffic import Traffic
 
 UNSIGNED = (
     "remembers changes that the journal lacks, and that this loader's keys did not sign; if its "
     "credential was stolen, rotate, and otherwise delete its assignment.json and restart it"
 )
+
+
+@dataclass
+class Question:
+    number: int
+    answer: Verified | None = None
+    failed_at: float | None = None
+    """When an answer came that was not clean, unless the question has been put again."""
+
+
+@dataclass(frozen=True)
+class StandbyFailure:
+    at: float
+    error: str
 
 
 @dataclass
@@ -44,12 +60,23 @@ class Node:
     drained: frozenset[RingId] = frozenset()
     unready: dict[int, str] = field(default_factory=dict)
     requests: int = 0
+    traffic: tuple[Traffic, ...] = ()
     trials: dict[RingId, Trial] = field(default_factory=dict)
     unreachable: tuple[Unreachable, ...] = ()
-    questions: dict[Hashable, int] = field(default_factory=dict)
-    verdicts: dict[int, str] = field(default_factory=dict)
-    refused_at: dict[int, float] = field(default_factory=dict)
-    """When each verdict that is an error came, unless the question has been put again."""
+    questions: dict[Hashable, Question] = field(default_factory=dict)
+    """By their purpose."""
+    standby_failures: dict[int, StandbyFailure] = field(default_factory=dict)
+    """By generation."""
+
+    @property
+    def name(self) -> str:
+        return self.hello.name
+
+    def __str__(self) -> str:
+        return f"{'host' if self.role == 'agent' else self.role} {self.name}"
+
+    def failed_dial(self, host: str) -> Unreachable | None:
+        return next((failed for failed in self.unreachable if failed.host == host), None)
 
     def has(self, sequence: int) -> bool:
         """Whether an assignment at least as new as that entry is in force."""
@@ -63,14 +90,17 @@ class Node:
     def hear(self, status: AgentStatus | GatewayStatus) -> bool:
         """Take in a status, and say whether it could change a decision."""
         before = self._news()
-        self.sequence, self.asked_at = status.sequence, status.asked_at
+        self.sequence = status.sequence
+        self.asked_at = status.asked_at
         if isinstance(status, AgentStatus):
             self.stages = {(stage.ring, stage.index): stage for stage in status.stages}
             self.reports = {report.ring: report for report in status.rings}
             self.problem = status.problem
         else:
-            self.drained, self.unready = frozenset(status.drained), status.unready
+            self.drained = frozenset(status.drained)
+            self.unready = status.unready
             self.requests = status.requests
+            self.traffic = status.traffic
             self.trials = {trial.ring: trial for trial in status.trials}
         self.unreachable = status.unreachable
         return self._news() != before
@@ -84,7 +114,8 @@ class Node:
 class Fleet:
     def __init__(self) -> None:
         self.nodes: dict[NodeRole, dict[str, Node]] = {"agent": {}, "gateway": {}}
-        self.agents, self.gateways = self.nodes["agent"], self.nodes["gateway"]
+        self.agents = self.nodes["agent"]
+        self.gateways = self.nodes["gateway"]
         self.heard: dict[tuple[NodeRole, str], bool] = {}
         """Every node that has joined in this term, and whether it remembered anything."""
         self.caught_up: set[str] = set()
@@ -93,6 +124,8 @@ class Fleet:
         """When a second process last asked for a name that is in use."""
         self.doubted: dict[tuple[NodeRole, str], float] = {}
         """When a node was lately turned away for news that no loader had signed."""
+        self.returns: dict[str, set[float]] = {}
+        """When each host lately came back in time to call a move off."""
         self.store_weakness = ""
         """Why the store could lose a commit, as the shell last found."""
 
@@ -115,6 +148,15 @@ class Fleet:
             agent.stages.get((ring.id, index)) if (agent := self.agents.get(stage.host)) else None
             for index, stage in enumerate(ring.ring.stages)
         ]
+
+    def incoming_stages(self, ring: LiveRing) -> list[tuple[str, StageStatus | None]]:
+        """Each stage that the move under way gives a new host, as that host reports it."""
+        found = []
+        for index, host in enumerate(ring.move.hosts if ring.move else ()):
+            if host != ring.ring.stages[index].host:
+                agent = self.agents.get(host)
+                found.append((host, agent.stages.get((ring.next_id, index)) if agent else None))
+        return found
 
     def gateways_behind(self, sequence: int) -> list[str]:
         return [name for name, gateway in self.gateways.items() if not gateway.has(sequence)]

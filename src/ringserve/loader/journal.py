@@ -2,11 +2,13 @@
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from ringserve.loader import records
 from ringserve.loader.records import Entry, Record
 from ringserve.loader.state import LiveRing, State
-from ringserve.protocol.control import RestOrder, RingState
-from ringserve.protocol.fence import Tombstones
+from ringserve.protocol.control import Load, RestOrder, RingState
+from ringserve.protocol.fence import Move, RingId, Tombstones
 
 
 class Journal:
@@ -38,9 +40,18 @@ class Journal:
             self.write(records.RingsMoved(generation, tuple(dict.fromkeys(names)), state))
         self.retire(Tombstones(rings=frozenset(retired)))
 
+    def revise(self, load: Load, ring_names: tuple[str, ...]) -> None:
+        self.write(records.LoadSaved(replace(load, revision=load.revision + 1), ring_names))
+
+    def retire_placements(self, ring: RingId, hosts: tuple[str, ...]) -> None:
+        """Put this placement of the ring in force on these hosts, and retire all earlier ones."""
+        move = Move(ring.generation, ring.ring, ring.placement, hosts)
+        self.retire(Tombstones(moves=frozenset({move})))
+
     def rest(self, orders: Iterable[RestOrder]) -> None:
         """Follow the orders that are later than the journal's own."""
-        state, later = self.state, []
+        state = self.state
+        later = []
         resting = {"host": set(state.resting_hosts), "ring": set(state.resting_rings)}
         for order in orders:
             held = state.rest_orders.get((order.kind, order.name))
@@ -50,7 +61,8 @@ class Journal:
                 names = resting[order.kind]
                 (names.add if order.drained else names.discard)(order.name)
         if later:
-            hosts, rings = frozenset(resting["host"]), frozenset(resting["ring"])
+            hosts = frozenset(resting["host"])
+            rings = frozenset(resting["ring"])
             self.write(records.RestingSet(hosts, rings, tuple(later)))
 
     def retire(self, tombstones: Tombstones) -> None:

@@ -6,31 +6,23 @@ request after a crash. So a handler first looks whether its change has been made
 
 from msgspec.structs import replace
 
+from ringserve.backends.interface import Pin
 from ringserve.errors import RingserveError
-from ringserve.loader import records
+from ringserve.loader import placements, records, trials
 from ringserve.loader.merge import LARGEST, MARGIN, placeable
-from ringserve.loader.review import Review, listed
+from ringserve.loader.review import Review, listed, placement_s
 from ringserve.loader.state import LiveLoad, State
+from ringserve.plan.diff import same_model
 from ringserve.plan.schema import Plan
 from ringserve.protocol import operator
 from ringserve.protocol.control import Completion, Load, RingState
 from ringserve.protocol.operator import Change, Event, Progress, Saved, Unloaded
 
 MAX_LIVE_LOADS = 16
-MAX_NOTE_CHARACTERS = 1000
 UNLOAD_WAIT_S = 4.0
 CLOCK_LEAD_S = 2.0
 LATECOMERS_S = 8.0
 """For so long after its start, a loader would rather wait for a node than jump its numbers."""
-
-
-def guard(state: State, change: Change) -> None:
-    newest = state.newest.generation if state.newest else 0
-    if change.if_generation not in (None, newest):
-        found = f"the newest live generation is {newest}" if newest else "no generation is live"
-        raise RingserveError(f"{found}, not {change.if_generation}; nothing was changed")
-    if max(len(change.by), len(change.reason)) > MAX_NOTE_CHARACTERS:
-        raise RingserveError(f"a name or reason may have {MAX_NOTE_CHARACTERS} characters at most")
 
 
 def note(
@@ -47,27 +39,15 @@ def save(review: Review, request: operator.Save) -> Saved | Progress:
     # Safeguard: a repeated save makes one load
     if request.load_id in ids:
         return Saved(ids[request.load_id])
-    guard(state, request)
+    plan, notes = placements.reconcile(review, request.plan)
     newest = state.newest
-    same = newest and (newest.load.plan, newest.load.pin) == (request.plan, request.pin)
-    if newest and same and not request.force and not state.stopped(newest):
-        if newest.held and request.share is None:
-            raise RingserveError(
-                f"this plan is held as generation {newest.generation}; promote or abort it"
-            )
-        if newest.held and request.share != newest.load.share:
-            _revise(review, newest, replace(newest.load, share=_checked(request.share)))
-        review.try_again(newest.generation)
+    if newest and _repeats(state, request, plan, newest):
+        if request.if_generation != newest.load.follows:
+            state.guard(request)
+        _join(review, request, newest)
         return Saved(newest.generation, joined=True)
-    if _checked(request.share) is not None:
-        if request.plan.reload.strategy == "swap":
-            raise RingserveError('a held load runs beside the old one: use strategy "overlap"')
-        if not _serves_unheld(state):
-            raise RingserveError("no load is serving, so there is none to hold this one beside")
-        if request.plan.name not in (live.load.plan.name for live in state.live.values()):
-            raise RingserveError("a held load shares a model's requests, so it must keep its name")
-    if len(state.live) >= MAX_LIVE_LOADS:
-        raise RingserveError(f"{MAX_LIVE_LOADS} generations are live already; unload one first")
+    state.guard(request)
+    check_room(state, plan, request.share)
     names = _names(request.plan)
     unheard = [name for role, name in state.nodes() if (role, name) not in review.fleet.heard]
     if unheard and review.now - review.started_at < LATECOMERS_S:
@@ -81,17 +61,54 @@ def save(review: Review, request: operator.Save) -> Saved | Progress:
         if not live.complete and not live.outcome and (live.held or request.share is None):
             _supersede(review, live, generation)
     load = Load(
-        generation, request.load_id, request.plan, request.pin, share=request.share,
+        generation, request.load_id, plan, request.pin, share=request.share,
         saved_at=review.journal.unix_time, by=request.by, reason=request.reason,
+        rolls_back=request.rolls_back, follows=newest.generation if newest else 0,
     )  # fmt: skip
     review.journal.write(records.LoadSaved(load, names))
-    note(review, request, "load", generation, request.plan.model)
-    return Saved(generation)
+    note(review, request, "load", generation, "; ".join((plan.model, *notes)))
+    return Saved(generation, notes=notes)
+
+
+def _repeats(state: State, request: operator.Save, plan: Plan, newest: LiveLoad) -> bool:
+    """Whether the request asks for what the newest load is already."""
+    if state.stopped(newest):
+        return False
+    # Safeguard: a repeated rollback goes no further
+    if request.rolls_back and request.rolls_back == newest.load.rolls_back:
+        return True
+    return (
+        not request.force and newest.load.plan == plan and same_model(newest.load.pin, request.pin)
+    )
+
+
+def _join(review: Review, request: operator.Save, newest: LiveLoad) -> None:
+    if newest.held and request.share is None:
+        raise RingserveError(
+            f"this plan is held as generation {newest.generation}; promote or abort it"
+        )
+    if newest.held and request.share != newest.load.share:
+        _revise(review, newest, replace(newest.load, share=_checked(request.share)))
+    review.try_again(newest.generation)
+
+
+def check_room(state: State, plan: Plan, share: float | None) -> None:
+    """Refuse a new load that could not run beside the live ones."""
+    if _checked(share) is not None:
+        if plan.reload.strategy == "swap":
+            raise RingserveError('a held load runs beside the old one: use strategy "overlap"')
+        if not _serves_unheld(state):
+            raise RingserveError("no load is serving, so there is none to hold this one beside")
+        if plan.name not in (live.load.plan.name for live in state.live.values()):
+            raise RingserveError("a held load shares a model's requests, so it must keep its name")
+    if len(state.live) >= MAX_LIVE_LOADS:
+        raise RingserveError(f"{MAX_LIVE_LOADS} generations are live already; unload one first")
 
 
 def _number(review: Review, at_least: int, *, all_heard: bool) -> int:
     """Choose a generation that no node can have seen, even if this journal is an old copy."""
-    state, heard = review.state, review.fleet.heard
+    state = review.state
+    heard = review.fleet.heard
     generation = max(state.next_generation, at_least)
     # Safeguard: numbers jump when a node is missing
     if not review.numbered and not all_heard:
@@ -142,57 +159,85 @@ def _names(plan: Plan) -> tuple[str, ...]:
 
 def _revise(review: Review, live: LiveLoad, load: Load) -> None:
     names = live.ring_names if load.plan is live.load.plan else _names(load.plan)
-    review.journal.write(records.LoadSaved(replace(load, revision=live.load.revision + 1), names))
+    review.journal.revise(load, names)
 
 
-def amend(review: Review, request: operator.Amend) -> Saved:
-    state, plan = review.state, request.plan
-    guard(state, request)
-    live = next((live for live in reversed(state.live.values()) if not state.stopped(live)), None)
-    if live is None or live is not state.newest:
+def amend(review: Review, request: operator.Amend, begun: bool) -> Saved | Progress:
+    state = review.state
+    live = state.newest
+    if not begun:
+        state.guard(request)
+    if live is None or state.stopped(live):
         raise RingserveError("no whole load is live to amend; load the plan instead")
-    old = live.load
-    if (plan, request.pin) == (old.plan, old.pin):
+    plan, notes = placements.reconcile(review, request.plan)
+    kept = [(live.rings[ring.name], ring) for ring in plan.rings if ring.name in live.rings]
+    moving = [(old, ring.stage_hosts) for old, ring in kept if old.ring.stages != ring.stages]
+    changed = bool(moving)
+    if not begun:
+        _check_amendment(state, live, plan, request.pin)
+        for ring, hosts in moving:
+            placements.check_new_hosts(review, ring, hosts)
+        changed |= _amend_rings_and_settings(review, request, live, plan)
+        for ring, hosts in moving:
+            placements.begin(review, request, ring, hosts)
         review.try_again(live.generation)
-        return Saved(live.generation, joined=True)
-    fixed = (
-        ("model name", plan.name, old.plan.name),
-        ("back end's settings", plan.settings, old.plan.settings),
+    if request.wait and (progress := placements.follow(review, [ring for ring, _ in moving])):
+        return progress
+    return Saved(live.generation, joined=not (changed or begun), notes=notes)
+
+
+def _check_amendment(state: State, live: LiveLoad, plan: Plan, pin: Pin) -> None:
+    old = live.load
+    kept = (
+        ("model name", plan.name == old.plan.name),
+        ("back end's settings", plan.settings == old.plan.settings),
         # Safeguard: an amendment keeps the weights
-        ("weights", request.pin, old.pin),
+        ("weights", same_model(pin, old.pin)),
         # An answer may run to the end of the context, and a resend must end at the same place.
         # Safeguard: an amendment keeps the context
-        ("context_tokens", plan.limits.context_tokens, old.plan.limits.context_tokens),
-        ("cache_rows of running stages", plan.limits.cache_rows, old.plan.limits.cache_rows),
+        ("context_tokens", plan.limits.context_tokens == old.plan.limits.context_tokens),
+        ("cache_rows of running stages", plan.limits.cache_rows == old.plan.limits.cache_rows),
     )
-    for what, new, current in fixed:
-        if new != current:
+    for what, unchanged in kept:
+        if not unchanged:
             raise RingserveError(f"an amendment cannot change the {what}; that takes a new load")
     if live.held and plan.reload.strategy == "swap":
         raise RingserveError('a held load runs beside the old one: use strategy "overlap"')
     for ring in plan.rings:
-        kept = live.rings.get(ring.name)
+        running = live.rings.get(ring.name)
         if (live.generation, ring.name) in state.tombstones.rings or (
-            kept and kept.state >= RingState.DRAINING
+            running and running.state >= RingState.DRAINING
         ):
             raise RingserveError(
                 f"ring {ring.name} was removed from generation {live.generation} for good; "
                 "add it under another name"
             )
-        # Safeguard: an amendment keeps a ring's stages
-        if kept and kept.ring != ring:
+        # Safeguard: an amendment keeps a ring's slices
+        if running and not running.ring.same_slices(ring):
             raise RingserveError(
-                f"an amendment cannot change the stages of ring {ring.name}; "
+                f"an amendment cannot change the stages of ring {ring.name}, but for their hosts; "
                 "give the changed ring a new name, or make a new load"
             )
-    added = [name for name in _names(plan) if name not in live.ring_names]
-    removed = [name for name in live.ring_names if name not in _names(plan)]
-    changes = [f"added {listed('ring', added)}"] * bool(added)
-    changes += [f"removed {listed('ring', removed)}"] * bool(removed)
-    _revise(review, live, replace(old, plan=plan))
-    note(review, request, "amend", live.generation, ", ".join(changes) or "changed settings")
-    review.try_again(live.generation)
-    return Saved(live.generation)
+
+
+def _amend_rings_and_settings(review: Review, change: Change, live: LiveLoad, plan: Plan) -> bool:
+    """Journal all that the plan changes but hosts, and say whether there was anything."""
+    names = _names(plan)
+    unmoved = tuple(
+        ring.placed_on(live.rings[ring.name].ring.stage_hosts) if ring.name in live.rings else ring
+        for ring in plan.rings
+    )
+    plan = replace(plan, rings=unmoved)
+    if plan == live.load.plan:
+        return False
+    changes = []
+    if added := [name for name in names if name not in live.ring_names]:
+        changes.append(f"added {listed('ring', added)}")
+    if removed := [name for name in live.ring_names if name not in names]:
+        changes.append(f"removed {listed('ring', removed)}")
+    _revise(review, live, replace(live.load, plan=plan))
+    note(review, change, "amend", live.generation, ", ".join(changes) or "changed settings")
+    return True
 
 
 def _live(state: State, generation: int) -> LiveLoad:
@@ -218,7 +263,7 @@ def ending(state: State, generation: int) -> str:
 def share(review: Review, request: operator.Share, begun: bool) -> Saved | Progress:
     live = _live(review.state, request.generation)
     if not begun:
-        guard(review.state, request)
+        review.state.guard(request)
         if not live.held:
             raise RingserveError(f"generation {live.generation} is not held, so it has no share")
         if live.load.share != _checked(request.share):
@@ -227,10 +272,18 @@ def share(review: Review, request: operator.Share, begun: bool) -> Saved | Progr
     return review.routed(live.sequence) or Saved(live.generation)
 
 
-def promote(review: Review, request: operator.Promote) -> Saved:
-    guard(review.state, request)
+def promote(review: Review, request: operator.Promote, link: int) -> Saved | Progress:
+    review.state.guard(request)
     live = _live(review.state, request.generation)
     if live.held:
+        # Safeguard: a canary is promoted only through gateways that it answers
+        for ring in filter(review.fleet.healthy, live.within(RingState.SERVING)):
+            verdict = trials.judge(review.fleet, ring)
+            overdue = review.waited("request", link) >= placement_s(live.load.plan, live.load.pin)
+            if verdict.problem and (verdict.final or overdue):
+                raise RingserveError(f"{ring.id} stays held: {verdict.problem}")
+            if verdict.problem:
+                return Progress(f"{ring.id}: {verdict.problem}")
         _revise(review, live, replace(live.load, share=None))
         note(review, request, "promote", live.generation)
     review.try_again(live.generation)
@@ -248,7 +301,7 @@ def abort(review: Review, request: operator.Abort) -> Unloaded | Progress:
     if not live.held:
         raise RingserveError(f"generation {live.generation} is not held; unload it, or roll back")
     if live.within(RingState.WAITING, RingState.SERVING):
-        guard(state, request)
+        state.guard(request)
         if not live.outcome:
             review.journal.write(records.LoadStopped(live.generation, "aborted"))
         _withdraw(review, live)
@@ -258,11 +311,12 @@ def abort(review: Review, request: operator.Abort) -> Unloaded | Progress:
 
 def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
     """A number that the journal does not know is retired too: an absent node may be running it."""
-    state, generation = review.state, request.generation
+    state = review.state
+    generation = request.generation
     if not 1 <= generation <= LARGEST:
         raise RingserveError(f"a generation is a number from 1 to {LARGEST}")
     if not state.tombstones.covers_generation(generation):
-        guard(state, request)
+        state.guard(request)
         live = state.live.get(generation)
         if live and not live.failed:
             review.journal.write(records.LoadStopped(generation, "unloaded"))
@@ -272,14 +326,15 @@ def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
 
 
 def _unloaded(review: Review, generation: int) -> Unloaded | Progress:
-    state, fleet = review.state, review.fleet
+    state = review.state
+    fleet = review.fleet
     # Safeguard: unload names hosts that may know better
     unconfirmed = state.agents.keys() - fleet.caught_up
     # Safeguard: unload names hosts with leftovers
     unconfirmed.update(host for host, left in state.leftovers.items() if generation in left)
     for (retired, _), kept in state.unsilenced.items():
         if retired == generation:  # The machine that a name has left can confirm nothing.
-            unconfirmed.update(kept.moved_hosts)
+            unconfirmed.update(kept.newcomers)
     for host, agent in fleet.agents.items():
         if any(ring.generation == generation for ring, _ in agent.stages):
             unconfirmed.add(host)
@@ -306,6 +361,8 @@ def fetch(state: State, request: operator.GetLoad) -> operator.Fetched:
 
 
 def _previous(state: State) -> int:
+    if state.newest and state.newest.load.rolls_back:
+        return state.newest.load.rolls_back  # What came before a rollback is what it undid.
     current = state.newest.generation if state.newest else state.highest_generation + 1
     complete = [g for g, past in state.past.items() if past.row.complete]
     complete += [g for g, live in state.live.items() if live.complete]

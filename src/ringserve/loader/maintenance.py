@@ -1,24 +1,25 @@
-"""The operator's requests about hosts and places. Like those in `loads`, they can be repeated."""
+"""The operator's requests about hosts and device slots. Each can safely be repeated."""
 
 import math
 from typing import Literal
 
 from ringserve.errors import RingserveError
-from ringserve.loader import records
-from ringserve.loader.assignments import runs_place
-from ringserve.loader.loads import MAX_NOTE_CHARACTERS, guard, note
-from ringserve.loader.review import Review, listed, placement_s
-from ringserve.plan.schema import Ring
+from ringserve.loader import placements, preflight, records, trials
+from ringserve.loader.assignments import slot_host
+from ringserve.loader.loads import check_room, note
+from ringserve.loader.review import Review, cannot_reach, listed, placement_s
+from ringserve.loader.state import MAX_NOTE_CHARACTERS, LiveRing
 from ringserve.protocol import operator
 from ringserve.protocol.control import RestOrder, RingState
-from ringserve.protocol.operator import Done, HostsChecked, Progress
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.operator import Done, HostMemory, HostsChecked, Progress
 
 MAX_SLOWDOWN = 1000
 
 
 def _check_names(review: Review, request: operator.Drain | operator.Undrain) -> str:
     state = review.state
-    guard(state, request)
+    state.guard(request)
     hosts = {*state.agents, *state.resting_hosts}
     hosts.update(host for ring in state.rings() for host in ring.hosts)
     rings = {ring.id.ring for ring in state.rings()} | state.resting_rings
@@ -46,7 +47,8 @@ def _order(review: Review, request: operator.Drain | operator.Undrain) -> None:
 
 
 def drain(review: Review, request: operator.Drain, link: int, begun: bool) -> Done | Progress:
-    state, named = review.state, "" if begun else _check_names(review, request)
+    state = review.state
+    named = "" if begun else _check_names(review, request)
     hosts = set(request.hosts)
     rings = [r for r in state.rings() if r.id.ring in request.rings or hosts.intersection(r.hosts)]
     resting = state.resting_hosts | hosts, state.resting_rings.union(request.rings)
@@ -81,7 +83,8 @@ def drain(review: Review, request: operator.Drain, link: int, begun: bool) -> Do
 
 
 def undrain(review: Review, request: operator.Undrain, begun: bool) -> Done | Progress:
-    state, named = review.state, "" if begun else _check_names(review, request)
+    state = review.state
+    named = "" if begun else _check_names(review, request)
     hosts = state.resting_hosts.difference(request.hosts)
     rings = state.resting_rings.difference(request.rings)
     if not begun:
@@ -103,14 +106,18 @@ def undrain(review: Review, request: operator.Undrain, begun: bool) -> Done | Pr
 
 
 def forget(review: Review, request: operator.Forget) -> Done:
-    state, role, name = review.state, request.role, request.name
-    guard(state, request)
+    state = review.state
+    role = request.role
+    name = request.name
+    state.guard(request)
     if name not in state.roster(role):
         return Done(f"no {role} named {name} is known")
     if name in review.fleet.nodes[role]:
         raise RingserveError(f"{role} {name} is connected; stop it first")
-    if role == "agent" and (used := [ring for ring in state.rings() if name in ring.hosts]):
-        raise RingserveError(f"{used[0].id} uses host {name}; load a plan without it first")
+    if role == "agent" and (used := [ring for ring in state.rings() if name in ring.all_hosts]):
+        raise RingserveError(
+            f"{used[0].id} uses host {name}; replace it, or load a plan without it"
+        )
     review.journal.write(records.NodeLeft(role, name))
     if role == "agent" and name in state.resting_hosts:
         _order(review, operator.Undrain((name,)))
@@ -119,7 +126,7 @@ def forget(review: Review, request: operator.Forget) -> Done:
 
 
 def accept_gap(review: Review, request: operator.AcceptGap) -> Done:
-    guard(review.state, request)
+    review.state.guard(request)
     detail = f"usage gap {request.gap}: {request.text}"[:MAX_NOTE_CHARACTERS]
     if not any(event.detail == detail for event in review.state.events):
         note(review, request, "accept", None, detail)
@@ -127,18 +134,19 @@ def accept_gap(review: Review, request: operator.AcceptGap) -> Done:
 
 
 def slow(review: Review, request: operator.Slow, begun: bool) -> Done | Progress:
-    state, place = review.state, (request.ring, request.stage)
+    state = review.state
+    slot = (request.ring, request.stage)
     if not 1 <= request.factor <= MAX_SLOWDOWN:
         raise RingserveError(f"a factor must be from 1 to {MAX_SLOWDOWN}")
-    found = [(ring, host) for ring in state.rings() if (host := runs_place(ring, *place))]
-    if not begun and not (request.factor == 1 and place in state.slowdowns):
+    found = [(ring, host) for ring in state.rings() if (host := slot_host(ring, *slot))]
+    if not begun and not (request.factor == 1 and slot in state.slowdowns):
         if not found:
-            raise RingserveError(f"no live load has a ring {place[0]} with a stage {place[1]}")
+            raise RingserveError(f"no live load has a ring {slot[0]} with a stage {slot[1]}")
         pins = [state.live[ring.id.generation].load.pin for ring, _ in found]
         if not any(pin.can_slow for pin in pins):
             raise RingserveError(f"the {pins[-1].backend} back end cannot be slowed")
-    if not begun and state.slowdowns.get(place, 1) != request.factor:
-        review.journal.write(records.Slowed(*place, request.factor))
+    if not begun and state.slowdowns.get(slot, 1) != request.factor:
+        review.journal.write(records.Slowed(*slot, request.factor))
         detail = f"ring {request.ring} stage {request.stage} by {request.factor:g}"
         note(review, operator.Change(by=request.by), "slow", None, detail)
     hosts = list(dict.fromkeys(host for _, host in found))
@@ -150,20 +158,43 @@ def slow(review: Review, request: operator.Slow, begun: bool) -> Done | Progress
 
 
 def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> HostsChecked | Progress:
-    plan, pin = request.plan, request.pin
-    rings: dict[str, list[Ring]] = {}
-    for ring in plan.rings:
-        for host in ring.hosts:
-            rings.setdefault(host, []).append(ring)
-    verdicts = {host: review.verify(link, host, plan, own, pin) for host, own in rings.items()}
-    for host in review.fleet.silent(rings):
+    """Ask all that a load would find out before it starts a stage."""
+    plan = request.plan
+    notes: tuple[str, ...] = ()
+    refusal = trials.nobody_to_try(review)
+    try:
+        plan, notes = placements.reconcile(review, plan)
+        check_room(review.state, plan, None)
+    except RingserveError as error:
+        refusal = str(error)
+    resting = review.state.rests
+    planned = [LiveRing(RingId(0, 0, ring.name), ring, ring.hosts) for ring in plan.rings]
+    if all(map(resting, planned)) and not all(map(resting, review.state.rings())):
+        refusal = "every ring of the plan is drained for maintenance; `ringserve undrain` first"
+    findings = preflight.ask(review, link, plan, request.pin, weights=True)
+    memory = {
+        node.name: HostMemory(answer.needs_bytes, answer.available_bytes)
+        for node, answer in findings.answers
+        if node.role == "agent"
+    }
+    hosts = [host for ring in plan.rings for host in ring.hosts]
+    standbys = dict.fromkeys(h for ring in plan.rings for h in ring.standby if h not in hosts)
+    for agent in [review.fleet.agents[host] for host in standbys if host in review.fleet.agents]:
+        findings.add(
+            agent, preflight.ask_standby(review, link, plan, request.pin, agent, dial=True)
+        )
+    limit_s = placement_s(plan, request.pin)
+    if findings.unanswered and review.waited("request", link) < limit_s:
+        return Progress(f"verifying {listed('node', [node.name for node in findings.unanswered])}")
+    errors = {"agent": dict.fromkeys([*hosts, *standbys], ""), "gateway": {}}
+    for host in review.fleet.silent(errors["agent"]):
         known = host in review.state.agents
-        verdicts[host] = (
+        errors["agent"][host] = (
             "no contact with its agent" if known else "no agent has joined by this name"
         )
-    limit_s = placement_s(plan, pin)
-    unanswered = [host for host, verdict in verdicts.items() if verdict is None]
-    if unanswered and review.waited("request", link) < limit_s:
-        return Progress(f"verifying the weights on {listed('host', unanswered)}")
-    late = f"did not verify its weights within {limit_s:g} s"
-    return HostsChecked({host: late if v is None else v for host, v in verdicts.items()})
+    for node in findings.unanswered:
+        errors[node.role][node.name] = f"did not answer within {limit_s:g} s"
+    for node, answer in findings.answers:
+        faults = [answer.error, *(cannot_reach(node, failed) for failed in answer.unreachable)]
+        errors[node.role][node.name] = "; ".join(filter(None, faults))
+    return HostsChecked(errors["agent"], errors["gateway"], memory, refusal, notes)

@@ -1,17 +1,19 @@
 """Takes what a node remembers into the journal, which may be an old copy or a new one.
 
-Ring states only move forward, revisions only rise, tombstones only grow, the later of a drain and
-an undrain holds, and a ring's stages never change within a generation. So memories merge in any
-order, any number of times, and an old memory changes nothing. Nothing is stopped for being unknown.
+Ring states only move forward, revisions and placements only rise, tombstones only grow, the later
+of a drain and an undrain holds, and a ring's slices never change within a generation. So memories
+merge in any order, any number of times, and an old memory changes nothing. Nothing is stopped for
+being unknown.
 """
 
 from msgspec.structs import replace
 
 from ringserve.loader import records
 from ringserve.loader.journal import Journal
-from ringserve.loader.state import LiveLoad
-from ringserve.plan.schema import Plan
+from ringserve.loader.state import LiveLoad, LiveRing
+from ringserve.plan.schema import Plan, Ring
 from ringserve.protocol.control import AssignedLoad, Assignment, Completion, RingState
+from ringserve.protocol.fence import RingId
 
 LARGEST = 2**53
 """The limit of generations, terms and sequences. They stay exact in any JSON reader."""
@@ -78,7 +80,8 @@ def merge(journal: Journal, known: Assignment, *, term_is_ours: bool) -> None:
 
 
 def _merge_load(journal: Journal, assigned: AssignedLoad) -> None:
-    load, state = assigned.load, journal.state
+    load = assigned.load
+    state = journal.state
     live = state.live.get(load.generation)
     # Safeguard: a memory's load id
     if live and live.load.load_id != load.load_id:
@@ -88,13 +91,27 @@ def _merge_load(journal: Journal, assigned: AssignedLoad) -> None:
         journal.write(records.LoadSaved(load, assigned.ring_names))
     elif rings := tuple(ring for ring in load.plan.rings if ring.name not in live.rings):
         more = replace(live.load, plan=replace(live.load.plan, rings=rings))
-        journal.write(records.LoadSaved(more, live.ring_names))
+        journal.write(records.LoadSaved(replace(more, placements=load.placements), live.ring_names))
     live = state.live[load.generation]
+    for ring in load.plan.rings:
+        # Safeguard: a placement comes back from the nodes
+        _merge_placement(journal, live.rings[ring.name], load.ring_id(ring.name), ring)
     # Safeguard: a load's completion comes back from the nodes
     if assigned.completion:
         _merge_completion(journal, live, assigned.completion)
     for step in (RingState.PLACING, RingState.SERVING, RingState.DRAINING, RingState.RETIRED):
         journal.move((live.rings[name] for name, at in assigned.states.items() if at >= step), step)
+
+
+def _merge_placement(journal: Journal, held: LiveRing, known: RingId, ring: Ring) -> None:
+    if known.placement < held.id.placement or not known.placement:
+        return
+    if known.placement == held.id.placement and ring.stage_hosts != held.ring.stage_hosts:
+        # An old journal has used the number again. Neither placement may pass for the other.
+        # Safeguard: a placement's number has one meaning
+        journal.retire_placements(held.next_id, held.ring.stage_hosts)
+    elif known.placement > held.id.placement or not held.outgoing:
+        journal.retire_placements(known, ring.stage_hosts)
 
 
 def _merge_completion(journal: Journal, live: LiveLoad, known: Completion) -> None:

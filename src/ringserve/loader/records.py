@@ -42,6 +42,34 @@ class RingsMoved(Struct, frozen=True, tag=True):
     """Never `RETIRED`, which only `Retired` brings about."""
 
 
+class MoveBegan(Struct, frozen=True, tag=True):
+    """Hosts are to load the stages that they would gain. It takes the place of any earlier move."""
+
+    generation: int
+    ring: str
+    hosts: tuple[str, ...]
+    """The host of each stage in the next placement."""
+    automatic: bool
+    by: str
+    reason: str
+
+
+class MoveCalledOff(Struct, frozen=True, tag=True):
+    generation: int
+    ring: str
+    why: str
+
+
+class HandedOver(Struct, frozen=True, tag=True):
+    """The move that began is in force, but the previous placement may still finish its answers.
+
+    A `Move` among the tombstones ends that, and needs no such record before it.
+    """
+
+    generation: int
+    ring: str
+
+
 class LoadCompleted(Struct, frozen=True, tag=True):
     generation: int
     remembered: Completion | None = None
@@ -105,6 +133,7 @@ class Noted(Struct, frozen=True, tag=True):
 Record = (
     TermBegan | JournalLost | NumbersRaised | LoadSaved | RingsMoved | LoadCompleted | LoadStopped
     | Retired | Silenced | StagesGone | NodeJoined | NodeLeft | Slowed | RestingSet | Noted
+    | MoveBegan | MoveCalledOff | HandedOver
 )  # fmt: skip
 
 

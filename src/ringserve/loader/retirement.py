@@ -4,9 +4,9 @@ A retired ring is silenced once every gateway has the fence, or once one of its 
 the lease that the others may still hold has run out.
 """
 
-from ringserve.loader import records
+from ringserve.loader import moves, records
 from ringserve.loader.review import Review
-from ringserve.loader.state import LiveRing
+from ringserve.loader.state import LiveLoad, LiveRing
 from ringserve.protocol.control import RingState
 
 LEASE_SLACK = 2
@@ -14,7 +14,8 @@ LEASE_SLACK = 2
 
 
 def end_drains(review: Review) -> None:
-    journal, state = review.journal, review.state
+    journal = review.journal
+    state = review.state
     if not state.newest:
         return
     drain_s = state.newest.load.plan.reload.drain_s
@@ -23,14 +24,26 @@ def end_drains(review: Review) -> None:
         if state.stopped(live):
             ended += live.within(RingState.WAITING, RingState.PLACING)
         for ring in live.within(RingState.DRAINING):
-            # The journaled time outlives a loader. The review's own survives a wrong clock.
-            drained_s = max(journal.unix_time - ring.moved_at, review.waited("drain", ring.id))
-            if drained_s >= drain_s or review.idle(ring, ring.sequence):
+            overdue = review.drained_s(ring) >= drain_s
+            if overdue or review.idle(ring, ring.sequence) or _cannot_come_back(review, live, ring):
                 ended.append(ring)
     journal.move(ended, RingState.RETIRED)
     for generation, live in list(state.live.items()):
         if not live.within(RingState.WAITING, RingState.DRAINING) and not state.undescribed(live):
             journal.retire_generations(generation, generation)
+
+
+def _cannot_come_back(review: Review, live: LiveLoad, ring: LiveRing) -> bool:
+    """Whether the ring has lost a host that no standby replaces, and no newer ring waits for."""
+    missed = set() if ring.move else moves.missed_hosts(review, ring).keys()
+    if not missed:
+        return False
+    staying = (other for other in review.state.rings() if other.state <= RingState.SERVING)
+    # Safeguard: a pause does not end a drain
+    given_up = missed - {host for other in staying for host in other.hosts}
+    return any(
+        review.waited("missed", ring.id, host) >= live.load.plan.limits.lost_s for host in given_up
+    )
 
 
 def confirm(review: Review) -> None:
@@ -53,12 +66,12 @@ def unfenced_gateways(review: Review, sequence: int) -> list[str]:
 
 
 def witnesses(ring: LiveRing) -> list[str]:
-    """The hosts whose fence stops the ring's laps.
+    """The hosts whose fence stops the heartbeats of every placement of the ring.
 
-    The machine that a host's name has left may still be running, and with it a whole old ring that
-    a gateway which is cut off keeps confirming.
+    A host that was replaced, or a machine that has lost its name, may still be running, and with it
+    a whole old ring that a gateway which is cut off keeps confirming.
     """
-    return [host for host in ring.hosts if host not in ring.moved_hosts]
+    return [host for host in ring.hosts if host not in ring.newcomers]
 
 
 def _silenced(review: Review, ring: LiveRing) -> bool:

@@ -1,31 +1,53 @@
 """One look at the journal and the fleet, in which all decisions are made afresh."""
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Sequence
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
-from ringserve.loader.fleet import Fleet
+from ringserve.loader.fleet import Fleet, Node, Question
 from ringserve.loader.journal import Journal
 from ringserve.loader.state import LiveRing
-from ringserve.plan.schema import Plan, Ring
-from ringserve.protocol.control import Verify
+from ringserve.plan.schema import Plan
+from ringserve.protocol.control import StageStatus, Unreachable, Verified, Verify
+from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Progress
 
 NAMES_SHOWN = 5
 VERIFY_AGAIN_S = 10.0
-"""A host that lacked the weights is asked again after this long, since they may have come."""
+"""A node that lacked the weights or a link is asked again after this long."""
+FAILED_STARTS = 3
+STOP_S = 10.0
+"""How long a change waits for a reachable host to be rid of stages that are already silenced."""
+
+
+@dataclass
+class StandbyChecks:
+    """The standbys of one generation that are not in use."""
+
+    idle: set[str] = field(default_factory=set)
+    verifying: list[str] = field(default_factory=list)
+    faults: dict[str, str] = field(default_factory=dict)
+    """What is wrong with each that has answered."""
 
 
 class Review:
     def __init__(self, journal: Journal, fleet: Fleet, now: float) -> None:
-        self.journal, self.state, self.fleet = journal, journal.state, fleet
-        self.now = self.started_at = now
+        self.journal = journal
+        self.state = journal.state
+        self.fleet = fleet
+        self.now = now
+        self.started_at = now
         self.messages: list[tuple[int, object]] = []
         """For each link, what to send once this review's entries are durable."""
         self.numbered = False
         """Whether this loader has chosen a generation, after which it has no cause for doubt."""
         self.tried_at: dict[int, float] = {}
+        self.move_progress: dict[RingId, str] = {}
+        """What each of the operators' moves waits for."""
+        self.standby_checks: dict[int, StandbyChecks] = {}
+        """By generation."""
         self._since: dict[Hashable, float] = {}
         self._before: dict[Hashable, float] = {}
         self._asked: set[Hashable] = set()
@@ -33,13 +55,14 @@ class Review:
 
     def begin(self, now: float, *, keep_timers: bool) -> None:
         self.now = now
-        self._before, self._since = self._since if keep_timers else {}, {}
-        for agent in self.fleet.agents.values():
-            for purpose in [p for p in agent.questions if p not in self._asked]:
-                question = agent.questions.pop(purpose)
-                agent.verdicts.pop(question, None)
-                agent.refused_at.pop(question, None)
+        self._before = self._since if keep_timers else {}
+        self._since = {}
+        for node in self.fleet.joined():
+            for purpose in [p for p in node.questions if p not in self._asked]:
+                del node.questions[purpose]
         self._asked = set()
+        self.move_progress = {}
+        self.standby_checks = {}
         self.tried_at = {g: at for g, at in self.tried_at.items() if g in self.state.live}
 
     def waited(self, *key: Hashable) -> float:
@@ -50,32 +73,38 @@ class Review:
         """A load outlives some errors, and a new command must not inherit an earlier one's."""
         self.tried_at[generation] = self.now
 
-    def verify(
-        self, purpose: Hashable, host: str, plan: Plan, rings: Sequence[Ring], pin: Pin
-    ) -> str | None:
-        """The host's verdict on its weights: an error, empty text, or None until it answers."""
+    def verify(self, purpose: Hashable, node: Node, make: Callable[[], Verify]) -> Verified | None:
+        """The node's answer, or None until it has given one. It stands while each review asks."""
         self._asked.add(purpose)
-        agent = self.fleet.agents.get(host)
-        if agent is None:
-            return None
-        if first := purpose not in agent.questions:
+        question = node.questions.get(purpose)
+        if question is None:
             self._questions += 1
-            agent.questions[purpose] = self._questions
-        question = agent.questions[purpose]
-        if first or self.now - agent.refused_at.get(question, self.now) >= VERIFY_AGAIN_S:
-            agent.refused_at.pop(question, None)
-            message = Verify(question, replace(plan, rings=tuple(rings)), pin)
-            self.messages.append((agent.link, message))
-        return agent.verdicts.get(question)
+            question = node.questions[purpose] = Question(self._questions)
+        elif question.failed_at is None or self.now - question.failed_at < VERIFY_AGAIN_S:
+            return question.answer
+        question.failed_at = None
+        self.messages.append((node.link, replace(make(), question=question.number)))
+        return question.answer
+
+    def why_silent(self, host: str) -> str:
+        if host in self.state.agents:
+            return f"no contact with host {host}"
+        return f"no agent has joined as host {host}"
 
     def routed(self, sequence: int) -> Progress | None:
         """None once the connected gateways route by that entry."""
         behind = self.fleet.gateways_behind(sequence)
         return Progress(f"waiting for {listed('gateway', behind)}") if behind else None
 
+    def drained_s(self, ring: LiveRing) -> float:
+        # The journaled time outlives a loader. The review's own survives a wrong clock.
+        return max(self.journal.unix_time - ring.moved_at, self.waited("drain", ring.id))
+
     def idle(self, ring: LiveRing, sequence: int) -> bool:
         """Whether a ring that lost its traffic at entry `sequence` has no request left."""
         gateways = self.fleet.gateways
+        if ring.outgoing:
+            return False
         if not all(node.has(sequence) and ring.id in node.drained for node in gateways.values()):
             return False
         if all(name in gateways for name in self.state.gateways):
@@ -99,6 +128,14 @@ def place(ring: LiveRing, index: int) -> str:
     return f"{ring.id} stage {index} on host {ring.ring.stages[index].host}"
 
 
+def cannot_start(stage: StageStatus) -> bool:
+    return stage.bad_model or stage.failures >= FAILED_STARTS
+
+
+def cannot_reach(node: Node, failed: Unreachable) -> str:
+    return f"{node} cannot reach host {failed.host} at {failed.address}: {failed.cause}"
+
+
 def trouble(fleet: Fleet, ring: LiveRing) -> str:
     """The likeliest reason why a ring with stages cannot answer."""
     if silent := fleet.silent(ring.hosts):
@@ -107,6 +144,10 @@ def trouble(fleet: Fleet, ring: LiveRing) -> str:
     for index, stage in stages:
         if stage and stage.error and stage.state in ("failed", "starting"):
             return f"stage {index} on host {ring.ring.stages[index].host} failed: {stage.error}"
+    for agent in (fleet.agents[host] for host in ring.hosts):
+        for failed in agent.unreachable:
+            if failed.host in ring.hosts:
+                return cannot_reach(agent, failed)
     for state in ("hung", "failed", "stopping", "starting"):
         if found := [
             str(i) for i, stage in stages if (stage.state if stage else "starting") == state

@@ -2,7 +2,10 @@
 
 Each review starts again from the journal and the nodes' reports, so a new loader simply carries on.
 
-- A ring serves once its head is healthy and the gateways have its tokenizer.
+- A ring serves once its head is healthy, its standbys have the weights, and a chat has passed
+  through it from every gateway (see `trials`). So a load that cannot answer takes no traffic.
+- A ring waits while its hosts carry two older generations, one of them draining. Each generation
+  costs its hosts memory, and a share of every step. A rollback cannot wait, and may be the third.
 - overlap: an old ring drains only when its successor serves. If all rings move at once, they all
   start to serve at once too, so that a load which fails has answered nothing.
 - swap: old rings that share a host with a new one drain first, once its hosts have been verified.
@@ -16,9 +19,19 @@ import math
 from collections.abc import Hashable
 from dataclasses import dataclass
 
-from ringserve.loader import records
+from msgspec.structs import replace
+
+from ringserve.loader import moves, preflight, records, trials
 from ringserve.loader.retirement import unfenced_gateways, witnesses
-from ringserve.loader.review import Review, listed, place, placement_s, trouble
+from ringserve.loader.review import (
+    STOP_S,
+    Review,
+    cannot_start,
+    listed,
+    place,
+    placement_s,
+    trouble,
+)
 from ringserve.loader.state import LiveLoad, LiveRing
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
@@ -26,9 +39,9 @@ from ringserve.protocol.operator import Settled
 
 DEAD_S = 5.0
 """A ring counts as dead once one of its hosts has been silent for this long."""
-FAILED_STARTS = 3
-STOP_S = 10.0
-"""How long a load waits for a reachable host to be rid of stages that are already silenced."""
+GENERATIONS_ON_A_HOST = 2
+LAST_TRIALS_S = 5.0
+"""When a swap has left nothing to answer, a ring that has passed some trials waits this long."""
 RETRIED_S = 15.0
 """Within this long, nodes try a stage, a tokenizer or a check of weights again after a failure."""
 
@@ -68,8 +81,11 @@ def _supersede_unstarted(review: Review, by: int) -> None:
 
 class _Rollout:
     def __init__(self, review: Review, live: LiveLoad) -> None:
-        self.review, self.live = review, live
-        self.journal, self.state, self.fleet = review.journal, review.state, review.fleet
+        self.review = review
+        self.live = live
+        self.journal = review.journal
+        self.state = review.state
+        self.fleet = review.fleet
         self.reload = live.load.plan.reload
         self.limit_s = placement_s(live.load.plan, live.load.pin)
         self.tried_s = self._since_tried() if live.complete else math.inf
@@ -85,13 +101,15 @@ class _Rollout:
         self.old_by_name: dict[str, list[LiveRing]] = {}
         for old in self.old:
             self.old_by_name.setdefault(old.id.ring, []).append(old)
-            for host in old.hosts:
+            for host in old.all_hosts:
                 self.old_by_host.setdefault(host, []).append(old)
         self.swap = self.reload.strategy == "swap"
         self.width = self.reload.rings_at_a_time or (1 if self.swap else len(self.rings))
         self.together = not self.swap and self.width >= len(self.rings)
         self.dead = {ring.id.ring for ring in self.rings if self._is_dead(ring)}
         self.only_drained = self._only_drained()
+        self.old_in_use = any(map(self._in_use, self.old))
+        self.untried: set[RingId] = set()
         self.waits: list[str] = []
         self.errors: dict[RingId | None, str] = {}
         """By the ring at fault, if it is one ring."""
@@ -121,22 +139,38 @@ class _Rollout:
             self.errors[None] = (
                 f"it has only {rings}, drained for maintenance, and waits for `ringserve undrain`"
             )
+        if not self.live.held:
+            # A gateway may have joined, or lost its link, since a ring began to serve.
+            serving = [ring for ring in needed if self._good(ring) and self.live.on_trial(ring)]
+            self.untried = {ring.id for ring in serving if self._try(ring).problem}
         self._replace(needed, moving)
         awaited = moving if self.live.held else needed
         if all(ring.state == RingState.SERVING for ring in awaited) and not self.live.held:
             self._finish()
         self._await_health(awaited)
         if self.waits:
-            serving = sum(ring.state == RingState.SERVING for ring in self.rings)
-            count = f"{serving} of {len(self.live.ring_names)} rings serve"
+            served = sum(ring.state == RingState.SERVING for ring in self.rings)
+            count = f"{served} of {len(self.live.ring_names)} rings serve"
             return Outlook(f"{count}; {self.waits[0]}", self.error)
         missing = tuple(ring.id.ring for ring in self.rings if ring.id.ring in self.dead)
         missing += tuple(self.state.undescribed(self.live))
         unconfirmed = tuple(sorted(self._hosts_with_leftovers()))
         drained = all(map(self.state.rests, self.rings))
-        return Outlook(
-            settled=Settled(self.live.generation, self.live.held, missing, unconfirmed, drained)
-        )
+        settled = Settled(self.live.generation, self.live.held, missing, unconfirmed, drained)
+        return Outlook(settled=replace(settled, notes=self._notes()))
+
+    def _notes(self) -> tuple[str, ...]:
+        notes = []
+        if not self.fleet.gateways:
+            notes.append("no gateway is in contact, so no chat has been tried")
+        for ring in self.rings:
+            if ring.id.placement and ring.first_hosts != ring.ring.stage_hosts:
+                moved = ring.ring.placed_on(ring.first_hosts).substitutions(ring.ring.stage_hosts)
+                notes.append(f"stages of ring {ring.id.ring} have moved {moves.described(moved)}")
+        checks = self.review.standby_checks.get(self.live.generation)
+        if checks and (unchecked := self.fleet.silent(sorted(checks.idle)) + checks.verifying):
+            notes.append(f"{listed('standby', unchecked)} has not verified the weights yet")
+        return tuple(notes)
 
     def _since_tried(self) -> float:
         return self.review.now - self.review.tried_at.get(self.live.generation, -math.inf)
@@ -154,6 +188,10 @@ class _Rollout:
 
     def _good(self, ring: LiveRing) -> bool:
         return ring.state == RingState.SERVING and self.fleet.healthy(ring)
+
+    def _can_take_over(self, ring: LiveRing) -> bool:
+        # Safeguard: an old ring stays until every gateway can use the new one
+        return self._good(ring) and ring.id not in self.untried
 
     def _in_use(self, ring: LiveRing) -> bool:
         return self._good(ring) and not self.state.rests(ring)
@@ -223,6 +261,8 @@ class _Rollout:
                 occupants = [old for ring in verified for old in self._occupants(ring)]
                 self.journal.move(occupants, RingState.DRAINING)
             waiting = [ring for ring in waiting if self._has_room(ring)]
+        elif self.old_in_use:
+            waiting = [ring for ring in waiting if not self._is_crowded(ring)]
         cleared = []
         for ring in waiting:
             if absent := [host for host in ring.hosts if host not in self.state.agents]:
@@ -233,6 +273,15 @@ class _Rollout:
 
     def _occupants(self, ring: LiveRing) -> list[LiveRing]:
         return [old for old in self._in_the_way(ring) if old.state < RingState.DRAINING]
+
+    def _is_crowded(self, ring: LiveRing) -> bool:
+        older = [old for old in self._in_the_way(ring) if old.id.generation < self.live.generation]
+        draining = [old for old in older if old.state == RingState.DRAINING]
+        limit = GENERATIONS_ON_A_HOST + bool(self.live.load.rolls_back)
+        if not draining or len({old.id.generation for old in older}) < limit:
+            return False
+        self.waits.append(f"{draining[0].id} is still draining from the same hosts")
+        return True
 
     def _has_room(self, ring: LiveRing) -> bool:
         if in_the_way := self._in_the_way(ring):
@@ -245,19 +294,19 @@ class _Rollout:
         return False
 
     def _verified(self, ring: LiveRing) -> bool:
+        """A swap cannot try a ring before it stops the old one, so it asks all that it can."""
         load = self.live.load
-        unanswered = []
-        for host in ring.hosts:
-            verdict = self.review.verify(ring.id, host, load.plan, [ring.ring], load.pin)
-            if verdict:
-                self._fail(f"{ring.id} on host {host}: {verdict}", ring.id, host)
-            if verdict != "":
-                unanswered.append(host)
-        if silent := self.fleet.silent(ring.hosts):
-            self._wait(f"no contact with {listed('host', silent)}", "verify", ring.id)
-        elif unanswered:
-            self._wait(f"verifying the weights on {listed('host', unanswered)}", "verify", ring.id)
-        return not unanswered and self._gateways_ready()
+        plan = replace(load.plan, rings=(ring.ring,))
+        findings = preflight.ask(self.review, ring.id, plan, load.pin, weights=True)
+        obstacle = findings.obstacle
+        if self.old_in_use:
+            obstacle = obstacle or trials.nobody_to_try(self.review)
+        if findings.error:
+            self._fail(f"{ring.id} on {findings.error}", ring.id, "verify")
+        elif obstacle:
+            self._wait(obstacle, "verify", ring.id)
+        ready = [self._gateways_ready(), self._standbys_ready(ring)]
+        return all(ready) and not findings.error and not obstacle
 
     def _gateways_ready(self) -> bool:
         unready = self.fleet.gateways_behind(self.live.sequence)
@@ -275,16 +324,53 @@ class _Rollout:
         if self.fleet.healthy(ring):
             # Its time runs on, or rings that are healthy only by turns would hold a load for ever.
             self.review.waited(self.live.generation, "start", ring.id)
-            return True
+            # Safeguard: a ring serves only after its trials
+            return self._passes_trials(ring) and self._standbys_ready(ring)
         for index, stage in enumerate(self.fleet.stages(ring)):
-            if stage and (stage.bad_model or stage.failures >= FAILED_STARTS):
+            if stage and cannot_start(stage):
                 self._fail(f"{place(ring, index)} failed: {stage.error}", ring.id, index)
         self._wait(trouble(self.fleet, ring), "start", ring.id)
         return False
 
+    def _try(self, ring: LiveRing) -> trials.Verdict:
+        verdict = trials.judge(self.fleet, ring)
+        if self.old_in_use and (absence := trials.nobody_to_try(self.review)):
+            verdict = trials.Verdict(0, absence)
+        if verdict.final:
+            self._fail(f"{ring.id}: {verdict.problem}", ring.id, "trial")
+        if verdict.problem:
+            self._wait(verdict.problem, "trial", ring.id)
+        return verdict
+
+    def _passes_trials(self, ring: LiveRing) -> bool:
+        verdict = self._try(ring)
+        if verdict.problem and verdict.passed and self.swap and not self.old_in_use:
+            return self.review.waited(self.live.generation, "trial", ring.id) >= LAST_TRIALS_S
+        return not verdict.problem
+
+    def _standbys_ready(self, ring: LiveRing) -> bool:
+        """A standby that is silent, or slow to read the whole model, does not hold a load up."""
+        checks = self.review.standby_checks.get(self.live.generation)
+        checked_before_drain = self.swap and self.live.load.follows and ring.state.has_stages
+        if checks is None or checked_before_drain:
+            return True
+        faulty = [host for host in ring.ring.standby if host in checks.faults]
+        for host in faulty:
+            self._fail(f"{ring.id} on standby {host}: {checks.faults[host]}", ring.id, host)
+        verifying = [host for host in ring.ring.standby if host in checks.verifying]
+        if verifying and self.review.waited("standby", ring.id) < self.limit_s / 2:
+            self.waits.append(f"verifying the weights on {listed('standby', verifying)}")
+            return False
+        return not faulty
+
     def _serve(self, moving: list[LiveRing], ready: list[LiveRing]) -> None:
         unplaced = [ring for ring in moving if ring.state < RingState.SERVING]
         if not unplaced or not self._gateways_ready():
+            return
+        # Safeguard: all trials have one answer
+        if disagreement := trials.disagreement(self.fleet, self.rings):
+            self._fail(disagreement, None, "answers")
+            self._wait(disagreement, "answers")
             return
         if self.error and not self.live.complete:
             ready = [ring for ring in ready if self._must_finish(ring)]
@@ -294,22 +380,23 @@ class _Rollout:
 
     def _replace(self, needed: list[LiveRing], moving: list[LiveRing]) -> None:
         unknown = len(self.state.undescribed(self.live))
-        if all(map(self.state.rests, needed)) and any(map(self._in_use, self.old)):
+        if all(map(self.state.rests, needed)) and self.old_in_use:
             going = []  # Rings that are drained for maintenance can take over from no one.
-        elif all(self._good(ring) for ring in needed) and unknown <= self.reload.dead_rings:
+        elif all(map(self._can_take_over, needed)) and unknown <= self.reload.dead_rings:
             going = self.old
         elif self.together:
             going = []
         else:
-            going = [old for ring in moving if self._good(ring) for old in self._predecessors(ring)]
+            proven = filter(self._can_take_over, moving)
+            going = [old for ring in proven for old in self._predecessors(ring)]
         if self.live.held:
             going = [old for old in going if old.id.generation == self.live.generation]
         self.journal.move(going, RingState.DRAINING)
         if not self.live.held and (left := [o for o in self.old if o.state != RingState.RETIRED]):
             if draining := [str(old.id) for old in left if old.state == RingState.DRAINING]:
-                more = f" and {len(draining) - 1} more" * (len(draining) > 1)
+                more = f" and {len(draining) - 1} more" if len(draining) > 1 else ""
                 self.waits.append(f"draining {draining[0]}{more}")
-            elif all(ring.state == RingState.SERVING for ring in needed):
+            elif all(ring.state == RingState.SERVING for ring in needed) and not self.untried:
                 out = [ring.id.ring for ring in needed if not self._in_use(ring)]
                 why = f"{listed('ring', out)} broken or drained" if out else "some are unknown"
                 self._wait(f"{left[0].id} stays until the new rings answer: {why}", "answer")

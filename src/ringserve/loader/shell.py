@@ -48,7 +48,8 @@ class Leadership:
     """One spell as the leader. It ends, with all its links, when a commit fails."""
 
     def __init__(self, core: Loader, term: int, location: str | Path) -> None:
-        self.core, self.term = core, term
+        self.core = core
+        self.term = term
         self._keys = KeyService(location, lambda: core.state.gateways, lost=core.state.lost)
         self._ledger = LedgerService(
             Database(location, "ledger"),
@@ -72,7 +73,9 @@ class Leadership:
                 link.abort()
 
     async def converse(self, link: Link) -> None:
-        number, core, peer = next(self._numbers), self.core, link.peer
+        number = next(self._numbers)
+        core = self.core
+        peer = link.peer
         self._links[number] = link
         try:
             if peer.purpose == "operator":
@@ -135,7 +138,8 @@ class Leadership:
         self._live = list(state.live)
 
     def _obey(self) -> None:
-        orders, self.core.out = self.core.out, []
+        orders = self.core.out
+        self.core.out = []
         for order in orders:
             match order:
                 case Commit():
@@ -148,7 +152,8 @@ class Leadership:
 
 class LoaderNode:
     def __init__(self, identity: Identity, location: str | Path) -> None:
-        self._identity, self._location = identity, location
+        self._identity = identity
+        self._location = location
         self._signer = credentials.signer(identity.cluster)
         self._leadership: Leadership | None = None
         self._excuse = "is waiting for its store"
@@ -208,8 +213,8 @@ class LoaderNode:
     async def _lead(self, store: Store, worker: Worker, term: int) -> None:
         self._explain("is reading its journal")
         state, replayed = await worker.call(store.replay, within_s=REPLAY_S)
-        name, signer = self._identity.name, self._signer
-        core = Loader(name, signer, term, state, clock.now(), time.time(), replayed)
+        name = self._identity.name
+        core = Loader(name, self._signer, term, state, clock.now(), time.time(), replayed)
         self._leadership = leadership = Leadership(core, term, self._location)
         self._explain(f"leads, in term {term}")
         try:
@@ -249,6 +254,13 @@ def _log(record: records.Record) -> None:
         case records.LoadStopped(generation, outcome, failed):
             level = logging.ERROR if failed else logging.INFO
             log.log(level, "the load ended: %s", outcome, extra={"generation": generation})
+        case records.MoveBegan(generation, ring, hosts):
+            text = f"ring {ring} is to move to {', '.join(dict.fromkeys(hosts))}: {record.reason}"
+            log.info("%s", text.rstrip(": "), extra={"generation": generation})
+        case records.MoveCalledOff(generation, ring, why):
+            log.info("ring %s does not move: %s", ring, why, extra={"generation": generation})
+        case records.Noted(event) if event.action == "move":
+            log.warning("moved %s", event.detail, extra={"generation": event.generation})
         case records.NumbersRaised():
             log.warning("the journal had fallen behind the cluster, so its numbers jump")
         case records.NodeJoined(role, name, address):

@@ -6,16 +6,18 @@ from typing import assert_never, get_args
 from msgspec import Struct
 from msgspec.structs import replace
 
+from ringserve.errors import RingserveError
 from ringserve.loader import records
 from ringserve.loader.records import Entry, NodeRole
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Completion, Load, RestOrder, RingState
-from ringserve.protocol.fence import RingId, Tombstones
-from ringserve.protocol.operator import Event, LoadRow, LoadState
+from ringserve.protocol.fence import Move, RingId, Tombstones
+from ringserve.protocol.operator import Change, Event, LoadRow, LoadState
 
 KEPT_PLANS = 50
 """How many ended loads a rollback can reach."""
 KEPT_EVENTS = 1000
+MAX_NOTE_CHARACTERS = 1000
 
 
 class LiveRing(Struct):
@@ -29,8 +31,34 @@ class LiveRing(Struct):
     lease_s: float = 0
     """The longest that any revision has given it."""
     served: bool = False
-    moved_hosts: tuple[str, ...] = ()
-    """Hosts whose name has passed to another address since the ring was placed."""
+    newcomers: tuple[str, ...] = ()
+    """Hosts that the ring has not always run on, or whose name has passed to another machine."""
+    first_hosts: tuple[str, ...] = ()
+    """The host of each stage before any move that this journal has seen."""
+    move: records.MoveBegan | None = None
+    called_off: str = ""
+    """Why the last move was called off."""
+    outgoing: "LiveRing | None" = None
+    """The previous placement, while it finishes its answers."""
+
+    @property
+    def next_id(self) -> RingId:
+        return replace(self.id, placement=self.id.placement + 1)
+
+    @property
+    def incoming(self) -> Ring | None:
+        return self.ring.placed_on(self.move.hosts) if self.move else None
+
+    @property
+    def all_hosts(self) -> tuple[str, ...]:
+        """Also those that load stages for the next placement, or still run the previous one."""
+        coming = self.move.hosts if self.move else ()
+        going = self.outgoing.hosts if self.outgoing else ()
+        return tuple(dict.fromkeys(self.hosts + coming + going)) if coming or going else self.hosts
+
+    def substitutions(self) -> dict[str, str]:
+        """Each host that the move under way takes a stage from, and the host that gets it."""
+        return self.ring.substitutions(self.move.hosts) if self.move else {}
 
 
 class LiveLoad(Struct):
@@ -59,6 +87,12 @@ class LiveLoad(Struct):
 
     def planned(self) -> list[LiveRing]:
         return [self.rings[name] for name in self.ring_names if name in self.rings]
+
+    def describe(self, load: Load) -> None:
+        """Take a revision of the load, but with the rings and placements that are in force."""
+        plan = replace(load.plan, rings=tuple(kept.ring for kept in self.planned()))
+        ids = [kept.id for kept in self.rings.values() if kept.id.placement]
+        self.load = replace(load, plan=plan, placements={at.ring: at.placement for at in ids})
 
     def on_trial(self, ring: LiveRing) -> bool:
         """Whether the gateways must show that the ring can answer them."""
@@ -111,6 +145,8 @@ class State(Struct):
     agents: dict[str, str] = {}
     gateways: dict[str, str] = {}
     """The address of every node that has joined, and not left."""
+    replaced: dict[str, str] = {}
+    """Each host whose stages have moved away, and where they are now, until it serves again."""
     slowdowns: dict[tuple[str, int], float] = {}
     resting_hosts: frozenset[str] = frozenset()
     resting_rings: frozenset[str] = frozenset()
@@ -129,6 +165,16 @@ class State(Struct):
 
     def nodes(self) -> list[tuple[NodeRole, str]]:
         return [(role, name) for role in get_args(NodeRole) for name in self.roster(role)]
+
+    def guard(self, change: Change) -> None:
+        """Refuse a change whose condition does not hold, or whose note is too long to keep."""
+        newest = self.newest.generation if self.newest else 0
+        if change.if_generation not in (None, newest):
+            found = f"the newest live generation is {newest}" if newest else "no generation is live"
+            raise RingserveError(f"{found}, not {change.if_generation}; nothing was changed")
+        if max(len(change.by), len(change.reason)) > MAX_NOTE_CHARACTERS:
+            limit = f"{MAX_NOTE_CHARACTERS} characters"
+            raise RingserveError(f"a name or reason may have {limit} at most")
 
     def undescribed(self, live: LiveLoad) -> list[str]:
         """Rings that may be running, which no node has described since the journal was lost."""
@@ -151,6 +197,19 @@ class State(Struct):
             or any((live.generation, name) in self.tombstones.rings for name in live.ring_names)
         )
 
+    def check_invariants(self) -> None:
+        assert list(self.live) == sorted(self.live), "the live loads are out of order"
+        assert self.next_generation > self.highest_generation, "a number would be used again"
+        for generation, live in self.live.items():
+            assert generation <= self.highest_generation and generation not in self.past
+            assert not self.tombstones.covers_generation(generation), "a retired load is live"
+            for name, ring in live.rings.items():
+                retired = ring.state == RingState.RETIRED
+                assert retired == self.tombstones.covers(ring.id), f"{ring.id} is {ring.state.name}"
+                assert ring.id == live.load.ring_id(name), f"nodes would not hear of {ring.id}"
+                assert not (retired and (ring.move or ring.outgoing)), f"{ring.id} moves, retired"
+                assert not ring.outgoing or ring.outgoing.next_id == ring.id
+
     def apply(self, entry: Entry) -> None:
         self.sequence = entry.sequence
         match record := entry.record:
@@ -164,18 +223,26 @@ class State(Struct):
             case records.LoadSaved():
                 self._save(record)
             case records.RingsMoved():
-                live = self.live[record.generation]
                 for name in record.rings:
-                    ring = live.rings[name]
-                    ring.state, ring.sequence, ring.moved_at = record.state, self.sequence, entry.at
-                    ring.served |= record.state == RingState.SERVING
+                    self._advance(self.live[record.generation].rings[name], record.state, entry.at)
+            case records.MoveBegan():
+                ring = self.live[record.generation].rings[record.ring]
+                ring.move = record
+                ring.called_off = ""
+            case records.MoveCalledOff():
+                ring = self.live[record.generation].rings[record.ring]
+                ring.move = None
+                ring.called_off = record.why
+            case records.HandedOver():
+                self._hand_over(self.live[record.generation].rings[record.ring], entry.at)
             case records.LoadCompleted():
                 live = self.live[record.generation]
                 newest = Completion(live.load.revision, live.load.plan, live.ring_names)
                 live.completion = record.remembered or newest
             case records.LoadStopped():
                 live = self.live[record.generation]
-                live.outcome, live.failed = record.outcome, record.failed
+                live.outcome = record.outcome
+                live.failed = record.failed
             case records.Retired():
                 # Safeguard: tombstones only grow
                 self.tombstones = self.tombstones.merge(record.tombstones)
@@ -192,7 +259,7 @@ class State(Struct):
             case records.NodeJoined():
                 if record.role == "agent" and record.name in self.agents:
                     # Safeguard: a name that moves is noted
-                    self._note_move(record.name)
+                    self._note_new_machine(record.name)
                 self.roster(record.role)[record.name] = record.address
             case records.NodeLeft():
                 del self.roster(record.role)[record.name]
@@ -204,7 +271,8 @@ class State(Struct):
                     del self.slowdowns[record.ring, record.stage]
             case records.RestingSet():
                 before = [self.rests(ring) for ring in self.rings()]
-                self.resting_hosts, self.resting_rings = record.hosts, record.rings
+                self.resting_hosts = record.hosts
+                self.resting_rings = record.rings
                 self.rest_orders |= {(order.kind, order.name): order for order in record.orders}
                 if before != [self.rests(ring) for ring in self.rings()]:
                     self.rested_at = self.sequence
@@ -214,10 +282,59 @@ class State(Struct):
             case _:
                 assert_never(record)
 
-    def _note_move(self, host: str) -> None:
+    def _advance(self, ring: LiveRing, state: RingState, at: float) -> None:
+        ring.state = state
+        ring.sequence = self.sequence
+        ring.moved_at = at
+        if state == RingState.SERVING:
+            ring.served = True
+            for host in ring.hosts:
+                self.replaced.pop(host, None)
+
+    def _note_new_machine(self, host: str) -> None:
         for ring in (*self.rings(), *self.unsilenced.values()):
-            if ring.state != RingState.WAITING and host in set(ring.hosts) - set(ring.moved_hosts):
-                ring.moved_hosts += (host,)
+            if ring.state != RingState.WAITING and host in set(ring.hosts) - set(ring.newcomers):
+                ring.newcomers += (host,)
+
+    def _hand_over(self, ring: LiveRing, at: float) -> None:
+        outgoing = LiveRing(ring.id, ring.ring, ring.hosts, RingState.DRAINING, self.sequence, at)
+        if ring.move:
+            self._place(ring, ring.id.placement + 1, ring.move.hosts)
+            ring.outgoing = outgoing
+
+    def _place(self, ring: LiveRing, placement: int, hosts: tuple[str, ...]) -> None:
+        """Put a later placement in force."""
+        for old, new in ring.ring.substitutions(hosts).items():
+            if old not in hosts:
+                forwarded = {host: new for host, to in self.replaced.items() if to == old}
+                self.replaced |= forwarded | {old: new}
+        for host in hosts:
+            self.replaced.pop(host, None)
+        # A placement that this journal has missed may have had none of these hosts.
+        stayed = set(ring.hosts) if placement == ring.id.placement + 1 else set()
+        ring.id = replace(ring.id, placement=placement)
+        ring.ring = ring.ring.placed_on(hosts)
+        ring.hosts = ring.ring.hosts
+        # Safeguard: a host that a move brought silences nothing
+        ring.newcomers = tuple(h for h in ring.hosts if h in ring.newcomers or h not in stayed)
+        ring.move = None
+        live = self.live[ring.id.generation]
+        live.describe(live.load)
+
+    def _retire_placements(self, move: Move) -> None:
+        live = self.live.get(move.generation)
+        ring = live.rings.get(move.ring) if live else None
+        if ring is None or len(move.hosts) != len(ring.ring.stages):
+            return
+        stale = [each for each in (ring, ring.outgoing) if each and move.covers(each.id)]
+        for each in stale:
+            if each.state.has_stages:
+                for host in each.ring.substitutions(move.hosts):
+                    self.leftovers.setdefault(host, {})[move.generation] = self.sequence
+        if ring.outgoing and move.covers(ring.outgoing.id):
+            ring.outgoing = None
+        if move.covers(ring.id):
+            self._place(ring, move.placement, move.hosts)
 
     def _raise_numbers(self, highest: int, following: int) -> None:
         self.highest_generation = max(self.highest_generation, highest)
@@ -231,26 +348,36 @@ class State(Struct):
             self.live = dict(sorted(self.live.items()))
         live = self.live[load.generation]
         for ring in load.plan.rings:
-            if ring.name not in live.rings:
-                live.rings[ring.name] = LiveRing(load.ring_id(ring.name), ring, ring.hosts)
+            if kept := live.rings.get(ring.name):
+                kept.ring = replace(kept.ring, standby=ring.standby)
+            else:
+                new = LiveRing(load.ring_id(ring.name), ring, ring.hosts)
+                new.first_hosts = ring.stage_hosts
+                new.newcomers = ring.hosts if new.id.placement else ()
+                live.rings[ring.name] = new
         for kept in live.rings.values():
             # Safeguard: the longest lease is remembered
             kept.lease_s = max(kept.lease_s, load.plan.lease_s(kept.ring))
-        live.sequence, live.ring_names = self.sequence, record.ring_names
-        planned = tuple(kept.ring for kept in live.planned())
-        live.load = replace(load, plan=replace(load.plan, rings=planned))
+        live.sequence = self.sequence
+        live.ring_names = record.ring_names
+        live.describe(load)
         self._retire()
 
     def _retire(self) -> None:
+        for move in sorted(self.tombstones.moves):
+            self._retire_placements(move)
         for ring in list(self.rings()):
-            if not self.tombstones.covers(ring.id):
+            if not self.tombstones.covers_ring(ring.id.generation, ring.id.ring):
                 continue
             if ring.state >= RingState.SERVING:
                 self.unsilenced[ring.id.generation, ring.id.ring] = ring
             if ring.state.has_stages:
-                for host in ring.hosts:
+                for host in ring.all_hosts:
                     self.leftovers.setdefault(host, {})[ring.id.generation] = self.sequence
-            ring.state, ring.sequence = RingState.RETIRED, self.sequence
+            ring.state = RingState.RETIRED
+            ring.sequence = self.sequence
+            ring.move = None
+            ring.outgoing = None
         for generation, live in list(self.live.items()):
             if self.tombstones.covers_generation(generation):
                 if not live.outcome and generation < max(self.live):

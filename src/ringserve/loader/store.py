@@ -153,7 +153,8 @@ class Store:
         return state, len(rows)
 
     def commit(self, commit: Commit) -> None:
-        database, term = self._database, commit.term
+        database = self._database
+        term = commit.term
         rows = [(entry.sequence, term, msgspec.msgpack.encode(entry)) for entry in commit.entries]
         with database.transaction():
             if rows:

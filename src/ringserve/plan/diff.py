@@ -3,10 +3,15 @@
 from collections.abc import Iterator, Mapping
 from typing import Any
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from ringserve.backends.interface import Pin
 from ringserve.plan.schema import Plan, Ring, Stage
+from ringserve.plan.values import PlanError
+
+
+def same_model(one: Pin, other: Pin) -> bool:
+    return one == other
 
 
 def differences(old: Plan, old_pin: Pin, new: Plan, new_pin: Pin) -> Iterator[str]:
@@ -18,7 +23,8 @@ def differences(old: Plan, old_pin: Pin, new: Plan, new_pin: Pin) -> Iterator[st
     yield from _changed("", old.settings, new.settings)
     yield from _changed("reload.", asdict(old.reload), asdict(new.reload))
     yield from _changed("limits.", asdict(old.limits), asdict(new.limits))
-    before, after = ({ring.name: ring for ring in plan.rings} for plan in (old, new))
+    before = {ring.name: ring for ring in old.rings}
+    after = {ring.name: ring for ring in new.rings}
     for name in before | after:
         if name not in after:
             yield f"ring {name}: removed"
@@ -34,10 +40,38 @@ def outage(old: Plan, new: Plan) -> str:
     """Why clients would be refused if `new` were loaded over `old`, or empty text."""
     if new.name != old.name:
         return f"clients that ask for {old.name!r} are refused once it is retired"
-    first = {host for ring in new.rings[: new.reload.rings_at_a_time or 1] for host in ring.hosts}
-    if new.reload.strategy == "swap" and all(first & set(ring.hosts) for ring in old.rings):
+    if swap_stops_all(old, new):
         return "swap must stop every running ring to make room for its first step"
     return ""
+
+
+def swap_stops_all(old: Plan, new: Plan) -> bool:
+    first = {host for ring in new.rings[: new.reload.rings_at_a_time or 1] for host in ring.hosts}
+    return new.reload.strategy == "swap" and all(first & set(ring.hosts) for ring in old.rings)
+
+
+def only_hosts_differ(old: Plan, new: Plan) -> bool:
+    """Whether `new` moves stages to other hosts, and changes nothing else but standbys."""
+    if replace(new, rings=old.rings) != old or len(old.rings) != len(new.rings):
+        return False
+    pairs = list(zip(old.rings, new.rings, strict=True))
+    same_rings = all(one.name == other.name and one.same_slices(other) for one, other in pairs)
+    return same_rings and any(one.stages != other.stages for one, other in pairs)
+
+
+def on_running_hosts(plan: Plan, running: Plan) -> Plan:
+    """The plan, with each ring on the hosts that the running ring of its name has now."""
+    namesakes = {ring.name: ring for ring in running.rings}
+    rings = []
+    for ring in plan.rings:
+        hosts = namesakes.get(ring.name, ring).stage_hosts
+        if len(hosts) != len(ring.stages):
+            raise PlanError(
+                f"--keep-hosts: ring {ring.name} has {len(ring.stages)} stages in the plan, "
+                f"but runs with {len(hosts)}; write its hosts in the plan instead"
+            )
+        rings.append(ring.placed_on(hosts))
+    return replace(plan, rings=tuple(rings))
 
 
 def _model(plan: Plan, pin: Pin) -> dict[str, object]:
@@ -60,6 +94,9 @@ def _moved(old: Ring, new: Ring) -> Iterator[str]:
     def place(ring: Ring, index: int) -> str:
         return _place(ring.stages[index]) if index < len(ring.stages) else "none"
 
+    if old.standby != new.standby:
+        before = ", ".join(old.standby) or "none"
+        yield f"ring {new.name}, standby: {before} -> {', '.join(new.standby) or 'none'}"
     for index in range(max(len(old.stages), len(new.stages))):
         if place(old, index) != place(new, index):
             yield f"ring {new.name}, stage {index}: {place(old, index)} -> {place(new, index)}"

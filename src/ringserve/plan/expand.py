@@ -73,7 +73,10 @@ def expand(hosts: dict[str, list[Place]], splits: Sequence[list[int]]) -> Iterat
 
 
 def ring_toml(ring: Ring) -> str:
-    lines = ["[[rings]]", f'name = "{ring.name}"', "stages = ["]
+    lines = ["[[rings]]", f'name = "{ring.name}"']
+    if ring.standby:
+        lines.append(f"standby = {json.dumps(ring.standby)}")
+    lines.append("stages = [")
     for stage in ring.stages:
         device = f", device = {json.dumps(stage.device, ensure_ascii=False)}" * bool(stage.device)
         lines.append(f'  {{ host = "{stage.host}", layers = "{stage.layers_text}"{device} }},')

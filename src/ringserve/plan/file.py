@@ -7,8 +7,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
-from ringserve.backends.registry import backend_for, resolve_model
+from ringserve.backends.registry import backend_for, backend_named, resolve_model
 from ringserve.errors import RingserveError
+from ringserve.plan import manifest
+from ringserve.plan.manifest import Manifest
 from ringserve.plan.parse import check_depth, own_settings, parse_plan, parse_toml
 from ringserve.plan.schema import Plan
 from ringserve.plan.values import PlanError
@@ -38,15 +40,41 @@ def read_file(path: Path) -> str:
     return text
 
 
-def read_plan(path: Path) -> tuple[Plan, Pin]:
+def make_manifest(path: Path) -> Manifest:
+    with naming(path):
+        return _pin_model(path, parse_plan(parse_toml(read_file(path))))
+
+
+def _pin_model(path: Path, written: Plan) -> Manifest:
+    folder = resolve_model(written.model, path.absolute().parent)
+    backend = backend_for(folder)
+    settings = own_settings(written.settings, backend.settings_table)
+    pin = backend.pin(folder, settings)
+    return Manifest(model=written.model, folder=str(folder), settings=settings, pin=pin)
+
+
+def _read_manifest(path: Path, written: Plan) -> Manifest:
+    with naming(path):
+        found = manifest.decode(read_file(path))
+    if found.model != written.model:
+        raise PlanError(f"its model is {written.model!r}, but {path} is of {found.model!r}")
+    table = backend_named(found.pin.backend).settings_table
+    if own_settings(written.settings, table) != found.settings:
+        raise PlanError(f"its [{table}] table has changed since {path} was made; make that again")
+    return found
+
+
+def read_plan(path: Path, manifest_path: Path | None = None) -> tuple[Plan, Pin]:
+    """The model's digests come from the manifest if there is one, and else from its folder."""
     with naming(path):
         document = parse_toml(read_file(path))
         written = parse_plan(document)
-        folder = resolve_model(written.model, path.absolute().parent)
-        backend = backend_for(folder)
-        settings = own_settings(written.settings, backend.settings_table)
-        plan = replace(written, model=str(folder), settings=settings)
-        pin = backend.pin(folder, settings)
+        if manifest_path:
+            model = _read_manifest(manifest_path, written)
+        else:
+            model = _pin_model(path, written)
+        plan = replace(written, model=model.folder, settings=model.settings)
+        pin = model.pin
         check_depth(plan, pin.layers)
     if pin.cache_rows and "cache_rows" not in document.get("limits", {}):
         # The default suits the stand-in. With a real model's rows it would outgrow a host's memory.

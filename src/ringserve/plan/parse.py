@@ -23,6 +23,7 @@ from ringserve.rows import BLOCK_ROWS, MAX_SESSIONS
 
 PLAN_VERSION = 1
 MAX_STAGES = 16_384
+MAX_STANDBYS = 16
 DAY_S = 86_400
 REQUIRED = ("name", "model", "rings")
 OPTIONAL = ("reload", "limits", "version")
@@ -143,13 +144,20 @@ def _ring(entry: object, where: str) -> Ring:
     if isinstance(entry, dict) and "name" in entry:
         name = read_name(entry["name"], f"{where}, name")
         where = f"ring {name}"
-    table = read_table(entry, where, ("name", "stages"))
+    table = read_table(entry, where, ("name", "stages"), ("standby",))
     stages = tuple(
         _stage(stage, f"{where}, stage {index}")
         for index, stage in enumerate(read_list(table["stages"], f"{where}, stages"))
     )
     check_order(stages, where)
-    return Ring(name, stages)
+    return Ring(name, stages, _standby(table.get("standby", []), f"{where}, standby"))
+
+
+def _standby(value: object, where: str) -> tuple[str, ...]:
+    names = value if isinstance(value, list) else [value]
+    if len(names) > MAX_STANDBYS:
+        raise PlanError(f"{where}: a ring may have at most {MAX_STANDBYS} standby hosts")
+    return tuple(dict.fromkeys(read_name(name, where) for name in names))
 
 
 def _stage(entry: object, where: str) -> Stage:

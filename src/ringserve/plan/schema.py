@@ -1,9 +1,11 @@
 """A validated plan, as the journal and the wire carry it."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 
 class Stage(Struct, frozen=True):
@@ -33,11 +35,33 @@ class Ring(Struct, frozen=True):
 
     @property
     def hosts(self) -> tuple[str, ...]:
-        """Each host once, in the order that a lap visits them."""
+        """Each host once, in the order that a heartbeat visits them."""
         return tuple(dict.fromkeys(stage.host for stage in self.stages))
 
     @property
+    def stage_hosts(self) -> tuple[str, ...]:
+        return tuple(stage.host for stage in self.stages)
+
+    def placed_on(self, hosts: Sequence[str]) -> "Ring":
+        """The same layers and devices, with one of these hosts for each stage."""
+        pairs = zip(self.stages, hosts, strict=True)
+        return replace(self, stages=tuple(replace(stage, host=host) for stage, host in pairs))
+
+    def substitutions(self, hosts: Sequence[str]) -> dict[str, str]:
+        """Each host that would give up a stage in `placed_on(hosts)`, and the host that gets it."""
+        return {old: new for old, new in zip(self.stage_hosts, hosts, strict=True) if old != new}
+
+    def same_slices(self, other: "Ring") -> bool:
+        """Whether the two rings' stages differ at most in their hosts."""
+        same_count = len(self.stages) == len(other.stages)
+        return same_count and self.placed_on(other.stage_hosts).stages == other.stages
+
+    @property
     def notary(self) -> str | None:
+        return self.second_recorder
+
+    @property
+    def second_recorder(self) -> str | None:
         """The host that results pass first, which keeps a second record of the last stage's rows.
 
         That is the head, unless the ring ends there. A ring on one host has none.
@@ -73,6 +97,8 @@ class Limits(Struct, frozen=True):
     lease_s: float = 2
     hung_s: float = 30
     """A stage whose batch stays overdue for this long is restarted."""
+    lost_s: float = 5
+    """A host is missed for at least this long before a standby takes its stages."""
 
 
 class Plan(Struct, frozen=True):
@@ -91,5 +117,5 @@ class Plan(Struct, frozen=True):
         return root / Path(self.model).name if root else Path(self.model)
 
     def lease_s(self, ring: Ring) -> float:
-        """A lease must outlast a lap, so it grows with the hosts that a lap visits."""
+        """A lease must outlast a heartbeat's trip, so it grows with the ring's hosts."""
         return self.limits.lease_s + 0.02 * len(ring.hosts)

@@ -14,6 +14,7 @@ from ringserve.backends.interface import Pin
 from ringserve.plan.schema import Plan, Ring
 from ringserve.protocol.fence import Notice, RingId, Tombstones
 from ringserve.protocol.sessions import RingReport
+from ringserve.protocol.traffic import Traffic
 
 STATUS_S = 1.0
 SILENT_S = 3.0
@@ -42,13 +43,17 @@ class Load(Struct, frozen=True):
     plan: Plan
     pin: Pin
     revision: int = 0
-    """Raised by each amendment: rings added, limits changed, or the share of traffic changed."""
+    """Raised by each amendment: a change of rings, standbys, limits or the share of traffic."""
     share: float | None = None
     """While the load is held as a canary, the share of new conversations that it takes."""
     saved_at: float = 0
     """Unix time."""
     by: str = ""
     reason: str = ""
+    rolls_back: int = 0
+    """For a rollback, the generation whose plan and weights it loads again."""
+    follows: int = 0
+    """The newest generation that was live when it was saved."""
     placements: dict[str, int] = {}
     """The placement number of each ring that has moved. `plan` has the hosts that are in force."""
 
@@ -191,6 +196,7 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     trials: tuple[Trial, ...] = ()
     unreachable: tuple[Unreachable, ...] = ()
     """The heads whose last dial failed."""
+    traffic: tuple[Traffic, ...] = ()
 
 
 class Leave(Struct, frozen=True, tag=True):

@@ -40,19 +40,33 @@ class Save(Change, frozen=True):
     """Hold the load as a canary, with this share of new conversations (0 to 1)."""
     at_least: int = 0
     """The lowest number that a new generation may get, in case the journal is an old copy."""
+    rolls_back: int = 0
+    """The generation that this loads again. A second such request joins the first one's load."""
 
 
 class Amend(Change, frozen=True):
-    """Give the newest live load this plan, which may differ in whole rings and limits: `Saved`."""
+    """Give the newest live load this plan, which may differ in rings, hosts and limits: `Saved`."""
 
     plan: Plan
     pin: Pin
+    wait: bool = True
+    """Answer only once the stages that change their host have moved."""
+
+
+class Replace(Change, frozen=True):
+    """Move all of one host's stages to another, within their generations: `Done`."""
+
+    old: str
+    new: str
+    wait: bool = True
 
 
 class Saved(Struct, frozen=True, tag=True):
     generation: int
     joined: bool = False
     """No new load was made, because the newest live one was the same."""
+    notes: tuple[str, ...] = ()
+    """Anything that the operator should be told."""
 
 
 class Wait(Struct, frozen=True, tag=True):
@@ -70,6 +84,8 @@ class Settled(Struct, frozen=True, tag=True):
     """Hosts that may still have silenced stages of older generations."""
     drained: bool = False
     """Every ring is drained for maintenance, so none answers."""
+    notes: tuple[str, ...] = ()
+    """How the load differs from what its plan suggests, such as a standby in use."""
 
 
 class Share(Change, frozen=True):
@@ -147,15 +163,30 @@ class Done(Struct, frozen=True, tag=True):
 
 
 class CheckHosts(Struct, frozen=True, tag=True):
-    """Ask each of the plan's hosts whether it has the pinned bytes: `HostsChecked`."""
+    """Ask the plan's hosts and the gateways whether they could run it: `HostsChecked`."""
 
     plan: Plan
     pin: Pin
 
 
+class HostMemory(Struct, frozen=True):
+    """A 0 means that the host could not tell."""
+
+    needs_bytes: int
+    """For its stages of the plan, with full caches."""
+    available_bytes: int
+    """Beside what runs there now."""
+
+
 class HostsChecked(Struct, frozen=True, tag=True):
     errors: dict[str, str]
-    """For every host of the plan: what is wrong, or empty text."""
+    """For every host of the plan, standbys too: what is wrong, or empty text."""
+    gateways: dict[str, str] = {}
+    """The same for every gateway that is in contact."""
+    memory: dict[str, HostMemory] = {}
+    refusal: str = ""
+    """Why `Save` would be refused, or its load would fail, whatever the nodes say."""
+    notes: tuple[str, ...] = ()
 
 
 class GetLoad(Struct, frozen=True, tag=True):
@@ -310,7 +341,7 @@ class Failure(Struct, frozen=True, tag=True):
 
 OperatorToLoader = (
     Save | Amend | Wait | Share | Promote | Abort | Unload | Drain | Undrain | Forget | Slow
-    | AcceptGap | CheckHosts | GetLoad | GetStatus | GetHistory
+    | Replace | AcceptGap | CheckHosts | GetLoad | GetStatus | GetHistory
 )  # fmt: skip
 Answer = Saved | Settled | Unloaded | Done | HostsChecked | Fetched | Status | History | Failure
 LoaderToOperator = Answer | Progress

@@ -20,7 +20,7 @@ from ringserve.cli.local.processes import Listing, Node, find_running
 from ringserve.cli.terminal import say
 from ringserve.cluster import SETTINGS_FILE, Cluster, Settings
 from ringserve.errors import RingserveError
-from ringserve.plan.schema import Plan
+from ringserve.plan.schema import Limits, Plan
 from ringserve.protocol.operator import Fetched, GetLoad, GetStatus, Saved, Settled, Status, Wait
 
 POLL_S = 0.1
@@ -73,32 +73,54 @@ def settle_folder(folder: Path, nodes: list[Node], memory: Memory) -> None:
         memory.write(folder)
 
 
-async def load_or_resume(client: Client, memory: Memory, given: tuple[Plan, Pin] | None) -> None:
+async def load_or_resume(
+    client: Client, memory: Memory, given: tuple[Plan, Pin] | None, nodes: list[Node]
+) -> None:
     """The journal wins over the plan that `up` loaded last time, since later loads replaced it."""
     live = (await client.ask(GetLoad("newest"), Fetched)).load
     memory.write(client.cluster.folder)  # Only now, so that a mistyped --store is not remembered.
-    digest = hashlib.sha256(msgspec.msgpack.encode(given, order="sorted")).hexdigest()
-    if given is None or (live and digest == memory.plan):
+    if given is None or (live and _digest(*given) == memory.plan):
         if live:
             say(f"resuming generation {live.generation} from the journal")
         return
+    # The load then proves itself through every gateway.
+    while not _all_joined(await client.ask(GetStatus(), Status), nodes):
+        await asyncio.sleep(POLL_S)
     save = new_save(client, *given, {"by": whoami(), "reason": "ringserve up"})
     generation = (await client.ask(save, Saved)).generation
     say(f"generation {generation} is saved")
     await client.ask(Wait(generation), Settled)
-    memory.plan = digest
+    memory.plan = _digest(*given)
     memory.write(client.cluster.folder)
+
+
+def _digest(plan: Plan, pin: Pin) -> str:
+    """It is stored, so it leaves out the date, and optional settings that are not in use."""
+    plan_fields, pin_fields = msgspec.to_builtins((plan, pin))
+    pin_fields.pop("date", None)
+    if plan.limits.lost_s == Limits().lost_s:
+        del plan_fields["limits"]["lost_s"]
+    for ring in plan_fields["rings"]:
+        if not ring["standby"]:
+            del ring["standby"]
+    encoded = msgspec.msgpack.encode((plan_fields, pin_fields), order="sorted")
+    return hashlib.sha256(encoded).hexdigest()
+
+
+def _all_joined(status: Status, nodes: list[Node]) -> bool:
+    expected = {(node.role, node.name) for node in nodes if node.role != "loader"}
+    return expected <= {(row.role, row.name) for row in status.nodes if row.connected}
 
 
 async def wait_until_serving(client: Client, nodes: list[Node]) -> Status:
     """Wait for every node to join, and then for the rings and gateways, unless none is loaded."""
     clock = asyncio.get_running_loop().time
-    expected = {(node.role, node.name) for node in nodes if node.role != "loader"}
     gateways = [node.address for node in nodes if node.role == "gateway"]
-    explain_at, enough_at = clock() + EXPLAIN_S, None
+    explain_at = clock() + EXPLAIN_S
+    enough_at = None
     while True:
         status = await client.ask(GetStatus(), Status)
-        if expected <= {(row.role, row.name) for row in status.nodes if row.connected}:
+        if _all_joined(status, nodes):
             if not status.rings:
                 return status
             if await asyncio.to_thread(all, map(_healthy, gateways)):

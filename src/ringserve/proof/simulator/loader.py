@@ -16,7 +16,16 @@ from ringserve.loader.state import State
 from ringserve.proof.simulator.network import End
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import EPOCH_S, Process
-from ringserve.protocol.control import Assignment, Bind, Bound, Join, Restore, Restored
+from ringserve.protocol.control import (
+    Assignment,
+    Bind,
+    Bound,
+    Join,
+    Restore,
+    Restored,
+    Verified,
+    Verify,
+)
 from ringserve.protocol.handshake import Hello
 from ringserve.protocol.keys import Hold, copy_to
 from ringserve.protocol.signing import Signer
@@ -41,6 +50,8 @@ class Store(Process):
         self._site = site
         self.journal = Journal()
         self.keys: dict[bytes, Bound] = {}
+        self.on_write: list[Callable[[Record], None]] = []
+        """Called as each record becomes durable, which is before the loader hears of that."""
 
     def backup(self) -> Journal:
         return copy(self.journal)
@@ -79,6 +90,8 @@ class Store(Process):
             journal.entries += (msgspec.msgpack.encode(entry),)
             journal.sequence = entry.sequence
             self._site.limits.journaled(entry.record)
+            for notify in self.on_write:
+                notify(entry.record)
         return True
 
 
@@ -170,6 +183,7 @@ class Loader(Process):
                 self._ask_store(partial(self._store.restore, message), end.send)
         else:
             leader.node_said(self.clock, link, message)
+            leader.check_invariants()
 
     def _bind(self, leader: core.Loader, end: End, name: str, bind: Bind) -> None:
         if leader is not self.core:
@@ -188,6 +202,7 @@ class Loader(Process):
     def _tick(self) -> None:
         if self.core:
             self.core.tick(self.clock)
+            self.core.check_invariants()
             self._obey(self.core)
 
     def _committed(self, leader: core.Loader, held: bool) -> None:
@@ -201,6 +216,11 @@ class Loader(Process):
             end.drop()
         self.after(POLL_S, self._stand)
 
+    def _asked_gateways(self, leader: core.Loader) -> set[int]:
+        """Simulated gateways check no files."""
+        gateways = leader.fleet.gateways.values()
+        return {question.number for node in gateways for question in node.questions.values()}
+
     def _obey(self, leader: core.Loader) -> None:
         orders, leader.out = leader.out, []
         for order in orders:
@@ -212,6 +232,11 @@ class Loader(Process):
                     if isinstance(message, Assignment):
                         durable = message.sequence <= self._store.journal.sequence
                         self.world.require(durable, "a command left before its record was durable")
+                    if isinstance(message, Verify) and message.question in self._asked_gateways(
+                        leader
+                    ):
+                        leader.node_said(self.clock, link, Verified(message.question))
+                        continue
                     self._links[link].send(message)
                 case core.Close(link) if link in self._links:
                     self._links[link].drop()

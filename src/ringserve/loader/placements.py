@@ -1,0 +1,111 @@
+"""The operator's requests that move stages, and what earlier moves mean for a new plan.
+
+A plan file outlives the moves that were made since it was written. So a plan that names a replaced
+host never puts stages there in silence: the answer says so, or the plan is refused.
+"""
+
+from msgspec.structs import replace
+
+from ringserve.errors import RingserveError
+from ringserve.loader import moves, records
+from ringserve.loader.review import STOP_S, Review, listed, placement_s, trouble
+from ringserve.loader.state import LiveRing
+from ringserve.plan.schema import Plan
+from ringserve.protocol import operator
+from ringserve.protocol.control import RingState
+from ringserve.protocol.operator import Change, Done, Progress
+
+
+def reconcile(review: Review, plan: Plan) -> tuple[Plan, tuple[str, ...]]:
+    """The plan as it would be placed, and what the operator must be told about its hosts."""
+    replaced = review.state.replaced
+    notes = {}
+    rings = []
+    for ring in plan.rings:
+        substitutions = {}
+        for old in (host for host in ring.hosts if host in replaced):
+            new = replaced[old]
+            if old in review.fleet.agents:
+                notes[old] = f"host {old}, which {new} had replaced, gets stages again"
+            elif new in ring.standby and new not in ring.hosts:
+                notes[old] = f"host {old} is still silent, so standby {new} takes its stages"
+                substitutions[old] = new
+            else:
+                # Safeguard: no load walks back onto a lost host
+                raise RingserveError(
+                    f"ring {ring.name} names host {old}, which {new} has replaced, and which is "
+                    "still silent; edit the plan, or pass --keep-hosts to use today's hosts"
+                )
+        rings.append(ring.placed_on([substitutions.get(host, host) for host in ring.stage_hosts]))
+    return replace(plan, rings=tuple(rings)), tuple(notes.values())
+
+
+def check_new_hosts(review: Review, ring: LiveRing, hosts: tuple[str, ...]) -> None:
+    for host in ring.ring.substitutions(hosts).values():
+        if host not in review.fleet.agents:
+            raise RingserveError(f"{review.why_silent(host)}; nothing was changed")
+    if ring.outgoing:
+        raise RingserveError(f"{ring.id} is still finishing its last move; nothing was changed")
+    if ring.move and not ring.move.automatic and ring.move.hosts != hosts:
+        under_way = moves.described_move(ring, ring.move)
+        raise RingserveError(f"a move of {under_way} is under way; nothing was changed")
+
+
+def begin(review: Review, change: Change, ring: LiveRing, hosts: tuple[str, ...]) -> None:
+    if ring.move is None or ring.move.automatic:
+        generation = ring.id.generation
+        move = records.MoveBegan(generation, ring.id.ring, hosts, False, change.by, change.reason)
+        review.journal.write(move)
+
+
+def follow(review: Review, unmoved: list[LiveRing]) -> Progress | None:
+    """Say what an operator's moves wait for, or raise the reason why one was called off."""
+    for ring in unmoved:
+        if ring.move is None or ring.move.automatic:
+            raise RingserveError(f"{ring.id} did not move: {ring.called_off or 'it lost a host'}")
+    for ring in unmoved:
+        return Progress(f"{ring.id}: {review.move_progress.get(ring.id, 'moving')}")
+    for ring in review.state.rings():
+        if ring.outgoing:
+            return Progress(f"{ring.id} is in force; earlier answers finish on the old hosts")
+    return None
+
+
+def replace_host(
+    review: Review, request: operator.Replace, link: int, begun: bool
+) -> Done | Progress:
+    state = review.state
+    old = request.old
+    new = request.new
+    unmoved = [ring for ring in state.rings() if old in ring.hosts]
+    if not begun:
+        state.guard(request)
+        if old == new:
+            raise RingserveError(f"host {old} cannot replace itself")
+        if not unmoved and state.replaced.get(old) != new:
+            instead = f"; {state.replaced[old]} has replaced it" if old in state.replaced else ""
+            raise RingserveError(f"no live ring uses host {old}{instead}")
+        targets = [
+            (ring, tuple(new if host == old else host for host in ring.ring.stage_hosts))
+            for ring in unmoved
+        ]
+        for ring, hosts in targets:
+            check_new_hosts(review, ring, hosts)
+        for ring, hosts in targets:
+            begin(review, request, ring, hosts)
+    if not request.wait:
+        return Done()
+    if progress := follow(review, unmoved):
+        return progress
+    for ring in state.rings():
+        if new in ring.hosts and ring.state >= RingState.SERVING and not review.fleet.healthy(ring):
+            load = state.live[ring.id.generation].load
+            why = f"{ring.id} has moved, but does not answer yet: {trouble(review.fleet, ring)}"
+            if review.waited("request", link) >= placement_s(load.plan, load.pin):
+                raise RingserveError(why)
+            return Progress(why)
+    stopping = old in state.leftovers and old in review.fleet.agents
+    if stopping and review.waited("request", link, "stop") < STOP_S:
+        return Progress(f"waiting for {listed('host', [old])} to stop its stages")
+    unconfirmed = f"not yet confirmed by {old}: its stages serve nothing, and stop at next contact"
+    return review.routed(state.retired_at) or Done(unconfirmed if old in state.leftovers else "")

@@ -1,0 +1,102 @@
+"""Asks the nodes whether they could run a placement, and starts nothing.
+
+`check --hosts`, a swap and a move all ask here. A swap stops the old ring before the new one can
+be tried, and a move takes stages from a ring that works, so each must find what it can beforehand.
+"""
+
+from collections.abc import Hashable, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import pairwise
+
+from msgspec.structs import replace
+
+from ringserve.backends.interface import Pin
+from ringserve.loader.fleet import Node
+from ringserve.loader.review import Review, cannot_reach, listed
+from ringserve.plan.schema import Plan, Ring
+from ringserve.protocol.control import Verified, Verify
+
+
+@dataclass
+class Findings:
+    answers: list[tuple[Node, Verified]] = field(default_factory=list)
+    unanswered: list[Node] = field(default_factory=list)
+    silent_hosts: list[str] = field(default_factory=list)
+
+    def add(self, node: Node, answer: Verified | None) -> None:
+        if answer:
+            self.answers.append((node, answer))
+        else:
+            self.unanswered.append(node)
+
+    @property
+    def error(self) -> str:
+        """A fault in a node's files or devices. Waiting does not mend it."""
+        errors = (f"{node}: {answer.error}" for node, answer in self.answers if answer.error)
+        return next(errors, "")
+
+    @property
+    def obstacle(self) -> str:
+        """Anything else that keeps the placement from passing."""
+        if self.silent_hosts:
+            return f"no contact with {listed('host', self.silent_hosts)}"
+        for node, answer in self.answers:
+            if answer.unreachable:
+                return cannot_reach(node, answer.unreachable[0])
+        if hosts := [node.name for node in self.unanswered if node.role == "agent"]:
+            return f"verifying the weights and links of {listed('host', hosts)}"
+        if gateways := [node.name for node in self.unanswered]:
+            return f"verifying the tokenizer and links of {listed('gateway', gateways)}"
+        return ""
+
+
+def links(ring: Ring) -> set[tuple[str, str]]:
+    """Each pair of hosts of which the first dials the second, for rows, heartbeats or results."""
+    pairs = set(pairwise(ring.stage_hosts))
+    pairs.update(pairwise((*ring.hosts, ring.head)))
+    if ring.second_recorder:
+        pairs.update(pairwise((ring.stage_hosts[-1], ring.second_recorder, ring.head)))
+    return {(dialler, host) for dialler, host in pairs if dialler != host}
+
+
+def ask(review: Review, purpose: Hashable, plan: Plan, pin: Pin, *, weights: bool) -> Findings:
+    """Put the questions that are still open. Without `weights`, hosts check only their links."""
+    rings: dict[str, list[Ring]] = {}
+    dials: dict[str, list[str]] = {}
+    for ring in plan.rings:
+        for host in ring.hosts:
+            rings.setdefault(host, []).append(ring)
+        for dialler, host in sorted(links(ring)):
+            dials.setdefault(dialler, []).append(host)
+    findings = Findings(silent_hosts=review.fleet.silent(rings))
+    for host, own in rings.items():
+        if agent := review.fleet.agents.get(host):
+            share = replace(plan, rings=tuple(own) if weights else ())
+            question = partial(_question, review, share, pin, dials.get(host, ()))
+            findings.add(agent, review.verify(purpose, agent, question))
+    heads = [ring.head for ring in plan.rings]
+    question = partial(_question, review, replace(plan, rings=plan.rings[:1]), pin, heads)
+    for gateway in review.fleet.gateways.values():
+        findings.add(gateway, review.verify(purpose, gateway, question))
+    return findings
+
+
+def ask_standby(
+    review: Review, purpose: Hashable, plan: Plan, pin: Pin, agent: Node, *, dial: bool
+) -> Verified | None:
+    """A standby may have to take any stage of the rings that name it."""
+
+    def question() -> Verify:
+        rings = [ring for ring in plan.rings if agent.name in ring.standby]
+        taken = {ring.placed_on([agent.name] * len(ring.stages)).stages: ring for ring in rings}
+        alone = tuple(replace(ring, stages=stages) for stages, ring in taken.items())
+        hosts = [host for ring in rings for host in ring.hosts] if dial else []
+        return _question(review, replace(plan, rings=alone), pin, hosts)
+
+    return review.verify(purpose, agent, question)
+
+
+def _question(review: Review, plan: Plan, pin: Pin, hosts: Sequence[str]) -> Verify:
+    addresses = {host: review.state.agents[host] for host in hosts if host in review.fleet.agents}
+    return Verify(0, plan, pin, addresses)

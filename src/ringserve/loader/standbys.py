@@ -1,0 +1,72 @@
+"""Which of a ring's standby hosts can take a lost host's stages.
+
+- Only a host that the plan names as a standby is chosen, in the plan's order.
+- A standby checks the weights of every stage as soon as a load names it. A spare with the wrong
+  files is then found on a quiet day, and not when it is needed.
+- A standby stands in for one host at a time, since it has one host's memory.
+"""
+
+from ringserve.loader import preflight
+from ringserve.loader.fleet import Node
+from ringserve.loader.review import Review, StandbyChecks
+from ringserve.loader.state import LiveLoad, LiveRing
+from ringserve.protocol.control import RingState
+
+RETRY_FAILED_S = 60.0
+"""A standby whose stages failed to start is passed over for this long."""
+
+
+class Standbys:
+    """One generation's standbys, as one review finds them."""
+
+    def __init__(self, review: Review, live: LiveLoad) -> None:
+        self._review = review
+        self._live = live
+        self._rings = live.within(RingState.WAITING, RingState.DRAINING)
+        self._in_use = {host for ring in self._rings for host in ring.hosts}
+        named = dict.fromkeys(host for ring in self._rings for host in ring.ring.standby)
+        self._checks = StandbyChecks(idle=named.keys() - self._in_use)
+        review.standby_checks[live.generation] = self._checks
+        for host in named:
+            if host in self._checks.idle and host in review.fleet.agents:
+                self._verify(review.fleet.agents[host])
+
+    def choose(self, ring: LiveRing, lost: list[str]) -> dict[str, str]:
+        """A standby for each of the lost hosts, or none at all if that would not mend the ring."""
+        state = self._review.state
+        stands_in_for = {
+            new: old for other in self._rings for old, new in other.substitutions().items()
+        }
+        for old in lost:
+            if state.replaced.get(old) in self._in_use:
+                stands_in_for[state.replaced[old]] = old
+        chosen: dict[str, str] = {}
+        for old in lost:
+            begun = [host for host in ring.ring.standby if stands_in_for.get(host) == old]
+            unclaimed = self._checks.idle - stands_in_for.keys()
+            free = [host for host in ring.ring.standby if host in unclaimed]
+            usable = [host for host in begun + free if self._is_fit(host)]
+            if not usable:
+                return {}
+            chosen[old] = usable[0]
+            stands_in_for[usable[0]] = old
+        return chosen
+
+    def _is_fit(self, host: str) -> bool:
+        available = (
+            host in self._review.fleet.agents and host not in self._review.state.resting_hosts
+        )
+        return available and host not in self._checks.faults
+
+    def _verify(self, agent: Node) -> None:
+        review = self._review
+        load = self._live.load
+        purpose = ("standby", load.generation, load.revision)
+        answer = preflight.ask_standby(review, purpose, load.plan, load.pin, agent, dial=False)
+        failure = agent.standby_failures.get(load.generation)
+        if failure and review.now - failure.at < RETRY_FAILED_S:
+            self._checks.faults[agent.name] = failure.error
+        elif answer is None:
+            self._checks.verifying.append(agent.name)
+        elif answer.error:
+            self._checks.faults[agent.name] = answer.error

@@ -1,0 +1,392 @@
+"""Stages move between hosts, by `replace`, by an amendment and to a standby, on the core alone."""
+
+from itertools import count
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.loader import troubles
+from ringserve.protocol import operator as op
+from ringserve.protocol.fence import RingId
+from tests.loader.world import PIN, World, plan
+
+ONE = {"east": "h1 h2 h2 h3"}
+HOSTS = "h1 h2 h3 h7 h8"
+
+
+def loaded(standby="h7 h8", rings=ONE, gateways="g1"):
+    world = World(HOSTS, gateways)
+    assert world.load(plan("a", rings, standby)) == op.Settled(1)
+    return world
+
+
+@pytest.fixture
+def world():
+    return loaded()
+
+
+def in_force(world, generation=1, ring="east"):
+    """The placement and hosts that the gateway routes to. Every live agent must agree."""
+    [(ring_id, hosts)] = [
+        (ring_id, each.stage_hosts)
+        for _, each, ring_id, _ in world["g1"].rings()
+        if (ring_id.generation, ring_id.ring) == (generation, ring)
+    ]
+    for node in world.nodes.values():
+        if node.role == "agent" and node.up and not node.cut_from_loader:
+            assert (ring_id in node.running()) == (node.name in hosts)
+    return ring_id.placement, " ".join(hosts)
+
+
+def moves(world):
+    return [e.detail for e in world.ask(op.GetHistory()).events if e.action.startswith("move")]
+
+
+def problems(world):
+    found = *world.status().problems, *troubles.problems(world.core._review)
+    return {problem.kind: problem.text for problem in found}
+
+
+def lose(world, host, seconds=9):
+    world[host].up = False
+    world.run(seconds)
+
+
+@pytest.mark.parametrize(("host", "hosts"), [("h2", "h1 h7 h7 h3"), ("h1", "h7 h2 h2 h3")])
+def test_the_first_standby_takes_a_lost_hosts_stages(world, host, hosts):
+    lose(world, host, 5.5)
+    assert f"moving from {host} to h7" in problems(world)["ring_moving"]
+    world.run(1)
+    assert [ring.generation for ring in world["g1"].recovering] == [1]
+    world.run(4)
+    assert in_force(world) == (1, hosts)
+    assert moves(world) == [f"ring east from {host} to h7, as placement 1"]
+    assert [(row.healthy, row.placement) for row in world.status().rings] == [(True, 1)]
+    assert world["g1"].recovering == ()
+
+
+def test_a_host_that_wakes_late_is_stale_and_changes_nothing(world):
+    lose(world, "h2", 20)
+    [stale] = world["h2"].running()
+    assert all(world[name].known.tombstones.covers(stale) for name in ("h1", "h3", "h7", "g1"))
+    world["h2"].up = True
+    world.run(2)
+    assert in_force(world) == (1, "h1 h7 h7 h3")
+    assert problems(world) == {}
+
+
+@pytest.mark.parametrize(("pause_s", "loads_slowly"), [(2, False), (7, False), (30, True)])
+def test_a_pause_that_ends_before_the_standby_is_ready_costs_no_move(world, pause_s, loads_slowly):
+    if loads_slowly:
+        world["h7"].slow_models.add("a")
+    lose(world, "h2", pause_s)
+    world["h2"].up = True
+    world.run(2)
+    world["h7"].slow_models.clear()
+    world.run(10)
+    assert in_force(world) == (0, "h1 h2 h2 h3")
+    assert not list(world["h7"].rings())
+
+
+def test_a_host_that_returns_late_without_its_stages_does_not_stop_the_move(world):
+    world["h7"].slow_models.add("a")
+    lose(world, "h2", 10)
+    world["h2"].slow_models.add("a")
+    world["h2"].up = True
+    world.run(2)
+    world["h7"].slow_models.clear()
+    world.run(1)
+    assert in_force(world) == (1, "h1 h7 h7 h3")
+
+
+def test_a_flapping_host_costs_one_move(world):
+    for _ in range(10):
+        lose(world, "h2", 4)
+        world["h2"].up = True
+        world.run(6)
+    assert in_force(world) == (1, "h1 h7 h7 h3")
+    assert len(moves(world)) == 1
+
+
+@pytest.mark.parametrize("host", ["h1", "h2"])
+def test_a_host_that_only_the_loader_misses_keeps_its_stages(world, host):
+    world[host].cut_from_loader = True
+    world.run(60)
+    assert in_force(world) == (0, "h1 h2 h2 h3")
+
+
+def test_a_host_that_is_cut_off_from_its_ring_is_lost_but_one_broken_link_blames_no_one(world):
+    world["h1"].unreachable.add("h2")
+    world.run(30)
+    assert in_force(world) == (0, "h1 h2 h2 h3")
+    assert "host h1 cannot reach host h2" in problems(world)["ring_broken"]
+    world["h2"].unreachable.add("h3")
+    world.run(7)
+    assert in_force(world) == (1, "h1 h7 h7 h3")
+
+
+def test_a_host_whose_stages_cannot_start_again_is_lost(world):
+    world["h3"].crashing_models.add("a")
+    world.run(7)
+    assert in_force(world) == (1, "h1 h2 h2 h7")
+
+
+def test_a_drained_host_may_be_switched_off(world):
+    world.ask(op.Drain(hosts=("h2",), force=True))
+    lose(world, "h2", 60)
+    assert moves(world) == []
+
+
+@pytest.mark.parametrize("fault", ["dies", "crashes", "is drained"])
+def test_the_next_standby_takes_over_from_one_that(world, fault):
+    world["h7"].slow_models.add("a")
+    lose(world, "h2", 5)
+    if fault == "dies":
+        world["h7"].up = False
+    elif fault == "crashes":
+        world["h7"].crashing_models.add("a")
+    else:
+        world.ask(op.Drain(hosts=("h7",)))
+    world.run(6)
+    assert in_force(world) == (1, "h1 h8 h8 h3")
+    assert ("standby_unfit" in problems(world)) == (fault != "is drained")
+
+
+def test_a_standby_that_is_lost_in_its_turn_is_replaced_and_not_used_again(world):
+    lose(world, "h2")
+    lose(world, "h7")
+    assert in_force(world) == (2, "h1 h8 h8 h3")
+    world["h7"].up = True
+    lose(world, "h3", 30)
+    assert in_force(world) == (2, "h1 h8 h8 h3")
+    assert world["g1"].recovering == ()
+
+
+@pytest.mark.parametrize(
+    ("standby", "expected"), [("h7 h8", (1, "h7 h2 h2 h8")), ("h7", (0, "h1 h2 h2 h3"))]
+)
+def test_two_lost_hosts_move_together_or_not_at_all(standby, expected):
+    world = loaded(standby)
+    world["h1"].up = False
+    lose(world, "h3", 20)
+    assert in_force(world) == expected
+
+
+def test_a_standby_stands_in_for_one_host_in_all_its_rings():
+    world = loaded("h7", {"east": "h1 h2", "west": "h2 h3", "north": "h8"})
+    lose(world, "h2")
+    lose(world, "h8", 20)
+    found = [in_force(world, ring=name) for name in ("east", "west", "north")]
+    assert found == [(1, "h1 h7"), (1, "h7 h3"), (0, "h8")]
+
+
+def test_a_standby_with_other_weights_fails_the_load_and_a_silent_one_is_named(world):
+    world["h8"].bad_models.add("b")
+    assert "on standby h8: bad bytes" in world.load(plan("b", ONE, "h7 h8")).message
+    assert world.routes() == {(1, "east")}
+    lose(world, "h8", 4)
+    notes = world.load(plan("b", ONE, "h7 h8")).notes
+    assert notes == ("standby h8 has not verified the weights yet",)
+    assert problems(world) == {
+        "standby_unfit": "standby h8 could not take over: no contact with host h8"
+    }
+
+
+def test_replace_lets_running_answers_finish_on_the_old_host(world):
+    world["h1"].busy = True
+    world["h7"].slow_models.add("a")
+    replacing = world.begin(op.Replace("h2", "h7", by="ada"))
+    assert world.answer(replacing, 10) is None
+    assert "loading the stages on host h7" in world.progress[-1]
+    assert in_force(world) == (0, "h1 h2 h2 h3")
+    world["h7"].slow_models.clear()
+    for _ in range(2):
+        assert world.answer(replacing, 10) is None
+        assert in_force(world) == (1, "h1 h7 h7 h3")
+        assert list(world["h2"].placements("outgoing"))
+        assert not world["h2"].known.tombstones.moves
+        world.restart()
+    world["h1"].busy = False
+    assert world.answer(replacing, 5) == op.Done()
+    assert not list(world["h2"].rings())
+    assert world["h2"].known.tombstones.moves
+
+
+def test_replace_can_be_repeated_and_undone_and_the_standby_is_then_free_again(world):
+    for old, new in ("h2", "h7"), ("h2", "h7"), ("h7", "h2"):
+        assert world.ask(op.Replace(old, new)) == op.Done()
+    assert in_force(world) == (2, "h1 h2 h2 h3")
+    lose(world, "h3")
+    assert in_force(world) == (3, "h1 h2 h2 h7")
+
+
+@pytest.mark.parametrize(
+    ("node", "fault", "value", "words"),
+    [
+        ("h7", "bad_models", "a", "stage 0 on host h7 failed: bad bytes"),
+        ("h3", "unreachable", "h7", "host h3 cannot reach host h7 at h7:1"),
+        ("g1", "unreachable", "h7", "gateway g1 cannot reach host h7 at h7:1"),
+    ],
+)
+def test_a_replace_that_would_break_the_ring_is_called_off(world, node, fault, value, words):
+    getattr(world[node], fault).add(value)
+    assert words in world.ask(op.Replace("h1", "h7")).message
+    assert in_force(world) == (0, "h1 h2 h2 h3")
+    assert not list(world["h7"].rings())
+    assert words in moves(world)[0]
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "words"),
+    [
+        ("h2", "h9", "no agent has joined as host h9"),
+        ("h8", "h7", "no live ring uses host h8"),
+        ("h2", "h2", "cannot replace itself"),
+    ],
+)
+def test_a_mistaken_replace_writes_nothing(world, old, new, words):
+    written = list(world.disk)
+    assert words in world.ask(op.Replace(old, new)).message
+    assert world.disk == written
+
+
+def test_an_amendment_moves_the_stages_whose_host_it_changes():
+    world = loaded("")
+    lose(world, "h2")
+    amendment = op.Amend(plan("a", {"east": "h1 h7 h8 h3"}), PIN)
+    assert world.ask(amendment) == op.Saved(1)
+    assert world.ask(op.Wait(1)).unconfirmed_hosts == ("h2",)
+    assert in_force(world) == (1, "h1 h7 h8 h3")
+    assert world.ask(amendment) == op.Saved(1, joined=True)
+
+
+def test_a_later_load_does_not_walk_back_onto_a_replaced_host_in_silence():
+    world = loaded("")
+    lose(world, "h2")
+    assert "not yet confirmed by h2" in world.ask(op.Replace("h2", "h7")).note
+    words = "names host h2, which h7 has replaced, and which is still silent"
+    assert words in world.save(plan("b", ONE)).message
+    assert words in world.ask(op.Amend(plan("a", ONE), PIN)).message
+    assert words in world.ask(op.CheckHosts(plan("b", ONE), PIN)).refusal
+    world["h2"].up = True
+    world.run(1)
+    assert world.save(plan("b", ONE)).notes == (
+        "host h2, which h7 had replaced, gets stages again",
+    )
+    assert world.ask(op.Wait(2)) == op.Settled(2)
+    assert world.save(plan("c", ONE)).notes == ()
+
+
+def test_the_same_plan_file_stays_on_the_standby_while_its_host_is_silent(world):
+    lose(world, "h2")
+    assert world.save(plan("a", ONE, "h7 h8")).joined
+    saved = world.save(plan("b", ONE, "h7 h8"))
+    assert saved.notes == ("host h2 is still silent, so standby h7 takes its stages",)
+    assert world.ask(op.Wait(2)) == op.Settled(2, unconfirmed_hosts=("h2",))
+    assert in_force(world, 2) == (0, "h1 h7 h7 h3")
+    assert world.ask(op.GetLoad("previous")).load.plan.rings[0].hosts == ("h1", "h7", "h3")
+
+
+@pytest.mark.parametrize("strategy", ["overlap", "swap"])
+@pytest.mark.parametrize("after_s", [0, 0.1, 0.2, 2])
+def test_a_host_that_is_lost_during_a_reload_moves_in_both_generations(world, strategy, after_s):
+    world["g1"].busy = True
+    waiting = world.begin(op.Wait(world.save(plan("b", ONE, "h7", strategy=strategy)).generation))
+    world.run(after_s)
+    lose(world, "h2", 12)
+    assert in_force(world, 1) == (1, "h1 h7 h7 h3")
+    world["g1"].busy = False
+    assert world.answer(waiting).notes == ("stages of ring east have moved from h2 to h7",)
+    assert in_force(world, 2) == (1, "h1 h7 h7 h3")
+
+
+@pytest.mark.parametrize("strategy", ["overlap", "swap"])
+def test_a_ring_that_has_lost_a_host_for_good_is_not_drained(strategy):
+    world = loaded("")
+    world["g1"].busy = True
+    lose(world, "h2")
+    began = world.now
+    settled = world.load(plan("a", {"east": "h1 h7 h7 h3"}, strategy=strategy))
+    assert settled == op.Settled(2, unconfirmed_hosts=("h2",))
+    assert world.now - began < 1
+
+
+def test_a_pause_of_a_host_that_the_new_ring_needs_too_does_not_end_a_drain():
+    world = loaded("")
+    world["g1"].busy = True
+    world.save(plan("b", ONE))
+    world.run(2)
+    lose(world, "h2", 30)
+    assert world.states() == {1: "draining", 2: "serving"}
+
+
+def test_a_replaced_host_and_a_cut_off_gateway_hold_a_load_back():
+    world = loaded("h7", {"east": "h1"}, gateways="g1 g2")
+    world["g2"].up = False
+    lose(world, "h1")
+    failure = world.load(plan("b", {"east": "h7"}, drain_s=1))
+    assert failure.message.endswith("may still answer: it needs word from gateway g2")
+
+
+@pytest.mark.parametrize("lands", [False, True])
+@pytest.mark.parametrize("kind", ["standby", "replace", "amend", "reload"])
+def test_a_move_is_made_once_whichever_journal_write_kills_the_loader(kind, lands):
+    for write in count(1):
+        world = loaded()
+        world.crash_at = write, lands
+        if kind == "replace":
+            assert world.ask(op.Replace("h2", "h7")) == op.Done()
+        elif kind == "amend":
+            world.ask(op.Amend(plan("a", {"east": "h1 h7 h7 h3"}, "h7 h8"), PIN))
+        elif kind == "reload":
+            world["h2"].up = False
+            assert isinstance(world.load(plan("b", ONE, "h7 h8")), op.Settled)
+        else:
+            lose(world, "h2", 15)
+        world.run(3)
+        generation = world.status().loads[-1].generation
+        placement, hosts = in_force(world, generation)
+        assert hosts == "h1 h7 h7 h3"
+        assert placement == 1 or (generation > 1 and placement == 0)
+        assert world.replayed() == world.core.state
+        if not world.crashes:
+            break
+    assert write > 2
+
+
+@pytest.mark.parametrize("journal", ["lost", "old"])
+@pytest.mark.parametrize("draining", [False, True])
+def test_a_move_comes_back_from_the_nodes(world, journal, draining):
+    copy = world.term, list(world.disk)
+    world["h1"].busy = draining
+    world.begin(op.Replace("h2", "h7"))
+    world.run(3)
+    world.requests.clear()
+    if journal == "lost":
+        world.lose_journal()
+    else:
+        world.term, world.disk = copy
+        world.restart()
+    world.run(5)
+    assert in_force(world) == (1, "h1 h7 h7 h3")
+    [current] = world["h7"].running()
+    assert world["h2"].known.tombstones.covers(replace(current, placement=0))
+
+
+def test_two_placements_that_got_one_number_from_an_old_journal_are_both_retired():
+    world = loaded("", {"east": "h1"}, gateways="g1 g2")
+    copy = world.term, list(world.disk)
+    world["g1"].up = world["h2"].up = world["h3"].up = world["h8"].up = False
+    lose(world, "h1", 4)
+    world.ask(op.Replace("h1", "h7"))
+    world["g2"].up = world["h7"].up = False
+    world["g1"].up = world["h8"].up = True
+    world.term, world.disk = copy
+    world.restart()
+    world.run(6)
+    world.ask(op.Replace("h1", "h8"))
+    assert in_force(world) == (1, "h8")
+    world["h7"].up = True
+    world.run(2)
+    assert in_force(world) == (2, "h8")
+    assert world["h7"].known.tombstones.covers(RingId(1, 0, "east", 1))
