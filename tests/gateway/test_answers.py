@@ -40,7 +40,7 @@ def test_a_placing_ring_is_confirmed_but_takes_no_request():
     rig.ask()
     assert not rig.opens and [each.ring for each in rig.sent[Confirm]] == [ring_id(1, "a")]
     rig.report(1, "b")
-    assert rig.sent[Refused] == [Refused(ring_id(1, "b"), retired=False)]
+    assert rig.sent[Refused] == [Refused(ring_id(1, "b"))]
 
 
 def test_only_the_next_token_of_the_bound_ring_counts():
@@ -77,7 +77,7 @@ def test_a_broken_ring_s_stream_goes_on_elsewhere(fault):
         "link": lambda: (rig.call("head_lost", name), rig.wait(RELINK_S)),
         "silence": lambda: rig.wait(LIMITS.lease_s + 0.5),
         "lost": lambda: rig.hear(Ended(first.ring, first.session, "lost")),
-        "unknown": lambda: rig.hear(Refused(first.ring, retired=False)),
+        "unknown": lambda: rig.hear(Refused(first.ring)),
         "retired": lambda: rig.hear(retirement(first.ring, alone=True)),
     }[fault]()
     _, again = rig.opens
@@ -161,7 +161,7 @@ def test_news_of_retirement_is_kept_and_passed_on():
 def test_a_heads_word_alone_retires_nothing():
     rig = Rig(load(1, a=SERVING))
     client, opened = begun(rig)
-    rig.hear(Refused(opened.ring, retired=True))
+    rig.hear(Refused(opened.ring))
     rig.report(1, "a")
     rig.give(rig.opens[-1], 2, finish=END)
     assert (client.text, client.code) == (" t0 t1 t2", None)
