@@ -77,3 +77,6 @@ def test_a_canary_s_latency_and_errors_are_apart():
     assert samples(page, f"{name}_requests_total") == ended
     assert samples(page, f"{name}_late_answers_total") == {("2",): 1}
     assert samples(page, f"{name}_first_token_seconds_sum") == {("1",): 0.25, ("2",): 3.25}
+    rig.wait(1)
+    endings = {each.generation: +each.long.endings for each in rig.status.traffic}
+    assert endings == {1: {"completed": 1}, 2: {"completed": 2, "late": 1, "cut": 1}}

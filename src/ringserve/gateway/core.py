@@ -10,6 +10,8 @@
 
 from random import Random
 
+from msgspec.structs import replace
+
 from ringserve.api.errors import ApiError
 from ringserve.api.prompt import Prompt
 from ringserve.backends.interface import Tokenizer
@@ -25,16 +27,17 @@ from ringserve.protocol.control import (
     STATUS_S,
     Assignment,
     Bound,
+    Current,
     GatewayStatus,
     Join,
     Leave,
     Load,
-    LoaderToGateway,
     RingState,
     Unreachable,
 )
 from ringserve.protocol.fence import Refused
 from ringserve.protocol.sessions import Confirm, Ended, HeadToGateway, Progress, RingReport, Tokens
+from ringserve.protocol.traffic import Traffic
 
 TICK_S = 0.25
 PAUSE_S = 0.5
@@ -65,7 +68,8 @@ class Gateway:
         """For each host with a link: when it last said anything."""
         self._tokenizer_due: dict[int, float] = {}
         self._status: GatewayStatus | None = None
-        self._ticked_at = self._swept_at = self._current_at = now
+        self._traffic: tuple[Traffic, ...] = ()
+        self._ticked_at = self._swept_at = self._current_at = self._traffic_at = now
 
     @property
     def healthy(self) -> bool:
@@ -143,7 +147,7 @@ class Gateway:
         self._send_status(now)
         self.answers.ask_again(now, older_than_s=0)
 
-    def from_loader(self, now: float, message: LoaderToGateway) -> None:
+    def from_loader(self, now: float, message: Assignment | Bound | Current) -> None:
         if isinstance(message, Assignment):
             self._assign(now, message)
         elif isinstance(message, Bound):
@@ -288,7 +292,14 @@ class Gateway:
         )
         if not (only_news and last and _news(last) == _news(status)):
             self._status = status
-            self.out.append(ToLoader(status))
+            self.out.append(ToLoader(replace(status, traffic=self._recent_traffic(now))))
+
+    def _recent_traffic(self, now: float) -> tuple[Traffic, ...]:
+        """A burst of news must not add the whole window up again for each status."""
+        if now - self._traffic_at >= STATUS_S / 2:
+            self._traffic = self.tally.recent.report(now)
+            self._traffic_at = now
+        return self._traffic
 
     def _unready(self) -> dict[int, str]:
         """Includes a trial that would fail, so that `swap` hears of it before it drains a ring."""

@@ -45,6 +45,7 @@ from ringserve.protocol.control import (
     Assignment,
     Bind,
     Bound,
+    Current,
     Load,
     LoaderToGateway,
     Restored,
@@ -273,7 +274,7 @@ class Shell:
         finally:
             self._loader = None
 
-    def _from_loader(self, message: LoaderToGateway) -> None:
+    def _from_loader(self, message: Assignment | Bound | Current) -> None:
         self._core.from_loader(clock.now(), message)
         self._settings.state.keep(self._core.rings.known)
         self._act()

@@ -17,7 +17,9 @@ Messages = list[dict[str, str]]
 class Clients:
     def __init__(self, world: World, gateways: dict[str, Gateway], mix: Mix) -> None:
         self.stopped = False
-        self._world, self._gateways, self._mix = world, gateways, mix
+        self._world = world
+        self._gateways = gateways
+        self._mix = mix
 
     def start(self, per_s: float) -> None:
         random = self._world.random
@@ -45,8 +47,11 @@ class Clients:
             world.random.choice(list(self._gateways.values())).call(call, hang_up_s)
 
     def _ended(self, messages: Messages, exchange: Exchange) -> None:
-        world, mix, tenant = self._world, self._mix, exchange.tenant
-        name, pause_s = exchange.key or exchange.completion, world.random.expovariate(0.5)
+        world = self._world
+        mix = self._mix
+        tenant = exchange.tenant
+        name = exchange.key or exchange.completion
+        pause_s = world.random.expovariate(0.5)
         if name and world.chance(0.7 if exchange.outcome == "broken" else mix.resent):
             world.after(pause_s, partial(self._send, tenant, messages, exchange.body, name))
         elif exchange.text and len(messages) < MAX_MESSAGES and world.chance(mix.next_turn):

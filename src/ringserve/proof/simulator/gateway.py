@@ -20,7 +20,16 @@ from ringserve.proof.simulator.network import Dialler
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import EPOCH_S, Args, Process
 from ringserve.protocol import usage
-from ringserve.protocol.control import SILENT_S, Assignment, Bound, Load, LoaderToGateway, Restored
+from ringserve.protocol.control import (
+    SILENT_S,
+    Assignment,
+    Bound,
+    Load,
+    LoaderToGateway,
+    Restored,
+    Verified,
+    Verify,
+)
 from ringserve.protocol.keys import Offer
 from ringserve.protocol.sessions import Ended, HeadToGateway
 
@@ -67,7 +76,10 @@ class Gateway(Process):
         self._feed(self.core.loader_linked, self.clock, self.machine)
         self._loader.send(self._offer.linked())
 
-    def _from_loader(self, message: LoaderToGateway | Restored) -> None:
+    def _from_loader(self, message: LoaderToGateway | Restored | Verify) -> None:
+        if isinstance(message, Verify):
+            self._loader.send(Verified(message.question))
+            return
         if isinstance(message, Restored):
             self._loader.send(self._offer.restored(message))
             return
@@ -102,14 +114,16 @@ class Gateway(Process):
             self._end(client, "broken")
 
     def count_fences(self) -> None:
-        tally, reached = self.core.tally, self.world.reached
+        tally = self.core.tally
+        reached = self.world.reached
         reached["stream replayed"] += tally.replays
         reached["request started over on another generation"] += tally.restarts
         reached["stale tokens refused by a gateway"] += tally.stale_messages
         reached["prompt tokens cached"] += tally.cached_tokens
 
     def _end(self, client: int, outcome: Outcome, failure: do.Fail | None = None) -> None:
-        call, error = self.calls.pop(client), failure and failure.error
+        call = self.calls.pop(client)
+        error = failure and failure.error
         exchange = Exchange(
             call.at,
             self.world.now,
