@@ -33,8 +33,14 @@ def test_each_hop_takes_at_least_the_delay(tmp_path):
 
 @pytest.mark.parametrize(
     "fault",
-    [["reset", "--connection", 1], ["reset", "--victim", "gw1,r0h0"], ["kill-agent"]],
-    ids=["rows", "gateway", "agent"],
+    [
+        ["reset", "--connection", 1],
+        ["reset", "--victim", "gw1,r0h0"],
+        ["kill-agent"],
+        ["lose-host"],
+        ["replace"],
+    ],
+    ids=["rows", "gateway", "agent", "standby", "replace"],
 )
 def test_a_fault_loses_no_stream_and_no_usage(tmp_path, fault):
     figures = bench(tmp_path, "fault", *BRIEF, "--event-at", 1, "--fault", *fault)

@@ -17,6 +17,7 @@ from ringserve.proof.history import (
     Fault,
     LoadCommand,
     Processes,
+    ReplaceCommand,
     Settled,
     StageProcess,
     StageUsage,
@@ -295,3 +296,39 @@ def test_a_doubled_host_excuses_stages_left_by_an_unload_but_no_answer(honest, m
     assert rules(honest) == set()
     honest["late"] = answer(models, 63, 2, "c4")
     assert rules(honest) == {(3, "generation revived")}
+
+
+MOVED = (NEW[0], StageProcess(2, "east", 1, "h3", 31))
+
+
+@pytest.fixture
+def moved(honest):
+    """The last stage goes from h2 to h3, for no reason yet."""
+    return honest | {"moving": Processes(21, NEW + MOVED[1:]), "late list": Processes(50, MOVED)}
+
+
+def test_a_stage_moves_only_to_a_host_that_an_operator_named(moved):
+    assert {(3, "misplaced stage"), (3, "duplicate stage")} <= rules(moved)
+    assert rules(moved | {"replace": ReplaceCommand(20, 22, "h2", "h3")}) == set()
+    assert (3, "misplaced stage") in rules(moved | {"replace": ReplaceCommand(20, 22, "h2", "h4")})
+    assert (3, "misplaced stage") in rules(moved | {"replace": ReplaceCommand(30, 32, "h2", "h3")})
+
+
+def test_a_stage_moves_to_a_standby_only_after_a_fault(moved):
+    moved["load 2"] = replace(moved["load 2"], rings=(ring("east", "h1 h2", 4, standby="h3"),))
+    assert (3, "misplaced stage") in rules(moved)
+    assert rules(moved | {"fault": Fault(19, 40, "pause", "agent", "h2")}) == set()
+
+
+@pytest.mark.parametrize(
+    ("stages", "rule"),
+    [
+        (NEW, (3, "stage left by replace")),
+        (NEW + MOVED[1:], (3, "stranded stage")),
+        (NEW[:1], (3, "missing stage")),
+        ((replace(NEW[0], pid=30), MOVED[1]), (2, "healthy stage disturbed")),
+    ],
+)
+def test_a_move_leaves_one_process_for_each_stage_and_disturbs_no_other(moved, stages, rule):
+    moved["replace"] = ReplaceCommand(20, 22, "h2", "h3")
+    assert rule in rules(moved | {"late list": Processes(50, stages)})

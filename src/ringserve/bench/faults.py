@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from ringserve.bench.shape import SPARE
 from ringserve.bench.target import Setup
 from ringserve.bench.verify import spooled
 from ringserve.errors import RingserveError
@@ -19,7 +20,7 @@ from ringserve.proof.machines import Network, tool
 from ringserve.proof.oracle import Oracle
 from ringserve.proof.watch import usage
 
-KINDS = ("reset", "kill-stage", "kill-agent", "kill-host")
+KINDS = ("reset", "kill-stage", "kill-agent", "kill-host", "lose-host", "replace")
 RESTART_S = 1
 """The deployment guide's `RestartSec`."""
 
@@ -58,6 +59,10 @@ def strike(cluster: LocalCluster, fault: Fault) -> dict[str, Any]:
     victim = fault.victims[0]
     if fault.kind == "reset":
         return _reset(cluster, fault)
+    if fault.kind == "replace":
+        return _replace(cluster, victim)
+    if fault.kind == "lose-host" and cluster.machines:
+        cluster.machines.unplug(victim)
     if fault.kind == "kill-stage":
         cluster.signal_stage(next(stage for stage in cluster.stages() if stage.host == victim))
     elif fault.kind == "kill-agent":
@@ -67,6 +72,15 @@ def strike(cluster: LocalCluster, fault: Fault) -> dict[str, Any]:
     else:
         cluster.kill(victim, whole_host=True)
     return {}
+
+
+def _replace(cluster: LocalCluster, victim: str) -> dict[str, Any]:
+    before = set(cluster.stages())
+    command = cluster.replace(victim, SPARE)
+    if command.error:
+        raise RingserveError(f"`replace` failed: {command.error}")
+    untouched = [stage for stage in cluster.stages() if stage in before and stage.host != victim]
+    return {"took_s": command.ended_at - command.at, "untouched_stages": len(untouched)}
 
 
 def judge_usage(cluster: LocalCluster, spools: Sequence[Path]) -> dict[str, Any]:

@@ -11,12 +11,14 @@ from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
+from msgspec.structs import replace
+
 from ringserve.backends.stand_in.weights import MODEL_TYPE
 from ringserve.bench import faults, workloads
 from ringserve.bench.hosts import Links, Speeds
 from ringserve.bench.record import Traffic
 from ringserve.bench.run import Settings
-from ringserve.bench.shape import Shape, even_split, fleet_splits, place
+from ringserve.bench.shape import SPARE, Shape, even_split, fleet_splits, place
 from ringserve.bench.target import Setup
 from ringserve.bench.trace import TraceTraffic
 from ringserve.bench.traffic import MIXES
@@ -270,8 +272,9 @@ def _check(args: argparse.Namespace) -> None:
 
 def _setup(args: argparse.Namespace) -> Setup:
     links = args.link and Links(args.link, args.link_delay_ms / 1000, args.link_change)
+    spares = (SPARE,) if args.fault == "replace" else ()
     tenants = args.tenants + bool(args.small_tenant)
-    return Setup(_shape(args), links, args.gateways, tenants, args.encrypt_rows)
+    return Setup(_shape(args), links, args.gateways, tenants, args.encrypt_rows, spares)
 
 
 def _shape(args: argparse.Namespace) -> Shape:
@@ -289,6 +292,8 @@ def _shape(args: argparse.Namespace) -> Shape:
     else:
         splits = [args.split or even_split(args.layers, args.stages)] * args.rings
         rings = place(splits, args.stages_per_host)
+    if args.fault == "lose-host" and not args.plan:
+        rings = tuple(replace(ring, standby=(SPARE,)) for ring in rings)
     delays = {name: vars(args)[name] for name in _DELAYS if vars(args)[name] is not None}
     tables: dict[str, dict[str, Any]] = {}
     for document in (

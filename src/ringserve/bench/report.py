@@ -112,6 +112,9 @@ def _events(figures: Figures) -> Iterator[tuple[str, str]]:
         length = f"{fault['trouble_s']} s" if fault["recovered"] else "until the window's end"
         shares = " ".join(f"{share:.0%}" for share in fault["good_shares"])
         yield "  trouble", f"{length}; good in each 5 s: {shares}"
+        if "took_s" in fault:
+            untouched = f"{fault['untouched_stages']} stages kept their processes"
+            yield "  command", f"took {fault['took_s']:.1f} s; {untouched}"
         if "usage_wrong" in fault:
             complete = "complete" if fault["usage_complete"] else "INCOMPLETE"
             yield (

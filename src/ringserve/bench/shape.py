@@ -10,6 +10,7 @@ from ringserve.plan.schema import Ring
 from ringserve.proof.plans import ring
 
 MODEL_NAME = "bench"
+SPARE = "spare"
 
 
 def even_split(layers: int, stages: int) -> tuple[int, ...]:

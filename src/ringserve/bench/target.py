@@ -28,6 +28,8 @@ class Setup:
     gateways: int
     tenants: int
     encrypt_rows: bool
+    spare_hosts: tuple[str, ...]
+    """They get agents, though the plan does not name them."""
 
 
 @dataclass
@@ -67,17 +69,19 @@ def throwaway(cluster: LocalCluster, setup: Setup, seed: int) -> Iterator[Target
     )
     keys = {f"t{n}": secrets.token_hex(16) for n in range(setup.tenants) if setup.tenants > 1}
     options = ["--api-keys", cluster.write_api_keys(keys)] if keys else []
+    names = [*first.hosts, *setup.spare_hosts]
     with ExitStack() as stack:
         began = time.monotonic()
         if links := setup.links:
             network = stack.enter_context(closing(Network()))
-            cluster.deploy(network, first.hosts, setup.gateways, options)
-            hosts.shape(network, first.hosts, links.speeds)
-            for host in first.hosts if links.delay_s else ():
+            cluster.deploy(network, names, setup.gateways, options)
+            hosts.shape(network, names, links.speeds)
+            for host in names if links.delay_s else ():
                 network.delay(host, links.delay_s)
             cluster.load(first, within_s=START_LIMIT_S)
         else:
             options += ["--encrypt-rows"] if setup.encrypt_rows else []
+            options += ["--spare-hosts", ",".join(setup.spare_hosts)]
             cluster.up(first, "--gateways", setup.gateways, *options, within_s=START_LIMIT_S)
         urls = tuple(cluster.gateways)
         start_s = time.monotonic() - began

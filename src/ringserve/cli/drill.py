@@ -163,7 +163,7 @@ def _drill(args: argparse.Namespace) -> None:
     given = read_plan(args.plan) if args.plan else None
     out = _out(args)
     cluster = LocalCluster(out / "run")
-    rings = ring("east", "h1 h1 h2 h3", 12), ring("west", "h4 h5 h5", [5, 1, 6])
+    rings = ring("east", "h1 h1 h2 h3", 12, standby="h6"), ring("west", "h4 h5 h5", [5, 1, 6])
     plan, pin = given or read_plan(
         cluster.plan(*rings, stand_in={"batch_ms": 2, "row_us": 5, "load_s": 1}).path
     )

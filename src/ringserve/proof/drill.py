@@ -185,7 +185,11 @@ class Drill:
             self._stop.wait(strike.lasts_s)
             if what == "pause":
                 cluster.signal_stage(stage, signal.SIGCONT)
-        elif what == "pause":
+        elif strike.kind == "replace":
+            self._replace(victim, strike.lasts_s)
+        elif strike.kind == "interrupt-replace":
+            self._interrupt_replace(strike)
+        elif what in ("pause", "lose"):
             with cluster.paused(victim):
                 self._stop.wait(strike.lasts_s)
         elif what in ("cut", "reset"):
@@ -217,6 +221,22 @@ class Drill:
         if not self._stop.wait(strike.lasts_s):
             cluster.restart(victim)
 
+    def _replace(self, host: str, for_s: float) -> None:
+        """There and back. Either may be refused, as when the spare is in use or a node is down."""
+        if not self.cluster.replace(host, SPARE, within_s=self._load_s).error:
+            self._stop.wait(for_s)
+            self.cluster.replace(SPARE, host, within_s=self._load_s)
+
+    def _interrupt_replace(self, strike: Strike) -> None:
+        """Kill the loader at some point of a move."""
+        random = Random(strike.choice)
+        host = random.choice(random.choice(self._plan.rings).hosts)
+        with ThreadPoolExecutor(1) as pool:
+            moving = pool.submit(self._replace, host, 0)
+            self._stop.wait(random.uniform(0, 2 + self._pin.load_s))
+            self._restart(strike, "kill", whole_host=False)
+        moving.result()
+
     def _slow(self, place: str, factor: float) -> None:
         ring, _, index = place.rpartition("/")
         self._slowed.add(place)
@@ -247,8 +267,7 @@ class Drill:
 
 
 def _moved(rings: Sequence[Ring], host: str) -> tuple[Ring, ...]:
-    replace = msgspec.structs.replace
     return tuple(
-        Ring(ring.name, tuple(replace(s, host=SPARE) if s.host == host else s for s in ring.stages))
+        ring.placed_on([SPARE if each == host else each for each in ring.stage_hosts])
         for ring in rings
     )

@@ -116,6 +116,14 @@ class UnloadCommand(Struct, frozen=True, tag=True):
     """Names with a second machine that the loader did not hear. Its stages may stay, but silent."""
 
 
+class ReplaceCommand(Struct, frozen=True, tag=True):
+    at: float
+    ended_at: float
+    old: str
+    new: str
+    error: str = ""
+
+
 class StageProcess(Struct, frozen=True, order=True, array_like=True):
     generation: int
     ring: str
@@ -184,7 +192,15 @@ class Resources(Struct, frozen=True, tag=True):
 
 
 Event = (
-    Exchange | LoadCommand | UnloadCommand | Processes | Fault | Settled | UsageReport | Resources
+    Exchange
+    | LoadCommand
+    | UnloadCommand
+    | ReplaceCommand
+    | Processes
+    | Fault
+    | Settled
+    | UsageReport
+    | Resources
 )
 
 

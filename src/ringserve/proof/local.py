@@ -22,6 +22,7 @@ from ringserve.proof.history import (
     Event,
     Fault,
     LoadCommand,
+    ReplaceCommand,
     StageProcess,
     UnloadCommand,
     now,
@@ -240,6 +241,14 @@ class LocalCluster:
         error = (done.stderr or "failed") if done.returncode else ""
         hosts = () if error else tuple(json.loads(done.stdout)["unconfirmed_hosts"])
         command = UnloadCommand(at, now(), generation, error, hosts)
+        self.history.append(command)
+        return command
+
+    def replace(self, old: str, new: str, *, within_s: float = HANG_S) -> ReplaceCommand:
+        at = now()
+        done = self.run("replace", old, "--with", new, check=False, within_s=within_s)
+        error = (done.stderr or "failed") if done.returncode else ""
+        command = ReplaceCommand(at, now(), old, new, error)
         self.history.append(command)
         return command
 

@@ -20,13 +20,15 @@ class PlanFile:
 
     @property
     def hosts(self) -> list[str]:
-        return list(dict.fromkeys(host for ring in self.rings for host in ring.hosts))
+        """In the plan's order, and then the standbys."""
+        hosts = [host for ring in self.rings for host in ring.hosts]
+        return list(dict.fromkeys(hosts + [host for ring in self.rings for host in ring.standby]))
 
     def __str__(self) -> str:
         return str(self.path)
 
 
-def ring(name: str, hosts: str, layers: int | Sequence[int]) -> Ring:
+def ring(name: str, hosts: str, layers: int | Sequence[int], standby: str = "") -> Ring:
     """A ring with a stage for each word of `hosts`. `layers` is a total, or each stage's count."""
     places = hosts.split()
     if isinstance(layers, int):
@@ -34,7 +36,8 @@ def ring(name: str, hosts: str, layers: int | Sequence[int]) -> Ring:
     else:
         edges = [sum(layers[:index]) for index in range(len(layers) + 1)]
     spans = zip(places, pairwise(edges), strict=True)
-    return Ring(name, tuple(Stage(host, first, end - 1) for host, (first, end) in spans))
+    stages = tuple(Stage(host, first, end - 1) for host, (first, end) in spans)
+    return Ring(name, stages, standby=tuple(standby.split()))
 
 
 def write_plan(

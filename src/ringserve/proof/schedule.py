@@ -14,6 +14,9 @@ KINDS = {
     "reset-host": ("agent", 1),
     "wipe-host": ("agent", 1),
     "old-disk-host": ("agent", 1),
+    "lose-host": ("agent", 1),
+    "replace": ("agent", 1),
+    "interrupt-replace": ("loader", 1),
     "slow": ("place", 1),
     "kill-gateway": ("gateway", 1),
     "pause-gateway": ("gateway", 1),
@@ -26,6 +29,8 @@ KINDS = {
 }
 """Each kind's victim, and how often it comes up in one round of all kinds."""
 AT_ONCE = 3
+LOST_S = 20
+"""How late a lost host wakes."""
 LENGTHS_S = (0.2, 1, 2, 3, 5, 8, 20)
 """How long a fault may last: on both sides of the lease, and of the loader's patience."""
 
@@ -59,6 +64,7 @@ def draw(
         if kind and len(busy) < AT_ONCE:
             deck.remove(kind)
             lasts_s = 0 if kind == "kill-stage" else min(random.choice(LENGTHS_S), seconds - at_s)
+            lasts_s = LOST_S if kind == "lose-host" else lasts_s
             victim = random.choice(free[KINDS[kind][0]])
             strikes.append(Strike(at_s, lasts_s, kind, victim, random.getrandbits(32)))
         at_s += random.expovariate(1 / gap_s)

@@ -11,6 +11,7 @@ from ringserve.proof.history import (
     Fault,
     LoadCommand,
     Processes,
+    ReplaceCommand,
     Settled,
     UnloadCommand,
 )
@@ -42,6 +43,7 @@ class Facts:
         self.gateways = {exchange.gateway for exchange in self.exchanges}
         self.loads = self.all(LoadCommand)
         self.unloads = self.all(UnloadCommand)
+        self.replaces = self.all(ReplaceCommand)
         self.faults = self.all(Fault)
         self.store_losses = [
             fault
@@ -62,6 +64,19 @@ class Facts:
 
     def all(self, kind: type[E]) -> list[E]:
         return [event for event in self.events if isinstance(event, kind)]
+
+    def spare_hosts(self, generation: int, ring: str, at: float) -> set[str]:
+        """Where the ring's stages may have moved to by then.
+
+        That is a host that an operator gave to `replace`, or one of the ring's standbys once there
+        has been a fault. Nothing else may move a stage.
+        """
+        at += self.slack.skew_s
+        hosts = {each.new for each in self.replaces if each.at <= at}
+        if self.faults and self.faults[0].at <= at:
+            rings = (r for load in self.loads if load.generation == generation for r in load.rings)
+            hosts.update(host for each in rings if each.name == ring for host in each.standby)
+        return hosts
 
     def retirement(self, generation: int) -> LoadCommand | UnloadCommand | None:
         """The command that first reported the generation's end."""

@@ -76,23 +76,60 @@ def _placement(facts: Facts, verdict: Verdict) -> None:
     for load in facts.loads:
         if load.rings and load.generation is not None:
             planned.setdefault(load.generation, set()).update(_places(load))
+    amended = {load.generation for load in facts.loads if load.amends or not load.rings}
     seen: set[StageProcess] = set()
-    doubled: set[tuple[int, str, int]] = set()
     for listing in facts.lists:
         verdict.evidence[3]["process lists"] += 1
-        counts = Counter((stage.generation, stage.ring, stage.index) for stage in listing.stages)
-        for place, count in counts.items():
-            if count > 1 and place not in doubled:
-                doubled.add(place)
-                why = f"{count} processes for generation, ring and index {place}"
-                verdict.convict(3, "duplicate stage", why, listing)
         for stage in listing.stages:
+            if stage in seen:
+                continue
+            seen.add(stage)
+            spares = facts.spare_hosts(stage.generation, stage.ring, listing.at)
+            twins = [each.host for each in listing.stages if _slice(each) == _slice(stage)]
+            # During a move, the old host and the new one each have a process.
+            moves = spares & set(twins) or stage.generation in amended
+            if twins.count(stage.host) > 1 or (len(twins) > 1 and not moves):
+                why = f"{len(twins)} processes for generation, ring and index {_slice(stage)}"
+                verdict.convict(3, "duplicate stage", why, listing)
+                seen.update(each for each in listing.stages if _slice(each) == _slice(stage))
             # A stage whose agent has just died may have no host.
-            if stage not in seen and stage.host and stage.generation in planned:
-                seen.add(stage)
-                if (stage.ring, stage.index, stage.host) not in planned[stage.generation]:
-                    load = facts.first_load[stage.generation]
-                    verdict.convict(3, "misplaced stage", f"{stage} is not planned", load, listing)
+            bound = stage.host and stage.host not in spares and stage.generation in planned
+            if bound and (stage.ring, stage.index, stage.host) not in planned[stage.generation]:
+                load = facts.first_load[stage.generation]
+                verdict.convict(3, "misplaced stage", f"{stage} is not planned", load, listing)
+
+
+def _slice(stage: StageProcess) -> tuple[int, str, int]:
+    return stage.generation, stage.ring, stage.index
+
+
+def _as_planned(facts: Facts, load: LoadCommand, stage: StageProcess, at: float) -> Place:
+    """A stage that has rightly moved counts as being where its plan put it."""
+    if stage.host in facts.spare_hosts(stage.generation, stage.ring, at):
+        for place in _places(load):
+            if place[:2] == (stage.ring, stage.index):
+                return place
+    return stage.ring, stage.index, stage.host
+
+
+def _replaced_hosts_are_empty(facts: Facts, verdict: Verdict, listing: Processes) -> None:
+    """A `replace` that succeeded leaves its old host no stage of the loads that came before it."""
+    for command in facts.replaces:
+        if command.error or command.ended_at > listing.at:
+            continue
+        verdict.evidence[3]["replaced hosts"] += 1
+        undone = any(r.new == command.old and r.ended_at > command.at for r in facts.replaces)
+        if undone or facts.store_lost(command.at, listing.at):
+            continue
+        for stage in (each for each in listing.stages if each.host == command.old):
+            loads = [load for load in facts.loads if load.generation == stage.generation]
+            rings = [ring for load in loads for ring in load.rings]
+            earlier = rings and loads[0].ended_at < command.at
+            returns = any(load.amends for load in loads) or any(
+                stage.host in r.standby for r in rings
+            )
+            if earlier and not returns:
+                verdict.convict(3, "stage left by replace", f"{stage} is left", command, listing)
 
 
 def _converged(facts: Facts, verdict: Verdict, settled: Settled) -> None:
@@ -110,12 +147,17 @@ def _converged(facts: Facts, verdict: Verdict, settled: Settled) -> None:
         return
     stages = tuple(stage for listing in latest.values() for stage in listing.stages)
     listing = Processes(settled.at, stages)
+    _replaced_hosts_are_empty(facts, verdict, listing)
+    if twins := [each for each, count in Counter(map(_slice, stages)).items() if count > 1]:
+        verdict.convict(3, "stranded stage", f"{twins[0]} is on two hosts", listing, settled)
     for stage in stages:
         if stage.generation not in settled.serving:
             verdict.convict(3, "stranded stage", f"{stage} is of no live load", listing, settled)
     for number in settled.serving:
         if load := _latest_plan(facts, number, settled):
-            found = {(s.ring, s.index, s.host) for s in stages if s.generation == number}
+            found = {
+                _as_planned(facts, load, s, settled.at) for s in stages if s.generation == number
+            }
             # A rollout that stopped part of the way leaves some rings, but no part of a ring.
             rings = {ring for ring, _, _ in found}
             wanted = {p for p in _places(load) if load is whole or p[0] in rings or not rings}

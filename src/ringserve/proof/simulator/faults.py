@@ -1,10 +1,12 @@
 """Faults and operators' commands, at random. Each fault returns what heals it."""
 
+import itertools
 from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Literal
 
-from ringserve.proof.history import Fault
+from ringserve.loader.records import MoveBegan, Record
+from ringserve.proof.history import Fault, ReplaceCommand
 from ringserve.proof.simulator.agent import Agent, Disk
 from ringserve.proof.simulator.cluster import Cluster
 from ringserve.proof.simulator.gateway import Gateway
@@ -18,6 +20,11 @@ Injected = tuple[Role, str, Action] | None
 """Whom the fault struck, and what heals it."""
 
 LENGTHS_S = (0.05, 0.5, 1.5, 3, 6, 20)
+MOVE_WRITES = 5
+"""The most records that one move journals."""
+LOST_HOST = "lost host"
+LOST_S = 26
+"""Long enough for a standby to take over, and then for the host to wake 20 s late."""
 
 Victim = tuple[Agent, tuple[RingId, int]]
 
@@ -57,6 +64,10 @@ class Faults:
             "unload": cluster.operator.unload,
             "amend": cluster.operator.amend,
             "drain": self._drain,
+            "replace": self._replace_host,
+            "replace during a reload": self._replace_during_reload,
+            "ambush of a move": self._ambush_move,
+            LOST_HOST: self._lose_host,
         }
         # What only the lost journal and the lost agents knew is gone, so a run loses just one kind.
         if random.random() < 0.3:
@@ -98,7 +109,7 @@ class Faults:
                     world.history.append(Fault(began_at, world.now, kind, role, name))
 
             self._active[heal] = None
-            world.after(self._random.choice(LENGTHS_S), heal)
+            world.after(LOST_S if kind == LOST_HOST else self._random.choice(LENGTHS_S), heal)
 
     def heal_all(self) -> None:
         self.stopped = True
@@ -173,8 +184,10 @@ class Faults:
                 self._cluster.books.lose_records(process.machine)
         return was_alive
 
-    def _kill_agent(self, disk: Literal["same", "empty", "old"] = "same") -> Injected:
-        agent = self._agent()
+    def _kill_agent(
+        self, disk: Literal["same", "empty", "old"] = "same", host: str = ""
+    ) -> Injected:
+        agent = self._cluster.agents[host] if host else self._agent()
         if not self._kill(agent, loses_disk=disk != "same"):
             return None
         if disk != "same":
@@ -254,8 +267,8 @@ class Faults:
 
         return "gateway", name, restart
 
-    def _kill_loader(self) -> Injected:
-        name = self._random.choice(self._site.loaders)
+    def _kill_loader(self, name: str = "") -> Injected:
+        name = name or self._random.choice(self._site.loaders)
         if not self._kill(self._cluster.loaders[name]):
             return None
         return "loader", name, partial(self._start_loaders, name)
@@ -338,6 +351,47 @@ class Faults:
     def _load(self) -> Injected:
         self._cluster.operator.load(self._cluster.operator.plan(), hold=self._world.chance(0.2))
         return None
+
+    def _lose_host(self) -> Injected:
+        return self._pause_host(frozen=False) if self._world.chance(0.5) else self._kill_agent()
+
+    def _replace_host(self) -> Injected:
+        world = self._world
+        began_at = world.now
+        old, new = self._random.sample(list(self._cluster.agents), 2)
+
+        def ended(answer: operator.Answer) -> None:
+            error = answer.message if isinstance(answer, operator.Failure) else ""
+            world.history.append(ReplaceCommand(began_at, world.now, old, new, error))
+
+        if not self.stopped:
+            self._cluster.operator.ask(operator.Replace(old, new), ended)
+        return None
+
+    def _replace_during_reload(self) -> Injected:
+        self._world.after(self._random.uniform(0, 3), self._replace_host)
+        return self._load()
+
+    def _ambush_move(self) -> Injected:
+        """At one of a move's journal writes, kill its loader, or a host that it moves stages to."""
+        cluster = self._cluster
+        moves: list[MoveBegan] = []
+        writes = itertools.count(-self._random.randrange(MOVE_WRITES))
+
+        def written(record: Record) -> None:
+            if isinstance(record, MoveBegan):
+                moves.append(record)
+            if self.stopped or not moves or next(writes):
+                return
+            if self._world.chance(0.7):
+                leader = cluster.store.journal.lead.holder
+                self._strike("kill of a loader in a move", partial(self._kill_loader, leader))
+            else:
+                host = self._random.choice(moves[-1].hosts)
+                self._strike("kill of a host in a move", partial(self._kill_agent, host=host))
+
+        cluster.store.on_write.append(written)
+        return self._replace_host() if self._world.chance(0.5) else None
 
     def _drain(self) -> Injected:
         ask = self._cluster.operator.ask
