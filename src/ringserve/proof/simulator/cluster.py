@@ -46,6 +46,11 @@ class Cluster:
         leaders = [loader.core for loader in self.loaders.values() if loader.core]
         return leaders[0].status() if len(leaders) == 1 else None
 
+    def caches(self) -> list[object]:
+        """For each head, an object that lasts as long as its ring's KV cache does."""
+        members = (member for agent in self.agents.values() for member in agent.core.members)
+        return [member.head.work for member in members if member.head]
+
     def note_lost_rings(self) -> None:
         """A loader may lack a ring only if its journal forgot, and no node has told it since."""
         for state in [loader.core.state for loader in self.loaders.values() if loader.core]:

@@ -30,7 +30,7 @@ Victim = tuple[Agent, tuple[RingId, int]]
 
 
 class Faults:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, *, only_resets: bool) -> None:
         self.stopped = False
         self._cluster = cluster
         self._world = cluster.world
@@ -80,6 +80,8 @@ class Faults:
         # Runs that each leave out some kinds reach states that a run with all of them rarely does.
         self._kinds = random.sample(list(kinds.items()), random.randint(3, len(kinds)))
         self._kinds += [("load", self._load)] * random.randint(0, 2)
+        if only_resets:
+            self._kinds = [("reset", self._reset)]
 
     def start(self, mean_gap_s: float) -> None:
         if self.stopped:

@@ -22,6 +22,7 @@ from ringserve.protocol.operator import Abort
 
 SETTLE_S = 150
 """Longer than a placement, a stall, a hang and a back-off in a row."""
+ONLY_RESETS_SHARE = 0.08
 MIX = Mix(prompt=14, answer=8, keyed=0.25, resent=0.2, next_turn=0.4, hung_up=0.1)
 
 
@@ -59,7 +60,11 @@ def _play(world: World, models: list[Path]) -> list[Event]:
     operator.load(operator.plan())
     world.run_until(lambda: operator.generations, SETTLE_S, "the first load is not saved")
     world.run_for(random.choice([0, 2]))
-    faults = Faults(cluster)
+    only_resets = world.chance(ONLY_RESETS_SHARE)
+    if only_resets:
+        _settle(cluster)
+    caches = cluster.caches()
+    faults = Faults(cluster, only_resets=only_resets)
     clients.start(per_s=random.choice([0.5, 2]))
     faults.start(mean_gap_s=random.choice([0.5, 1.5, 4]))
     world.run_for(random.uniform(5, 25))
@@ -67,6 +72,8 @@ def _play(world: World, models: list[Path]) -> list[Event]:
     world.run_for(1)
     clients.stopped = True
     _settle(cluster)
+    if only_resets:
+        _require_no_loss(cluster, caches)
     if world.chance(0.3):
         _serve_afresh(cluster, clients)
     for gateway in cluster.gateways.values():
@@ -80,6 +87,16 @@ def _play(world: World, models: list[Path]) -> list[Event]:
         for event in world.history
         if not (isinstance(event, UnloadCommand) and event in cluster.lost_unloads)
     ]
+
+
+def _require_no_loss(cluster: Cluster, caches: list[object]) -> None:
+    """A connection that is reset may cost the batches in flight, but no cache and no stream."""
+    world = cluster.world
+    world.reached["run with only resets"] += 1
+    world.require(cluster.caches() == caches, "a reset cost a ring its KV cache")
+    for event in world.history:
+        if isinstance(event, Exchange) and event.outcome == "error":
+            world.require(False, f"a reset ended stream {event.completion} in {event.error!r}")
 
 
 def _placed(cluster: Cluster, load: LoadCommand) -> LoadCommand:
