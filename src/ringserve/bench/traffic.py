@@ -96,6 +96,7 @@ def request_body(model: str, messages: Sequence[Message], answer_tokens: int) ->
         "messages": list(messages),
         "max_tokens": answer_tokens,
         "ignore_eos": True,
+        "seed": 0,
         "stream": True,
         "stream_options": {"include_usage": True},
     }
