@@ -34,6 +34,8 @@ from ringserve.proof.history import Exchange, now
 
 TICK_S = 0.05
 REPORT_TICKS = 5
+PATIENCE_S = 900
+"""Under a flood, a stream may rightly wait for minutes. The run's tail ends the wait anyway."""
 RETRY_S = 1
 """A closed loop waits this long after a failure, or it would spin on refusals."""
 
@@ -92,7 +94,7 @@ class _Player:
         self._progress = Progress()
         self._seconds: Counter[int] = Counter()
         self._gaps: Counter[int] = Counter()
-        self._client = client.Client(reuse_connections=True)
+        self._client = client.Client(reuse_connections=True, patience_s=PATIENCE_S)
         self._scored_open = 0
         self._tasks: set[asyncio.Task[object]] = set()
 

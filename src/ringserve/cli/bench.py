@@ -1,7 +1,6 @@
 """`ringserve bench`: run a workload, check every answer and print the figures."""
 
 import argparse
-import json
 import shutil
 import tempfile
 from collections.abc import Iterator
@@ -20,6 +19,7 @@ from ringserve.bench.score import score
 from ringserve.bench.target import Target, served_model, throwaway
 from ringserve.bench.workloads import WORKLOADS
 from ringserve.cli.options import add_cluster, add_json
+from ringserve.cli.terminal import show_result
 from ringserve.errors import RingserveError
 from ringserve.proof.local import RINGSERVE, LocalCluster
 
@@ -51,7 +51,7 @@ def run(args: argparse.Namespace) -> None:
         except OSError as error:
             raise RingserveError(str(error)) from error
     figures = score(record)
-    print(json.dumps(figures) if args.json else report.summary(figures))
+    show_result(args.json, figures, *report.summary(figures).splitlines())
     if record.wrong:
         shown = "\n".join(record.wrong[:WRONG_SHOWN])
         raise RingserveError(f"{len(record.wrong)} of {record.checked} answers are wrong:\n{shown}")

@@ -1,7 +1,6 @@
 """`ringserve simulate`: run the real cores through seeded faults, on a fake clock."""
 
 import argparse
-import json
 import os
 import secrets
 import sys
@@ -12,6 +11,7 @@ from functools import partial
 from pathlib import Path
 
 from ringserve.cli import options
+from ringserve.cli.terminal import show_result
 from ringserve.errors import RingserveError
 from ringserve.proof.simulator.run import simulate, write_models
 
@@ -48,15 +48,12 @@ def run(args: argparse.Namespace) -> None:
                 failures[result.seed] = result.failure
             if sys.stderr.isatty():
                 print(f"{done:,} runs, {len(failures)} failed", end="\r", file=sys.stderr)
-    if args.json:
-        summary = {"first_seed": first, "runs": len(seeds), "simulated_s": round(seconds)}
-        print(json.dumps(summary | {"failures": failures, "reached": reached}))
-    else:
-        for name, count in sorted(reached.items()):
-            print(f"{count:12,}  {name}")
-        for seed, failure in list(failures.items())[:SHOWN_FAILURES]:
-            print(f"\nSeed {seed}:\n{failure}")
-        print(f"\n{len(seeds):,} runs from seed {first}, {seconds / 3600:.1f} simulated hours")
+    summary = {"first_seed": first, "runs": len(seeds), "simulated_s": round(seconds)}
+    lines = [f"{count:12,}  {name}" for name, count in sorted(reached.items())]
+    for seed, failure in list(failures.items())[:SHOWN_FAILURES]:
+        lines += ["", f"Seed {seed}:", *failure.splitlines()]
+    lines += ["", f"{len(seeds):,} runs from seed {first}, {seconds / 3600:.1f} simulated hours"]
+    show_result(args.json, summary | {"failures": failures, "reached": reached}, *lines)
     if failures:
         replay = f"ringserve simulate --trace --seed {min(failures)}"
         raise RingserveError(f"{len(failures)} runs failed; replay one with `{replay}`")

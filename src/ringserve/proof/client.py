@@ -20,7 +20,7 @@ from ringserve.proof.history import Chunk, Exchange, Outcome, now
 from ringserve.protocol.link import keep_alive
 
 PATIENCE_S = 150.0
-"""Silence for this long is a hang. It is well over the time in which a gateway must give up."""
+"""Silence for this long is a hang. A comment that keeps the stream alive is silence too."""
 IDLE_S = 2
 """An older idle connection is dropped, since its gateway could close it under a new request."""
 
@@ -200,10 +200,11 @@ class _Connection(asyncio.Protocol):
 class Client:
     """Use it inside one event loop."""
 
-    def __init__(self, *, reuse_connections: bool) -> None:
+    def __init__(self, *, reuse_connections: bool, patience_s: float = PATIENCE_S) -> None:
         self.calls: dict[Call, None] = {}
         """The requests in flight, oldest first."""
         self._reuses = reuse_connections
+        self._patience_s = patience_s
         self._idle: dict[str, deque[_Connection]] = defaultdict(deque)
 
     async def run(self, call: Call) -> Exchange:
@@ -214,8 +215,8 @@ class Client:
             connection = await self._connect(call)
             connection.transport.write(call.request.encode())
             while not call.ended.done():
-                await asyncio.wait([call.ended], timeout=call.heard_at + PATIENCE_S - now())
-                if now() > call.heard_at + PATIENCE_S:
+                await asyncio.wait([call.ended], timeout=call.heard_at + self._patience_s - now())
+                if now() > call.heard_at + self._patience_s:
                     call.end("hung")
         except OSError as error:
             call.end("broken", str(error))
