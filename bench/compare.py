@@ -32,7 +32,7 @@ def command(contender: str, workload: str, options: list[str]) -> list[str]:
         return [sys.executable, "-m", "ringserve", "bench", workload, "--json", *other, *options]
     peer, *values = contender.split(":")
     # gloo's threads wake each other less often under the batch policy.
-    policy = ["chrt", "--batch", "0"] if peer == "gloo" else []
+    policy = ["chrt", "--batch", "0"] if (peer, workload) == ("gloo", "saturate") else []
     script = str(Path(__file__).parent / "peers" / "run.sh")
     settings = [f"--{name}={value}" for name, value in zip(PEER_SETTINGS, values, strict=False)]
     return [*policy, script, peer, workload, *settings, *options]

@@ -23,7 +23,7 @@ class Link:
     frame needs no separate message for its size and its receive can be posted ahead of time."""
 
     def __init__(self, store: Path, rank: int, size: int) -> None:
-        dist.init_process_group("gloo", store.as_uri(), timedelta(seconds=30), size, rank)
+        dist.init_process_group("gloo", store.as_uri(), timedelta(minutes=15), size, rank)
         self.group: Any = dist.group.WORLD
         self.before, self.after = (rank - 1) % size, (rank + 1) % size
 

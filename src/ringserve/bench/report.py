@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Mapping
 from typing import Any
 
+from ringserve.bench.record import UNFINISHED
 from ringserve.bench.score import Figures
 
 BUSY_SHARE = 0.8
@@ -80,6 +81,8 @@ def _traffic(figures: Figures) -> Iterator[tuple[str, str]]:
             f" {worst['good_share']:.1%} in the worst 10 s, from {worst['from_s']:.0f} s",
         )
         yield "misses", _listed(figures["misses"])
+        if UNFINISHED in figures["misses"]:
+            yield "warning", "unfinished requests count as misses; a longer --tail lets them end"
         for size, group in figures["by_prompt_tokens"].items():
             good = f"{group['good_share']:.1%} of {group['requests']:,} good"
             yield f"  from {size:,}", f"{good}; misses: {_listed(group['misses'])}"
