@@ -9,6 +9,7 @@ from contextlib import suppress
 import psutil
 
 from ringserve.proof.local import Node
+from ringserve.proof.processes import title
 
 
 class MachineMeter:
@@ -61,7 +62,9 @@ class Meter:
         for role, pid in family:
             family += [("stage" if role == "agent" else role, child) for child in children[pid]]
             with suppress(psutil.Error):
-                values[role, pid] = value(psutil.Process(pid))
+                process = psutil.Process(pid)
+                sends = title(process).startswith("ringserve sender")
+                values["agent" if sends else role, pid] = value(process)
         return values
 
 
