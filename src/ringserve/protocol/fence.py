@@ -131,7 +131,6 @@ class Refused(Struct, frozen=True, tag=True):
     """The answer to any message about a ring that the receiver does not hold."""
 
     ring: RingId
-    retired: bool
-    """False only says "I have not heard of it". Only a node of release 0.1.0 acts on this."""
+    retired: bool = False
     notice: Notice | None = None
-    """The proof of `retired`, which alone condemns the sender's part in that ring."""
+    """Proof that the ring or its placement is retired. Without it, a refusal stops nothing."""
