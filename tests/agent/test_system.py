@@ -4,13 +4,13 @@ import asyncio
 import os
 import resource
 from contextlib import contextmanager
-from types import SimpleNamespace
+from unittest.mock import Mock
 
 import psutil
 import pytest
 
 from ringserve.agent.children import Children
-from ringserve.agent.stages import Stages
+from ringserve.agent.verify import verify
 from ringserve.errors import RingserveError
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import Verify
@@ -77,16 +77,14 @@ def room_for(files):
 def test_a_start_that_runs_out_of_descriptors_keeps_none(files):
     before = psutil.Process().num_fds()
     with pytest.raises(OSError, match="Too many open files"), room_for(files):
-        Children(None).spawn(Inspect("", PIN, []), [0], print, print, print)
+        Children(None).spawn(Inspect("", PIN, [], 0), [0], print, print, print)
     assert psutil.Process().num_fds() <= before
 
 
 def test_a_check_of_weights_that_cannot_start_is_answered():
     async def ask():
-        stages = Stages(SimpleNamespace(name="h1"), None, None, Children(None), *[None] * 4)
         with room_for(0):
-            stages.verify(Verify(7, plan(), PIN), answers.append)
+            return await verify(Verify(7, plan(), PIN), Mock(name="h1"), Children(None), None)
 
-    answers = []
-    asyncio.run(ask())
-    assert [(a.question, "Too many open files" in a.error) for a in answers] == [(7, True)]
+    answer = asyncio.run(ask())
+    assert (answer.question, "Too many open files" in answer.error) == (7, True)

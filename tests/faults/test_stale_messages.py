@@ -87,11 +87,11 @@ def test_frames_of_another_generation_change_nothing(cluster, reloaded):
     same_number = replace(current, load_id=current.load_id ^ 1)
     credentials = Cluster(cluster.folder)
     for ring in (retired, same_number, replace(current, generation=3)):
-        refusal = Refused(ring, True, notice) if ring is retired else Refused(ring, retired=False)
+        refusal = Refused(ring, notice=notice) if ring is retired else Refused(ring)
         agent = Identity(credentials, "agent", "stale")
         assert uvloop.run(offer_rows(agent, cluster.node("h2").address, ring)) == refusal
         between_agents = [
-            Refused(ring, retired=True),
+            Refused(ring),
             Heartbeat(ring, (1, 2), (1, 1), ready=False),
             Ask(ring),
             *(Alarm(ring, epoch) for epoch in range(5)),
@@ -101,7 +101,7 @@ def test_frames_of_another_generation_change_nothing(cluster, reloaded):
             address = cluster.node(host).address
             assert uvloop.run(refusals(agent, address, "ring", between_agents)) == {refusal}
         from_gateway = [
-            Refused(ring, retired=True),
+            Refused(ring),
             Open(ring, 1, bytes(16), "", bytes(40), Options(max_tokens=5)),
             Cancel(ring, 1),
             Confirm(ring, 0),

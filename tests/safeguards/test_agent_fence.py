@@ -30,26 +30,26 @@ def agent():
 
 def test_a_host_of_another_ring_is_refused(agent):
     agent.call("from_peer", "h9", Heartbeat(RING, (1, 99), None))
-    assert agent.take(Refused) == [Refused(RING, retired=False)]
+    assert agent.take(Refused) == [Refused(RING)]
     assert not agent.take(Heartbeat)
 
 
 def test_a_message_of_another_load_is_refused(agent):
     agent.hear(Heartbeat(OTHER_LOAD, (1, 50), None))
-    assert agent.take(Refused) == [Refused(OTHER_LOAD, retired=False)]
+    assert agent.take(Refused) == [Refused(OTHER_LOAD)]
     assert not agent.take(Heartbeat)
 
 
 def test_a_message_of_another_placement_is_refused(agent):
     agent.hear(Heartbeat(MOVED, (1, 50), None))
-    assert agent.take(Refused) == [Refused(MOVED, retired=False)]
+    assert agent.take(Refused) == [Refused(MOVED)]
     assert not agent.take(Heartbeat)
 
 
 def test_a_batch_of_another_placement_reaches_no_stage(agent):
     agent.arrive(1, ring=MOVED)
     assert not agent.take(do.RunStep)
-    assert agent.take(Refused) == [Refused(MOVED, retired=False)]
+    assert agent.take(Refused) == [Refused(MOVED)]
     agent.arrive(1)
     assert agent.take(do.RunStep)
 
@@ -76,12 +76,11 @@ def test_a_peers_news_of_retirement_kills_the_stage_and_goes_to_the_loader(agent
 def test_any_other_refusal_disturbs_nothing(agent):
     earlier = retirement(replace(RING, generation=6)).notice
     for refusal in (
-        Refused(RING, retired=False),
+        Refused(RING),
         retirement(OTHER_LOAD),
-        Refused(RING, retired=True),
         retirement(RING, Signer(Ed25519PrivateKey.generate())),
-        Refused(RING, True, earlier),
-        Refused(RING, True, replace(earlier, last=7)),
+        Refused(RING, notice=earlier),
+        Refused(RING, notice=replace(earlier, last=7)),
     ):
         agent.hear(refusal)
     assert not agent.take(do.KillStage)
@@ -92,7 +91,7 @@ def test_retirement_ends_the_lease_and_the_stage_and_is_passed_on(agent):
     assert agent.take(do.SetLease) == [do.SetLease(RING, 0)]
     assert agent.take(do.KillStage) == [do.KillStage(RING, 1)]
     assert agent.heartbeat() is None
-    assert agent.take(Refused) == [Refused(RING, True, agent.core.known.notices[0])]
+    assert agent.take(Refused) == [Refused(RING, notice=agent.core.known.notices[0])]
 
 
 def test_a_start_that_comes_after_its_tombstone_starts_nothing(agent):

@@ -68,7 +68,7 @@ def test_the_second_recorder_records_before_it_passes_results_on():
     agent = Follower(HOSTS)
     agent.hear(Returned(RING, EPOCH, [], (b"table",)))
     assert agent.out == [
-        do.RecordReturned(RING, (b"table",)),
+        do.RecordReturned(RING, agent.member.ring, (b"table",)),
         do.ToPeer("h1", Returned(RING, EPOCH, [])),
     ]
 

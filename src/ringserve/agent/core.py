@@ -189,7 +189,7 @@ class AgentCore:
             # Safeguard: a retired head refuses its gateways
             self.out += (do.ToGateway(each, self._refusal(member.id)) for each in self._gateways)
             member.head.close()
-            self._drain_head(member.head)
+            self._drain_head(member, member.head)
 
     # Time
 
@@ -352,7 +352,7 @@ class AgentCore:
             if member.head:
                 # Safeguard: a lost gateway's sessions stop
                 member.head.gateway_left(gateway)
-                self._drain_head(member.head)
+                self._drain_head(member, member.head)
 
     def from_gateway(self, gateway: int, message: GatewayToHead, now: float) -> None:
         if isinstance(message, Refused):
@@ -397,13 +397,13 @@ class AgentCore:
             self.out += (do.ToGateway(gateway, news) for gateway in self._gateways)
         if changed:
             self.send_status(now)
-        self._drain_head(head)
+        self._drain_head(member, head)
 
-    def _drain_head(self, head: Head) -> None:
+    def _drain_head(self, member: Membership, head: Head) -> None:
         """Usage is recorded before the tokens that it counts can leave."""
         if tables := head.take_returned_tables():
             # Safeguard: returned rows are recorded at the head
-            self.out.append(do.RecordReturned(head.id.unplaced, tables))
+            self.out.append(do.RecordReturned(member.id.unplaced, member.ring, tables))
         if head.outcomes:
             self.out += map(do.RecordOutcome, head.outcomes)
             head.outcomes.clear()

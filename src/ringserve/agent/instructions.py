@@ -132,6 +132,7 @@ class RecordReturned:
     """
 
     ring: RingId
+    placement: Ring
     tables: Sequence[bytes]
 
 

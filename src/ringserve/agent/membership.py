@@ -63,7 +63,7 @@ class Membership:
         self.next_host = hosts[(hosts.index(host) + 1) % len(hosts)]
         # Results go from the last stage to the second recorder, and from there to the head.
         last_host = ring.stages[-1].host
-        recorder = ring.notary
+        recorder = ring.second_recorder
         self.relays = recorder == host != ring.head
         self.returns_to = recorder if last_host == host else None
         if self.relays:

@@ -237,7 +237,7 @@ class Pipeline:
         # Safeguard: the second recorder records only its own epoch
         elif member.relays and self.in_epoch(returned):
             # Safeguard: the second recorder records
-            self._out.append(RecordReturned(member.id.unplaced, returned.tables))
+            self._out.append(RecordReturned(member.id.unplaced, member.ring, returned.tables))
             self._out.append(ToPeer(member.ring.head, replace(returned, tables=())))
 
     def check_invariants(self) -> None:

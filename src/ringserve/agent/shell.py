@@ -9,6 +9,7 @@ import logging
 import os
 import socket
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, assert_never
 
@@ -21,7 +22,8 @@ from ringserve.agent.core import TICK_S, AgentCore
 from ringserve.agent.data_plane import DataPlane
 from ringserve.agent.link import Transmit
 from ringserve.agent.stages import Stages
-from ringserve.protocol.control import SILENT_S, Assignment, Current, Join, LoaderToAgent
+from ringserve.agent.verify import verify
+from ringserve.protocol.control import SILENT_S, Assignment, Current, Join, LoaderToAgent, Verify
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link, serve, stay_with_loader
 from ringserve.protocol.sessions import GatewayToHead
@@ -110,6 +112,8 @@ class Shell:
         self._gateways: dict[int, Link] = {}
         self._gateway_numbers = itertools.count()
         self._state = state
+        self._tasks = tasks
+        self._verify = partial(verify, identity=identity, children=children, model_root=model_root)
 
     async def tick(self) -> None:
         while True:
@@ -133,8 +137,11 @@ class Shell:
             elif isinstance(message, Current):
                 self._core.current(message.asked_at, clock.now())
             else:
-                self.stages.verify(message, link.send)
+                self._tasks.create_task(self._answer(message, link))
             self._drain()
+
+    async def _answer(self, question: Verify, link: Link) -> None:
+        link.send(await self._verify(question))
 
     async def converse(self, link: Link) -> None:
         if link.peer.purpose in ("ring", "rows"):
@@ -177,7 +184,7 @@ class Shell:
             case do.ToGateway():
                 self._gateways[order.gateway].send(order.message)
             case do.RecordReturned():
-                self.stages.record_returned(order.ring, order.tables)
+                self.stages.record_returned(order)
             case do.RecordOutcome():
                 self._reporter.add(order.outcome)
             case do.ToPeer():

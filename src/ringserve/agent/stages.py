@@ -1,7 +1,8 @@
-"""Carries out the core's instructions about stage processes, and checks weights for the loader."""
+"""Carries out the core's instructions about stage processes, and the records of their usage."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+import logging
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -10,17 +11,18 @@ from ringserve import clock
 from ringserve.agent.children import Child, Children
 from ringserve.agent.core import AgentCore
 from ringserve.agent.data_plane import DataPlane
-from ringserve.agent.instructions import RunStep, StartStage
+from ringserve.agent.instructions import RecordReturned, RunStep, StartStage
 from ringserve.agent.pool import Pool
 from ringserve.plan.schema import Ring
-from ringserve.protocol.control import Verified, Verify
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity
 from ringserve.rows import ENTRY
 from ringserve.stage.flags import ReadyFlags
-from ringserve.stage.messages import Failed, Inspect, Launch, StageMessage
+from ringserve.stage.messages import Failed, Launch, StageMessage
 from ringserve.usage.record import Record
 from ringserve.usage.reporter import Reporter
+
+log = logging.getLogger(__name__)
 
 
 class Stages:
@@ -48,7 +50,7 @@ class Stages:
         self._returns: dict[RingId, tuple[Path, Record]] = {}
 
     def _open_returns(self, ring_id: RingId, ring: Ring) -> None:
-        if ring.notary == self._identity.name and ring_id not in self._returns:
+        if ring.second_recorder == self._identity.name and ring_id not in self._returns:
             path = self._reporter.open(ring_id, ring, len(ring.stages) - 1)
             try:
                 self._returns[ring_id] = path, Record(path)
@@ -62,9 +64,13 @@ class Stages:
         if returns := self._returns.pop(ring, None):
             self._reporter.close(returns[0])
 
-    def record_returned(self, ring: RingId, tables: Sequence[bytes]) -> None:
-        if returns := self._returns.get(ring):
-            for table in tables:
+    def record_returned(self, order: RecordReturned) -> None:
+        try:
+            self._open_returns(order.ring, order.placement)  # A move may have brought it this job.
+        except OSError as error:
+            log.warning("cannot keep a second record of the last stage's rows: %s", error)
+        if returns := self._returns.get(order.ring):
+            for table in order.tables:
                 returns[1].add(np.frombuffer(table, ENTRY))
 
     async def shut_down(self) -> None:
@@ -128,26 +134,3 @@ class Stages:
 
     def run(self, order: RunStep) -> None:
         self._running[order.ring, order.index].send(order.for_stage(self._flags.new))
-
-    def verify(self, question: Verify, answer: Callable[[Verified], None]) -> None:
-        slices = {
-            (stage.first_layer, stage.last_layer, stage.device)
-            for ring in question.plan.rings
-            for stage in ring.stages
-            if stage.host == self._identity.name
-        }
-        folder = question.plan.model_folder(self._model_root)
-        error = "the process that checked the weights died"
-
-        def said(message: StageMessage) -> None:
-            nonlocal error
-            error = message.error if isinstance(message, Failed) else ""
-
-        def exited() -> None:
-            answer(Verified(question.question, error))
-
-        job = Inspect(str(folder), question.pin, sorted(slices))
-        try:
-            self._children.spawn(job, (), lambda pid: None, said, exited)
-        except OSError as cause:
-            answer(Verified(question.question, f"cannot start a process: {cause}"))

@@ -37,6 +37,7 @@ class Inspect(Struct, frozen=True, tag=True):
     pin: Pin
     slices: list[tuple[int, int, str]]
     """First layer, last layer and device."""
+    blocks: int
 
 
 class Run(Struct, frozen=True, array_like=True):
@@ -55,7 +56,8 @@ class Run(Struct, frozen=True, array_like=True):
 
 
 class Ready(Struct, frozen=True, tag=True, array_like=True):
-    pass
+    needs_bytes: int = 0
+    """In the answer to `Inspect`: the memory that the slices would take, with full caches."""
 
 
 class NotStarted(Struct, frozen=True, tag=True, array_like=True):

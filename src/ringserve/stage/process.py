@@ -11,6 +11,7 @@ import socket
 import threading
 import time
 import traceback
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
@@ -44,8 +45,7 @@ def main(channel_descriptor: int, job_descriptor: int, *shared: int) -> None:
         with open(job_descriptor, "rb") as file:
             job = _JOB.decode(file.read())
         if isinstance(job, Inspect):
-            _inspect(job)
-            channel.sendall(frame(Ready()))
+            channel.sendall(frame(_inspect(job)))
         else:
             _serve(job, channel, Arena(shared[0], job.pin.row_bytes), ReadyFlags(shared[1]))
     except Exception as error:
@@ -58,12 +58,17 @@ def main(channel_descriptor: int, job_descriptor: int, *shared: int) -> None:
         channel.sendall(frame(Failed(text[:MAX_ERROR_CHARS], isinstance(error, ModelError))))
 
 
-def _inspect(job: Inspect) -> None:
+def _inspect(job: Inspect) -> Ready:
     setproctitle("ringserve verify")
     backend = backend_named(job.pin.backend)
-    for first, last, device in job.slices:
+    folder = Path(job.folder)
+    needs_bytes = 0
+    for (first, last, device), copies in Counter(job.slices).items():
+        layers = range(first, last + 1)
         backend.check_device(device)
-        backend.verify(Path(job.folder), job.pin, range(first, last + 1))
+        backend.verify(folder, job.pin, layers)
+        needs_bytes += copies * backend.memory_bytes(folder, job.pin, layers, job.blocks)
+    return Ready(needs_bytes)
 
 
 def _serve(job: Launch, channel: socket.socket, arena: Arena, flags: ReadyFlags) -> None:

@@ -1,0 +1,48 @@
+"""Checks for the loader whether this host could take its part in a plan, and starts nothing.
+
+The weights are read in a process of their own, so that a bad file cannot stop the agent.
+"""
+
+import asyncio
+from pathlib import Path
+
+import psutil
+
+from ringserve.agent.children import Children
+from ringserve.protocol.control import Verified, Verify
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.link import try_dials
+from ringserve.rows import cache_blocks
+from ringserve.stage.messages import Failed, Inspect, Ready, StageMessage
+
+
+async def verify(
+    question: Verify, identity: Identity, children: Children, model_root: Path | None
+) -> Verified:
+    plan = question.plan
+    slices = [
+        (stage.first_layer, stage.last_layer, stage.device)
+        for ring in plan.rings
+        for stage in ring.stages
+        if stage.host == identity.name
+    ]
+    folder = str(plan.model_folder(model_root))
+    job = Inspect(folder, question.pin, slices, cache_blocks(plan.limits.cache_rows))
+    result, unreachable = await asyncio.gather(
+        _inspect(job, children), try_dials(identity, question.dial)
+    )
+    error = result.error if isinstance(result, Failed) else ""
+    needs_bytes = result.needs_bytes if isinstance(result, Ready) else 0
+    available_bytes = psutil.virtual_memory().available if needs_bytes else 0
+    return Verified(question.question, error, unreachable, needs_bytes, available_bytes)
+
+
+async def _inspect(job: Inspect, children: Children) -> StageMessage:
+    said: list[StageMessage] = [Failed("the process that checked the weights died")]
+    exited = asyncio.Event()
+    try:
+        children.spawn(job, (), lambda pid: None, said.append, exited.set)
+    except OSError as cause:
+        return Failed(f"cannot start a process: {cause}")
+    await exited.wait()
+    return said[-1]
