@@ -3,22 +3,27 @@
     python -m journal.experiments.link_priority GBIT [VARIANT ...] [--delay-ms MS] [--busy SHARE]
 
 The real data planes run in two processes, with stand-ins for their cores. A variant changes one
-thing: `bbr`, `cubic` or `reno`; `no-window`; `no-hold`; `sockets=N`; `record=KIB`; `queue=MS`.
-`--busy` keeps the sender's event loop in Python for that share of the time, as a head's is.
+thing: `bbr`, `cubic` or `reno`; `thread`; `no-window`; `no-hold`; `sockets=N`; `record=KIB`;
+`queue=MS`. `--busy` keeps the sender's event loop in Python for that share of the time.
 """
 
 import argparse
 import logging
 import multiprocessing
 import statistics
+import sys
 import tempfile
 import time
 from pathlib import Path
 
+import psutil
+
 from ringserve.agent.buffer import Buffer
+from ringserve.cli.agent import SWITCH_INTERVAL_S
 from ringserve.net import joining, meter, records, tcp
 from ringserve.proof.machines import Network
 from ringserve.protocol.ring import LEAD_S, Batch, Hint, Lane
+from ringserve.stage import spawner
 from tests.net.hop import RING, ROW_BYTES, Host, new_cluster
 
 PERIOD_S = 0.2
@@ -41,6 +46,11 @@ def vary(variant):
         meter.QUEUE_S = float(value) / 1000
 
 
+def cpu_s():
+    own = psutil.Process()
+    return sum(sum(each.cpu_times()[:2]) for each in (own, *own.children(recursive=True)))
+
+
 def receive(cluster, ip, pipe):
     """A decode batch's hint carries the time at which its rows were released."""
     host, took, rows = Host(cluster, "h2", ip), [], [0]
@@ -61,7 +71,9 @@ def receive(cluster, ip, pipe):
 
 
 def send(cluster, ip, pipe, args):
-    host, filling = Host(cluster, "h1", ip), [False]
+    forks = None if "thread" in args.variants else spawner.start()
+    sys.setswitchinterval(SWITCH_INTERVAL_S)
+    host, filling = Host(cluster, "h1", ip, forks), [False]
 
     def put(lane, rows, flag=0, at=0.0):
         batch = Batch(RING, 1, lane, 0, rows, hint=Hint(period_s=at))
@@ -84,7 +96,7 @@ def send(cluster, ip, pipe, args):
             host.do(put, Lane.PREFILL, 256)
         time.sleep(0.5)
         pipe.send(True)
-        cpu = pipe.recv()[2], time.process_time()
+        cpu = pipe.recv()[2], cpu_s()
         began = time.monotonic()
         while time.monotonic() < began + SECONDS:
             for _ in range(5 * bool(rows)):
@@ -105,7 +117,7 @@ def send(cluster, ip, pipe, args):
             f" p90 {took[len(took) * 9 // 10] * 1e3:5.2f};"
             f" wire {carried * wire_s / seconds:4.0%} full;"
             f" measured {host.links.cost('h2', ROW_BYTES)[1] * 1e6:5.1f} us a row;"
-            f" CPU us a row {(time.process_time() - cpu[1]) / carried * 1e6:.1f}"
+            f" CPU us a row {(cpu_s() - cpu[1]) / carried * 1e6:.1f}"
             f" + {(far_cpu - cpu[0]) / carried * 1e6:.1f}",
             flush=True,
         )

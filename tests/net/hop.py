@@ -2,17 +2,21 @@
 
 import asyncio
 import contextlib
+import os
 import queue
 import socket
 import threading
+from unittest.mock import Mock
 
 import uvloop
 
 from ringserve import credentials
 from ringserve.agent.buffer import Buffer
+from ringserve.agent.children import Children
 from ringserve.agent.data_plane import DataPlane
 from ringserve.agent.link import Links
 from ringserve.cluster import Cluster, Settings
+from ringserve.net import sender_main
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind, serve
@@ -28,7 +32,8 @@ WAIT_S = 60
 class Host:
     """Runs its own event loop on a thread, and is its data plane's core."""
 
-    def __init__(self, cluster, name, ip="127.0.0.1"):
+    def __init__(self, cluster, name, ip="127.0.0.1", spawner=None):
+        self._spawner = spawner
         self.identity = Identity(cluster, "agent", name)
         self.listener = bind(f"{ip}:0")
         self.address = advertised(self.listener, None)
@@ -46,7 +51,11 @@ class Host:
         self.loop, self._main = asyncio.get_running_loop(), asyncio.current_task()
         with contextlib.suppress(asyncio.CancelledError), self.listener:
             async with asyncio.TaskGroup() as tasks:
-                self.plane = plane = DataPlane(self.identity, self, self.drain, self.flags, tasks)
+                children = Children(self._spawner) if self._spawner else self
+                if self._spawner:
+                    tasks.create_task(children.run())
+                plane = DataPlane(self.identity, self, self.drain, self.flags, tasks, children)
+                self.plane = plane
                 self.pool = plane.open(RING, ROW_BYTES)
                 self._started.set()
                 await serve(self.identity, self.listener, plane.converse, take_rows=plane.take)
@@ -68,6 +77,16 @@ class Host:
     def close(self):
         self.loop.call_soon_threadsafe(self._main.cancel)
         self._thread.join(WAIT_S)
+
+    def spawn(self, job, shared, *callbacks):
+        """A thread stands in for the sender's process."""
+
+        def run(channel):
+            with channel, contextlib.suppress(ConnectionError):
+                sender_main.main(channel, self.flags)
+
+        threading.Thread(target=run, args=[socket.socket(fileno=os.dup(shared[0]))]).start()
+        return Mock()
 
     def accepts_rows(self, host, origin):
         return self.welcomes

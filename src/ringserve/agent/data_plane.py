@@ -8,6 +8,7 @@
 
 import asyncio
 import logging
+import socket
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -16,14 +17,17 @@ import msgspec
 
 from ringserve import clock
 from ringserve.agent.arrivals import Arrivals
+from ringserve.agent.children import Children
 from ringserve.agent.core import AgentCore
 from ringserve.agent.link import LinkOrder
 from ringserve.agent.pool import Pool
+from ringserve.agent.sender_process import SenderProcess
 from ringserve.errors import RingserveError
 from ringserve.net import joining, tcp
-from ringserve.net.cipher import Decryptor, Encryptor
+from ringserve.net.cipher import Decryptor
 from ringserve.net.meter import Meter
 from ringserve.net.records import Inbox
+from ringserve.net.sender_main import Start
 from ringserve.net.wire import Receiver, Sender
 from ringserve.protocol.fence import Refused, RingId
 from ringserve.protocol.handshake import HANDSHAKE_S, Identity, LinkError, Purpose
@@ -47,7 +51,9 @@ class DataPlane:
         drain: Callable[[], None],
         flags: ReadyFlags,
         tasks: asyncio.TaskGroup,
+        children: Children,
     ) -> None:
+        self._children = children
         self._identity = identity
         self._core = core
         self._drain = drain
@@ -60,7 +66,7 @@ class DataPlane:
         self._failures: dict[tuple[str, str, Purpose], str] = {}
         self._outgoing: dict[str, Link] = {}
         self._incoming: dict[str, list[Link]] = {}
-        self._senders: dict[str, Sender] = {}
+        self._senders: dict[str, Sender | SenderProcess] = {}
         self._receivers: dict[str, tuple[Link, Arrivals[Pool]]] = {}
         self._door = joining.Door(tasks)
         self.take = self._door.take
@@ -81,6 +87,9 @@ class DataPlane:
 
     def close(self, ring: RingId) -> None:
         self._pools.pop(ring, None)
+        for sender in self._senders.values():
+            if isinstance(sender, SenderProcess):
+                sender.forget(ring)
 
     async def run(self) -> None:
         """Give back memory after a burst, a buffer at a time so that no batch waits for it."""
@@ -194,43 +203,58 @@ class DataPlane:
     def carry_out(self, order: LinkOrder) -> None:
         batch = order.batch
         pool = self._pools[batch.ring.unplaced]
-        frame = pool.frame(order.index, batch.rows, batch.attachment_bytes)
-        self._senders[order.host].send(order.ticket, batch, frame, order.flag)
+        sender = self._senders[order.host]
+        if isinstance(sender, SenderProcess):
+            sender.transmit(order, pool)
+        else:
+            frame = pool.frame(order.index, batch.rows, batch.attachment_bytes)
+            sender.send(order.ticket, batch, frame, order.flag)
 
     async def _send_rows(self, link: Link, linked: Callable[[], None]) -> None:
         host = link.peer.name
         sockets, secret = await joining.join(link, self._addresses.get(self._identity.name, ""))
-        meter = Meter(tcp.least_round_trip_s([link.socket, *sockets]) if secret else 0)
-
-        def sent(ticket: int, now: float) -> None:
-            self._core.links.measured(host, meter.round_trip_s / 2, meter.byte_s)
-            self._core.links.sent(host, ticket)
-
-        sender = Sender(
-            sockets,
-            Encryptor(secret, "dialler") if secret else None,
-            self._flags,
-            meter,
-            lambda ticket: self._feed_from_thread(partial(sent, ticket)),
-            partial(self._wire_ended, link),
-        )
-        self._senders[host] = sender
-        self._core.links.opened(host)
+        numbers = [sock.fileno() for sock in sockets]
         try:
-            for sock in sockets:  # Nothing comes this way but the end of a connection.
-                self._loop.add_reader(sock.fileno(), link.abort)
-            sender.start()  # Only now, since `add_reader` makes a socket non-blocking.
+            # Nothing comes this way but the end of a connection. This makes the sockets
+            # non-blocking, which the sender undoes when it starts.
+            for number in numbers:
+                self._loop.add_reader(number, link.abort)
+            self._senders[host] = self._start_sender(link, sockets, secret)
             linked()
+            self._core.links.opened(host)
             self._feed(partial(self._core.row_link_changed, host, True, True))
             with suppress(LinkError):
                 await link.receive(_ANYTHING)
         finally:
-            for sock in sockets:
-                self._loop.remove_reader(sock.fileno())
-            sender.stop()
-            del self._senders[host]
-            self._core.links.closed(host)
-            self._feed(partial(self._core.row_link_changed, host, True, False))
+            for number in numbers:
+                self._loop.remove_reader(number)
+            if sender := self._senders.pop(host, None):
+                sender.stop()
+                self._core.links.closed(host)
+                self._feed(partial(self._core.row_link_changed, host, True, False))
+
+    def _start_sender(
+        self, link: Link, sockets: list[socket.socket], secret: bytes | None
+    ) -> Sender | SenderProcess:
+        host = link.peer.name
+        round_trip_s = tcp.least_round_trip_s([link.socket, *sockets]) if secret else 0
+        ended = partial(self._wire_ended, link)
+
+        def sent(ticket: int, byte_s: float) -> None:
+            self._core.links.measured(host, round_trip_s / 2, byte_s)
+            self._core.links.sent(host, ticket)
+            self._drain()
+
+        if secret:
+            start = Start(secret, round_trip_s)
+            return SenderProcess(self._children, sockets, start, self._flags, sent, ended)
+
+        def sent_soon(ticket: int, byte_s: float) -> None:
+            self._loop.call_soon_threadsafe(sent, ticket, byte_s)
+
+        sender = Sender(sockets, None, self._flags, Meter(0), sent_soon, ended)
+        sender.start()
+        return sender
 
     async def _receive_rows(self, link: Link) -> None:
         host = link.peer.name
@@ -264,6 +288,6 @@ class DataPlane:
                 self._feed(partial(self._core.row_link_changed, host, False, False))
 
     def _wire_ended(self, link: Link, why: str) -> None:
-        """Called from the wire's thread."""
+        """Any thread may call this."""
         log.info("a link for rows ended, with agent %s: %s", link.peer.name, why)
         self._loop.call_soon_threadsafe(link.abort)

@@ -16,6 +16,7 @@ from ringserve.stage.linux import memory_file
 
 class Pool:
     def __init__(self, row_bytes: int) -> None:
+        self.row_bytes = row_bytes
         self.descriptor = memory_file("ringserve-rows")
         weakref.finalize(self, os.close, self.descriptor)
         self.arena = Arena(self.descriptor, row_bytes)

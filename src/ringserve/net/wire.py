@@ -46,8 +46,14 @@ _INT = struct.Struct("i")
 _ZEROS = memoryview(bytes(MAX_RECORD_BYTES))
 
 
+def shut_down(sockets: Sequence[socket.socket]) -> None:
+    for sock in sockets:
+        with suppress(OSError):
+            sock.shutdown(socket.SHUT_RDWR)
+
+
 class _Thread:
-    def __init__(self, sockets: Sequence[socket.socket], ended: Callable[[str], None]) -> None:
+    def __init__(self, sockets: Sequence[socket.socket], ended: Callable[[str], object]) -> None:
         self.sockets = sockets
         self._ended = ended
         self._stopping = False
@@ -64,9 +70,7 @@ class _Thread:
 
     def stop(self) -> None:
         self._stopping = True
-        for sock in self.sockets:
-            with suppress(OSError):
-                sock.shutdown(socket.SHUT_RDWR)
+        shut_down(self.sockets)
         self._stopped.set()
 
     def _main(self) -> None:
@@ -77,7 +81,8 @@ class _Thread:
             why = str(error)
         finally:
             if not self._stopping:
-                self._ended(why)
+                with suppress(OSError):  # The agent may have hung up on a sender's process.
+                    self._ended(why)
             self._stopped.wait()  # Until then, the event loop may use the sockets' numbers.
             for sock in self.sockets:
                 sock.close()
@@ -97,8 +102,8 @@ class Sender(_Thread):
         encryptor: Encryptor | None,
         flags: ReadyFlags,
         meter: Meter,
-        sent: Callable[[int], None],
-        ended: Callable[[str], None],
+        sent: Callable[[int, float], object],
+        ended: Callable[[str], object],
     ) -> None:
         super().__init__(sockets, ended)
         self.meter = meter
@@ -142,7 +147,7 @@ class Sender(_Thread):
                 continue
             self._write(record)
             if record.kind in (LAST_ROWS, ABORT):
-                self._sent(record.ticket)
+                self._sent(record.ticket, meter.byte_s)
                 self._pads = self._encryptor is not None
             if self._unlooked >= meter.window_bytes // 2:
                 self._look(has_work=True)
@@ -209,7 +214,7 @@ class Receiver(_Thread):
         sockets: Sequence[socket.socket],
         decryptor: Decryptor | None,
         inbox: Inbox[Any],
-        ended: Callable[[str], None],
+        ended: Callable[[str], object],
     ) -> None:
         super().__init__(sockets, ended)
         self._decryptor = decryptor
