@@ -11,9 +11,9 @@ import ringserve
 
 SOURCE = Path(ringserve.__file__).parent
 SHELLS = {
-    "agent": "children data_plane pool shell stages",
+    "agent": "children data_plane pool sender_process shell stages verify",
     "api": "",
-    "gateway": "chores parse_pool key_keeper key_log metrics shell site tenants",
+    "gateway": "parse_pool key_keeper key_log metrics shell site tenants",
     "head": "",
     "loader": "keys shell store",
     "protocol": "handshake link trust",
@@ -34,7 +34,7 @@ CORES = [
     for package, shells in SHELLS.items()
     for path in sorted((SOURCE / package).glob("*.py"))
     if path.stem not in shells.split()
-] + [SOURCE / name for name in ("answer.py", "rows.py", "usage/accounting.py", "usage/losses.py")]
+] + [SOURCE / name for name in ("answer.py", "rows.py", "usage/accounting.py")]
 
 
 def imports(path):

@@ -55,7 +55,7 @@ async def offer_rows(identity, address, ring):
     link = await links.dial(identity, address, "rows")
     sockets, secret = await joining.join(link, "")
     assert not secret
-    sender = Sender(sockets, None, None, Meter(0), lambda ticket: None, lambda why: None)
+    sender = Sender(sockets, None, None, Meter(0), lambda *sent: None, lambda why: None)
     sender.start()
     batch = Batch(ring, 10**6, Lane.DECODE, 0, 1, probe=True, stage=2)
     sender.send(1, batch, memoryview(bytes(frame_bytes(1, 16_384))), 0)

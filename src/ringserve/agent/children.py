@@ -13,7 +13,7 @@ import msgspec
 from ringserve.errors import RingserveError
 from ringserve.protocol.handshake import LENGTH, frame
 from ringserve.stage.linux import kill_pidfd, memory_file
-from ringserve.stage.messages import Failed, Inspect, Launch, StageMessage
+from ringserve.stage.messages import Failed, Inspect, Launch, SendRows, StageMessage
 from ringserve.stage.spawner import ENDED, NEWS, NOT_BORN
 
 _MESSAGE = msgspec.msgpack.Decoder(StageMessage)
@@ -107,7 +107,7 @@ class Children:
 
     def spawn(
         self,
-        job: Launch | Inspect,
+        job: Launch | Inspect | SendRows,
         shared: Sequence[int],
         spawned: Callable[[int], None],
         said: Callable[[StageMessage], None],

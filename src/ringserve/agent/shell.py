@@ -95,7 +95,7 @@ class Shell:
         self._address = address
         self._core = core
         self._flags = ReadyFlags(memory_file("ringserve-flags"))
-        self.data_plane = DataPlane(identity, core, self._drain, self._flags, tasks)
+        self.data_plane = DataPlane(identity, core, self._drain, self._flags, tasks, children)
         self._reporter = reporter
         reporter.peers = self.data_plane.incarnations
         self.stages = Stages(

@@ -40,6 +40,10 @@ class Inspect(Struct, frozen=True, tag=True):
     blocks: int
 
 
+class SendRows(Struct, frozen=True, tag=True):
+    """Be the sender of a link between machines (see `agent.sender_process`)."""
+
+
 class Run(Struct, frozen=True, array_like=True):
     """Run these batches as one step."""
 

@@ -22,6 +22,7 @@ from ringserve import clock
 from ringserve.backends.interface import ModelError, Slice
 from ringserve.backends.registry import backend_named
 from ringserve.errors import RingserveError
+from ringserve.net import sender_main
 from ringserve.protocol.handshake import LENGTH, frame
 from ringserve.protocol.ring import LEAD_S
 from ringserve.rows import Rows, Table
@@ -29,13 +30,22 @@ from ringserve.stage.arena import Arena
 from ringserve.stage.core import StageCore
 from ringserve.stage.flags import Outcome, ReadyFlags
 from ringserve.stage.linux import wake_on_time
-from ringserve.stage.messages import Failed, Inspect, Launch, NearlyDone, Ready, Run, StageMessage
+from ringserve.stage.messages import (
+    Failed,
+    Inspect,
+    Launch,
+    NearlyDone,
+    Ready,
+    Run,
+    SendRows,
+    StageMessage,
+)
 from ringserve.usage.record import Record
 
 LOCK_WAIT_S = 5.0
 POLL_S = 0.005
 MAX_ERROR_CHARS = 2000
-_JOB = msgspec.msgpack.Decoder(Launch | Inspect)
+_JOB = msgspec.msgpack.Decoder(Launch | Inspect | SendRows)
 _RUN = msgspec.msgpack.Decoder(Run)
 
 
@@ -46,6 +56,9 @@ def main(channel_descriptor: int, job_descriptor: int, *shared: int) -> None:
             job = _JOB.decode(file.read())
         if isinstance(job, Inspect):
             channel.sendall(frame(_inspect(job)))
+        elif isinstance(job, SendRows):
+            setproctitle("ringserve sender")
+            sender_main.main(socket.socket(fileno=shared[0]), ReadyFlags(shared[1]))
         else:
             _serve(job, channel, Arena(shared[0], job.pin.row_bytes), ReadyFlags(shared[1]))
     except Exception as error:
