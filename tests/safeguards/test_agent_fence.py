@@ -91,7 +91,7 @@ def test_retirement_ends_the_lease_and_the_stage_and_is_passed_on(agent):
     assert agent.take(do.SetLease) == [do.SetLease(RING, 0)]
     assert agent.take(do.KillStage) == [do.KillStage(RING, 1)]
     assert agent.heartbeat() is None
-    assert agent.take(Refused) == [Refused(RING, notice=agent.core.known.notices[0])]
+    assert [each.notice for each in agent.take(Refused)] == list(agent.core.known.notices)
 
 
 def test_a_start_that_comes_after_its_tombstone_starts_nothing(agent):

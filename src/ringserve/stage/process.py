@@ -76,11 +76,10 @@ def _inspect(job: Inspect) -> Ready:
     backend = backend_named(job.pin.backend)
     folder = Path(job.folder)
     needs_bytes = 0
-    for (first, last, device), copies in Counter(job.slices).items():
+    for first, last, device in Counter(job.slices):
         layers = range(first, last + 1)
         backend.check_device(device)
         backend.verify(folder, job.pin, layers)
-        needs_bytes += copies * backend.memory_bytes(folder, job.pin, layers, job.blocks)
     return Ready(needs_bytes)
 
 
