@@ -24,7 +24,8 @@ _Result = tuple[Send, Bind | Bound | Restore]
 
 class KeyKeeper:
     def __init__(self, log: KeyLog) -> None:
-        self._log, self._offer = log, Offer(log.newest_first)
+        self._log = log
+        self._offer = Offer(log.newest_first)
         self._waiting: list[_Job] = []
         self._due = asyncio.Event()
 
@@ -43,7 +44,8 @@ class KeyKeeper:
         while True:
             await self._due.wait()
             self._due.clear()
-            jobs, self._waiting = self._waiting, []
+            jobs = self._waiting
+            self._waiting = []
             for send, message in await asyncio.to_thread(self._work, jobs):
                 if isinstance(message, Bound):
                     bound(message)

@@ -20,7 +20,8 @@ def server_context(certificate: Path, key: Path | None = None) -> ssl.SSLContext
 
 class _Certificate:
     def __init__(self, certificate: Path, key: Path | None) -> None:
-        self._certificate, self._key = certificate, key
+        self._certificate = certificate
+        self._key = key
         self._seen = self._stamps()
         self.context = self._read()
 

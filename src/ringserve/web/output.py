@@ -19,10 +19,13 @@ class Output:
     __slots__ = ("data", "sent_at", "transport")
 
     def __init__(self, transport: asyncio.Transport) -> None:
-        self.transport, self.data, self.sent_at = transport, b"", 0.0
+        self.transport = transport
+        self.data = b""
+        self.sent_at = 0.0
 
     def flush(self) -> None:
-        data, self.data = self.data, b""
+        data = self.data
+        self.data = b""
         if data and not self.transport.is_closing():
             self.transport.write(data)
 
@@ -32,7 +35,8 @@ class Flusher:
         self._loop = asyncio.get_running_loop()
         self._soon: list[Output] = []
         self._later: list[Output] = []
-        self._events, self._counted_from = 0, clock.now()
+        self._events = 0
+        self._counted_from = clock.now()
         self._busy = False
 
     def write(self, output: Output, data: bytes) -> None:
@@ -66,4 +70,5 @@ class Flusher:
         outputs.clear()
         if (elapsed_s := now - self._counted_from) >= RATE_WINDOW_S:
             self._busy = self._events > BUSY_EVENTS_PER_S * elapsed_s
-            self._events, self._counted_from = 0, now
+            self._events = 0
+            self._counted_from = now
