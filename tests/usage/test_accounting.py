@@ -1,5 +1,7 @@
+import itertools
 from collections import Counter
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -29,8 +31,7 @@ def test_any_order_of_reports_gives_the_row_by_row_count(history, random):
             request.recall(shed.pop(run.session))
         layer = RINGS[run.ring].stages[index].last_layer
         fact = run.session, run.ring, layer, run.start, end, run.began
-        if not request.knows(*fact):
-            request.learn(*fact)
+        request.learn(*fact)
         if random.random() < 0.3:
             shed.update((attempt.session, attempt) for attempt in request.shed_repeats())
     assert stage_counts(requests.values()) == expected(runs)
@@ -48,12 +49,45 @@ def test_a_replay_that_gets_further_takes_the_credit_from_another_split():
     assert [counts["west", index, "repeated_rows"] for index in range(3)] == [6, 6, 6]
 
 
-def test_only_an_ending_with_no_key_shows_when_a_request_began():
-    first = Outcome(b"r", 1, "", 5, "failed")
-    resend = Outcome(b"r", 1, "", 9, "completed", keyed=True)
-    for endings in [], [resend], [resend, resend], [first, resend], [resend, first]:
-        request = Request(0, 9, 9)
-        for ending in endings:
-            request.learn_outcome(ending, ending.began)
-        assert request.dated == (first in endings)
-        assert not endings or request.outcome.result == "completed"
+def said(result, made, *, exchange=1, streamed=True, **fields):
+    return Outcome(b"r", 1, "", exchange, result, 8, 2, made, "id", streamed, exchange, **fields)
+
+
+RUNNING = said("unknown", 1)
+BILLS = {
+    "the gateway's word holds": (
+        [RUNNING, said("failed", 6), said("cancelled", 5, final=True)],
+        ("cancelled", 8, 5),
+    ),
+    "the head's does without it": ([RUNNING, said("completed", 7)], ("completed", 8, 7)),
+    "a replay goes on from a loss": (
+        [said("failed", 4), said("unknown", 3), said("completed", 7, attempts=2)],
+        ("completed", 8, 7),
+    ),
+    "a refusal has no tokens": (
+        [said("completed", 1), said("refused", 1, final=True)],
+        ("refused", 0, 0),
+    ),
+    "nor has a prompt that was cancelled": (
+        [said("cancelled", 0, final=True)],
+        ("cancelled", 0, 0),
+    ),
+    "nor a failure that sent nothing": ([said("failed", 4, streamed=False)], ("failed", 0, 0)),
+    "nor a draft that started over": ([RUNNING, said("unknown", 1, final=True)], ("unknown", 0, 0)),
+    "rows show a stream that nobody ended": ([RUNNING], ("unknown", 8, 5)),
+    "a refused resend takes nothing away": (
+        [said("completed", 7), said("refused", 0, exchange=2, final=True)],
+        ("completed", 8, 7),
+    ),
+}
+
+
+@pytest.mark.parametrize(("outcomes", "bill"), BILLS.values(), ids=BILLS)
+def test_outcomes_give_one_bill_in_any_order(outcomes, bill):
+    for order in itertools.permutations(outcomes * 2):
+        request = Request(0, 0, 0, last_layer=11)
+        request.learn(1, "solo", 11, 2, 12, 0)
+        for outcome in order:
+            request.learn_outcome(outcome, 0)
+        billed = request.outcome
+        assert (billed.result, billed.prompt_tokens, billed.completion_tokens) == bill

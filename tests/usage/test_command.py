@@ -102,6 +102,6 @@ def test_a_lost_last_host_is_counted_from_the_rows_that_came_back(cluster):
     cluster.restart("loader")
     report = cluster.json("usage")
     assert [stage["rows"] for stage in report["stages"]] == [rows] * 3
-    assert not report["complete"] and "host h3 did not report" in report["gaps"]
+    assert not report["complete"] and "host h3 did not report" in report["gaps"][-1]
     refused = cluster.run("usage", "--csv", "--require-complete", check=False)
     assert refused.returncode and "may lack rows" in refused.stderr and not refused.stdout

@@ -1,72 +1,107 @@
 import itertools
 import shutil
 import sqlite3
+from collections import Counter
 from contextlib import closing
-from dataclasses import replace
 from pathlib import Path
 
-import msgspec
 import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
+from ringserve.proof.plans import ring
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.usage import Outcome, Outcomes, Query, Report
+from ringserve.protocol.usage import Closed, Entry, Outcome, Query, Report
+from ringserve.rows import tenant_id
 from ringserve.sql import Database, StoreError
-from ringserve.usage import booking, losses, search
+from ringserve.usage import booking, search
 from ringserve.usage.booking import Arrival
-from ringserve.usage.gaps import DAY_S
-from ringserve.usage.harvest import FIRST, Harvest
+from ringserve.usage.gaps import Collected
 from ringserve.usage.ledger import Ledger
-from ringserve.usage.roll import Caller, Roll
+from ringserve.usage.log import DAY_S, pack
+from ringserve.usage.record_reader import FIRST, RecordReader
 from ringserve.usage.search import Search
 from tests.postgres import postgres  # noqa: F401
 from tests.usage.model import RINGS, counted, expected, histories, journaled, part, request_id
 
 NOW = 1_800_000_000.0  # On the hour.
+HOSTS = [f"h{n}" for n in range(1, 7)]
 
 
 class Books:
+    """A ledger, the hosts of `RINGS`, and the gateway g. Positions count entries."""
+
     def __init__(self, db):
         self.db, self.ledger, self.now = db, Ledger(db), NOW + 5000
-        self._numbers = itertools.count(1)
+        self.runs = {name: number for number, name in enumerate([*HOSTS, "g"], 1)}
+        self.positions, self.silent = Counter(), set()
         self.ledger.learn([journaled()], self.now)
+        self.checkpoint()
 
-    def arrival(self, host, *parts, incarnation=1, **fields):
-        usual = {"disk": 1, "number": next(self._numbers), "confirmed": 0, "clock": self.now}
-        report = Report(**{**usual, "held": (), "parts": parts, **fields})
-        return Arrival(host, incarnation, self.now, report)
+    def arrival(self, node, *parts, clock=None, skip=0, **fields):
+        run, clock = self.runs[node], clock or self.now
+        after = self.positions[run]
+        self.positions[run] += skip + 1
+        entries = [pack(Entry(clock, parts=parts, **fields))]
+        report = Report(run, after, after + skip, after + skip + 1, entries, clock)
+        return Arrival("gateway" if node == "g" else "agent", node, self.now, report)
+
+    def again(self, arrival):
+        """The same facts, further on in the log."""
+        fresh = self.arrival(arrival.node)
+        return Arrival(
+            "agent", fresh.node, self.now, replace(fresh.report, entries=arrival.report.entries)
+        )
 
     def report(self, *words, **fields):
         return self.ledger.book([self.arrival(*words, **fields)])[0]
 
-    def outcomes(self, *outcomes):
-        self.ledger.book([Arrival("g", 1, self.now, Outcomes(self.now, outcomes))])
+    def checkpoint(self, later_s=0, **fields):
+        self.now += later_s
+        awake = [node for node in self.runs if node not in self.silent]
+        self.ledger.book(
+            [self.arrival(node, through=self.now, has_stages=True, **fields) for node in awake]
+        )
 
-    def ask(self, **fields):
-        work = Search(self.db, Query(**fields))
-        return [line for lines in work.steps() for line in lines], work.answer([])
+    def restart(self, node, *, closing=None):
+        old = self.runs[node]
+        self.runs[node] = max(self.runs.values()) + 1
+        self.silent.discard(node)
+        closed = () if closing is None else (Closed(old, self.positions[old], closing),)
+        self.report(node, through=self.now, closed=closed)
+
+    def outcomes(self, *outcomes, node="g"):
+        self.ledger.book([self.arrival(node, outcome=outcome) for outcome in outcomes])
+
+    def ask(self, by="stage", **fields):
+        answered = {run for node, run in self.runs.items() if node not in self.silent}
+        collected = Collected(self.now, self.now, answered, ["g"], [1])
+        work = Search(self.db, Query(tuple(by.split()), **fields), collected)
+        return [line for lines in work.steps() for line in lines], work.answer()
 
     def rows(self, **fields):
         return sum(line["rows"] for line in self.ask(by="generation", **fields)[0])
 
     def gaps(self, **fields):
-        return " ".join(self.ask(**fields)[1].gaps)
-
-    def debtors(self, gateways=(), **fields):
-        return Search(self.db, Query(**fields)).debtors(Roll(gateways, ()))
-
-    def roll_call(self, **peers):
-        """A moment later, these nodes are linked and use these agents. g is the only gateway."""
-        self.now += 0.25
-        roles = {name: "gateway" if name == "g" else "agent" for name in peers}
-        callers = [Caller(roles[name], name, 1, peers[name], self.now) for name in peers]
-        self.ledger.review(Roll(["g"], callers), self.now)
+        return " ".join(gap.cause for gap in self.ask(**fields)[1].gaps if not gap.accepted)
 
     def size(self, table):
         with self.db.transaction():
             return self.db.execute(f"SELECT COUNT(*) FROM usage_{table}")[0][0]
+
+    def answer(self, number, tenant="acme"):
+        """A whole request on east, with 10 rows."""
+        self.report("h1", part("east", 3, (number, number, 0, 10, self.now), tenant=tenant))
+        self.outcomes(ended(number, "completed", tenant, began=self.now))
+
+
+def ended(number, result, tenant="acme", began=NOW, **fields):
+    usual = {"streamed": True, "exchange": number, "final": True}
+    return Outcome(
+        request_id(number), 1, tenant, began, result, 8, 0, 3, f"cmpl-{number}", **usual | fields
+    )
 
 
 @pytest.fixture(params=["sqlite", "postgres"])
@@ -96,140 +131,184 @@ def test_totals_and_details_both_give_the_row_by_row_count(books, monkeypatch, h
     ]
     for at in range(0, len(arrivals), at_once):
         books.ledger.book(arrivals[at : at + at_once])
-    books.ledger.book(arrivals[::2])
+    books.ledger.book([books.again(each) for each in arrivals[::2]])
     assert counted(books.ask()[0]) == expected(runs)
     assert counted(books.ask(since=NOW + 1, until=NOW + 7000)[0]) == expected(runs)
     first = [run for run in runs if run.request == 1]
     assert counted(books.ask(request=request_id(1))[0]) == expected(first)
 
 
-def test_reports_are_checked_against_generation_load_and_place(books):
-    good = part("east", 2, (1, 1, 0, 5, NOW))
-    for host, ring in (
-        ("h2", RingId(1, 999, "east")),
-        ("h2", RingId(2, 101, "east")),
-        ("h4", good.ring),
-    ):
-        assert books.report(host, msgspec.structs.replace(good, ring=ring)).refused == (ring,)
-    assert books.rows() == 0
-    assert not books.report("h1", part("east", 3, (1, 1, 0, 5, NOW))).refused  # Back at the head.
-    assert [line["rows"] for line in books.ask()[0] if line["ring"] == "east"] == [5] * 4
+def test_two_loads_of_one_number_and_two_generations_are_booked_apart(books):
+    books.ledger.learn([journaled(1), journaled(2)], books.now)
+    other = RingId(1, 0xBAD, "solo")
+    stranger = replace(part("solo", 0, (2, 2, 0, 7, NOW)), ring=other)
+    books.report(
+        "h6", part("solo", 0, (1, 1, 0, 5, NOW)), stranger, rings=((other, RINGS["solo"]),)
+    )
+    books.report("h6", part("solo", 0, (1, 3, 0, 3, NOW), generation=2))
+    lines = [(e["generation"], e["ring"], e["rows"]) for e in books.ask()[0] if e["rows"]]
+    assert lines == [(1, "solo", 5), (1, "solo#bad", 7), (2, "solo", 3)]
 
 
-def test_a_late_report_is_booked_to_its_retired_generation_and_settles_the_host(books):
-    books.ledger.learn([journaled(1, RingState.RETIRED), journaled(2, rings=("solo",))], NOW)
-    late = part("west", 1, (1, 1, 0, 5, NOW))
-    books.report("h5", late, held=(late.ring,))
-    books.report("h6", part("solo", 0, (1, 2, 0, 7, NOW), generation=2))
-    assert (books.rows(generation=1), books.rows(generation=2)) == (5, 7)
-    assert books.debtors(generation=1) == ["h1", "h2", "h3", "h4", "h5"]
-    books.report("h5")
-    assert books.debtors() == ["h1", "h2", "h3", "h4", "h6"]
-    assert books.debtors(since=NOW + DAY_S) == ["h6"]
-    assert books.debtors(generation=2, until=NOW - 8 * DAY_S) == []
+def test_a_ledger_that_went_back_asks_for_the_rest_again(books):
+    lost = books.arrival("h6", part("solo", 0, (1, 1, 0, 5, NOW)))
+    later = books.arrival("h6", part("solo", 0, (2, 2, 0, 7, NOW)))
+    assert books.ledger.book([later])[0].positions == {lost.report.run: lost.report.after}
+    books.ledger.book([lost, later, lost])
+    assert (books.rows(), books.gaps()) == (12, "")
 
 
-def test_a_ring_that_never_served_leaves_no_debt(books):
-    books.ledger.learn([journaled(2, RingState.RETIRED, served=())], NOW)
-    assert books.debtors(generation=2) == []
+@pytest.mark.parametrize("loss", ["trimmed", "damaged", "a whole run"])
+def test_a_hole_in_a_log_is_a_gap_for_its_own_times(books, loss):
+    books.now += DAY_S
+    if loss == "trimmed":
+        books.report("h6", skip=5)
+    elif loss == "damaged":
+        arrival = books.arrival("h6")
+        arrival.report.entries.insert(0, b"not zlib")
+        books.ledger.book([arrival])
+    else:
+        books.positions[books.runs["h6"]] += 5
+        books.restart("h6", closing=True)
+    assert "h6 no longer has" in books.gaps()
+    assert not books.gaps(until=NOW) and not books.gaps(since=books.now + 1)
 
 
-@pytest.mark.parametrize(
-    ("second", "cause"),
-    [
-        ({"number": 11, "confirmed": 10}, ""),
-        ({"number": 12, "confirmed": 9}, ""),
-        ({"number": 1, "disk": 2}, losses.LOST_RECORDS),
-        ({"number": 10, "confirmed": 9}, losses.LOST_RECORDS),
-        ({"number": 16, "confirmed": 15}, losses.LOST_LEDGER),
-    ],
-)
-def test_a_restarted_agent_reveals_what_either_end_has_lost(books, second, cause):
-    books.report("h2", number=10)
-    books.report("h2", incarnation=2, **second)
-    books.report("h2", number=10)  # A late repeat from the dead agent.
-    books.report("h2", incarnation=2, **second)
-    books.roll_call(g={"h1": 1}, h1={"h2": 2})
-    books.ledger.learn([journaled(2, saved_at=books.now + 1)], books.now + 1)
-    assert [cause in gap for gap in books.ask()[1].gaps] == ([True] if cause else [])
-    assert not books.gaps(generation=2)
-    assert not books.gaps(since=books.now + 1)
-    assert not books.gaps(until=NOW - 8 * DAY_S)
+def test_a_dropped_session_makes_the_report_incomplete(books):
+    books.report("h6", replace(part("solo", 0), dropped=True))
+    assert "no room" in books.gaps() and not books.gaps(since=books.now + 1)
 
 
-@pytest.mark.parametrize(
-    "witnesses",
-    [
-        {"h3": {"h1": 2}},
-        {"g": {"h1": 2}},
-        {"g": {"h1": 1}, "h3": {"h1": 2}},
-        {"g": {"h1": 0}, "h3": {"h1": 2}},
-        {"g": {"h1": 2}, "h3": {"h1": 1}},
-    ],
-    ids=["no gateway", "no neighbour", "stale gateway", "gateway unlinked", "stale neighbour"],
-)
-def test_totals_are_incomplete_while_a_replaced_machine_may_get_work(books, witnesses):
-    books.report("h1")
-    books.report("h1", incarnation=2, disk=2)
-    books.now += 100
-    books.roll_call(**witnesses)
-    assert "earlier machine" in books.gaps(since=books.now + DAY_S)
-    books.roll_call(g={"h1": 2}, h3={"h1": 2})
-    assert losses.LOST_RECORDS in books.gaps(since=books.now - 1)
-    assert not books.gaps(since=books.now + 1)
-    books.roll_call(g={"h1": 1})  # The name leads to the earlier machine again.
-    assert "earlier machine" in books.gaps(since=books.now + DAY_S)
+@pytest.mark.parametrize("host", ["h1", "h2"])
+def test_an_idle_hosts_loss_leaves_no_gap(books, host):
+    books.outcomes(ended(1, "cancelled"))
+    books.checkpoint(10)
+    books.answer(2)
+    books.silent.add(host)
+    books.checkpoint(10)
+    assert f"{host} did not report" in books.gaps() and not books.gaps(until=books.now - 20)
+    books.restart(host)
+    assert (books.rows(), books.gaps()) == (10, "")
 
 
-@pytest.mark.parametrize("serves", [True, False])
-def test_a_machine_that_is_replaced_while_a_ring_is_placed_may_still_serve_it(books, serves):
-    books.ledger.learn([journaled(2, RingState.PLACING, served=())], books.now)
-    books.report("h6")
-    books.report("h6", incarnation=2, disk=2)
-    books.roll_call(g={})
-    ending = journaled(2) if serves else journaled(2, RingState.RETIRED, served=())
-    books.ledger.learn([ending], books.now)
-    books.roll_call(g={})
-    assert bool(books.gaps(generation=2)) == bool(books.debtors(generation=2)) == serves
+@pytest.mark.parametrize("closing", [None, False, "old copy"])
+def test_a_busy_hosts_loss_touches_only_unfinished_requests_and_can_be_accepted(books, closing):
+    began = books.now - 900
+    books.answer(1, "beta")
+    books.report("h1", part("east", 1, (2, 2, 0, 20, began)), part("east", 3, (2, 2, 0, 9, began)))
+    books.report("h4", part("west", 0, (3, 3, 0, 5, began)))
+    books.checkpoint(1, peers=(("h2", books.runs["h2"]),))
+    books.now += 0.5
+    if closing == "old copy":
+        books.positions[books.runs["h2"]] -= 1
+    books.restart("h2", closing=closing and True)
+    (gap,) = books.ask()[1].gaps
+    assert "h2 lost power" in gap.cause
+    assert (gap.since, gap.until, gap.requests) == (began, began, 1) and 11 <= gap.rows <= 12
+    assert books.gaps(request=request_id(2)) and books.gaps(tenant="acme")
+    for spared in {"tenant": "beta"}, {"since": began + 1}, {"request": request_id(3)}:
+        assert not books.gaps(**spared)
+    books.checkpoint(9 * DAY_S)
+    books.ledger.expire(books.now)
+    assert books.size("requests") == 2 and books.gaps(), "the gap went with the details"
+    books.ledger.accept(gap.id, books.now)
+    assert not books.gaps() and books.ask()[1].gaps[0].accepted
 
 
-def test_what_was_said_before_a_machine_was_replaced_ends_no_gap(books):
-    books.report("h6")
-    early = Roll(["g"], [Caller("gateway", "g", 1, {}, books.now - 1)])
-    books.report("h6", incarnation=2, disk=2)
-    books.ledger.review(early, books.now)
-    assert books.gaps(since=books.now + 1)
+def test_a_crash_that_keeps_the_page_cache_leaves_no_gap(books):
+    books.report("h1", part("east", 1, (2, 2, 0, 20, books.now)))
+    books.restart("h2", closing=True)
+    assert not books.gaps()
 
 
-@pytest.mark.parametrize(("linked", "lost"), [([1, 2], False), ([2, 3], True)])
-def test_an_idle_second_agent_is_ignored_only_while_the_first_is_there(books, linked, lost):
-    books.report("h6")
-    books.ledger.book([replace(books.arrival("h6", incarnation=2, disk=2), linked=linked)])
-    assert (losses.LOST_RECORDS in books.gaps()) == lost
+def test_a_lost_head_may_hide_a_session_that_only_its_gateway_knows(books):
+    books.silent.add("h1")
+    books.outcomes(ended(1, "unknown", began=books.now, final=False))
+    books.checkpoint(10)
+    books.restart("h1")
+    (gap,) = books.ask()[1].gaps
+    assert (gap.requests, gap.rows) == (1, 12)
 
 
-def test_a_machine_that_comes_back_is_not_taken_for_a_lost_ledger(books):
-    books.report("h6", number=500)
-    books.report("h6", incarnation=2, disk=2, number=1)
-    books.report("h6", number=501, confirmed=500)
-    assert losses.LOST_RECORDS in books.gaps() and losses.LOST_LEDGER not in books.gaps()
-
-
-@pytest.mark.parametrize(("born", "lost"), [(-1, False), (1, True)])
-def test_a_disk_that_was_lost_before_its_first_report_is_noticed(books, born, lost):
-    served_at = books.now
+def test_a_gateway_alone_leaves_no_gap_but_with_a_head_it_may_hide_anything(books):
+    lost_at = books.now
+    books.silent.add("g")
+    books.checkpoint(10)
+    assert not books.gaps()
     books.now += 10
-    books.report("h6", clock=books.now + 30, born=served_at + 30 + born)
-    assert (losses.LOST_RECORDS in books.gaps()) == lost
+    books.restart("h1")
+    books.restart("g", closing=True)
+    (gap,) = books.ask()[1].gaps
+    assert gap.rows is None and lost_at < gap.since < gap.until == books.now
 
 
-def test_a_retired_ring_is_waited_for_while_a_gateway_may_have_used_it(books):
-    books.ledger.learn([journaled(1, RingState.RETIRED)], NOW)
-    books.now = NOW + DAY_S
-    assert not books.debtors(since=books.now - 60)
-    assert books.debtors(["cut off"], since=books.now - 60)
-    books.outcomes(Outcome(request_id(1), 1, "acme", books.now - 5, "completed", 8, 0, 5))
-    assert books.debtors(since=books.now - 60)
+def test_a_run_that_never_reported_is_known_from_those_who_use_it(books):
+    books.report("g", peers=(("h1", 99),))
+    assert "h1 did not report" in books.gaps()
+    books.checkpoint(10)
+    assert not books.gaps()
+
+
+def test_accepting_a_silent_host_closes_the_past_alone(books):
+    books.silent.add("h2")
+    books.checkpoint(100)
+    books.ledger.accept(books.ask()[1].gaps[0].id, books.now)
+    books.checkpoint(100)
+    assert books.gaps() and not books.gaps(until=books.now - 100)
+
+
+@pytest.mark.parametrize("how", ["retired", "moved"])
+def test_a_host_that_has_left_every_ring_is_not_waited_for(books, how):
+    books.answer(1)
+    books.silent.add("h2")
+    books.checkpoint(10)
+    assert ("agent", "h2") in books.ledger.expected(everyone=False) and books.gaps()
+    assigned, served = journaled(state=RingState.RETIRED if how == "retired" else RingState.SERVING)
+    if how == "moved":
+        plan = replace(assigned.load.plan, rings=(ring("east", "h1 h1 h6 h3", [3, 3, 3, 3]),))
+        assigned = replace(assigned, load=replace(assigned.load, plan=plan))
+    books.ledger.learn([(assigned, served)], books.now)
+    assert ("agent", "h2") not in books.ledger.expected(everyone=False) and not books.gaps()
+    books.report("h2", part("east", 2, (1, 1, 0, 10, books.now - 10)))
+    assert [line["rows"] for line in books.ask()[0] if line["ring"] == "east"] == [10] * 4
+
+
+def test_lines_by_several_keys_and_by_day(books):
+    midnight = NOW // DAY_S * DAY_S + DAY_S
+    for number, (tenant, at) in enumerate([("b", -1), ("a", -2), ("a", 1), ("a", 2)], 1):
+        books.now = midnight + at
+        books.answer(number, tenant)
+    for span in {}, {"since": midnight - 5, "until": midnight + 5}:
+        lines = books.ask("day tenant", **span)[0]
+        assert [(e["day"], e["tenant"], e["completion_tokens"], e["completed"]) for e in lines] == [
+            ("2027-01-15", "a", 3, 1),
+            ("2027-01-15", "b", 3, 1),
+            ("2027-01-16", "a", 6, 2),
+        ]
+    lines = books.ask("tenant stage")[0]
+    assert [(e["tenant"], e["index"], e["rows"]) for e in lines] == [
+        (tenant, index, rows) for tenant, rows in (("a", 30), ("b", 10)) for index in range(4)
+    ]
+
+
+def test_tenants_get_their_names_and_a_resent_request_counts_once(books):
+    books.report("h6", part("solo", 0, (1, 1, 0, 9, NOW), (1, 2, 0, 12, NOW + 1)))
+    books.report("h6", part("solo", 0, (2, 3, 0, 4, NOW), tenant="nameless"))
+    cut, whole = ended(1, "cancelled"), ended(1, "completed", exchange=7)
+    books.outcomes(whole, ended(3, "refused"))
+    books.outcomes(cut, whole)
+    nameless, acme = books.ask(by="tenant")[0]
+    assert (nameless["tenant"][0], nameless["rows"]) == ("#", 4)
+    assert {name: value for name, value in acme.items() if value} == {
+        "tenant": "acme", "rows": 12, "repeated_rows": 9, "prompt_tokens": 8,
+        "completion_tokens": 3, "completed": 1,
+    }  # fmt: skip
+    assert books.rows(tenant="nameless") == 4
+    lines = books.ask(by="request", tenant="acme")[0]
+    assert [(e["id"], e["result"]) for e in lines] == [
+        ("cmpl-1", "completed"),
+        ("cmpl-3", "refused"),
+    ]
 
 
 def test_details_level_off_at_the_operators_number_and_totals_stay_exact(books):
@@ -239,6 +318,7 @@ def test_details_level_off_at_the_operators_number_and_totals_stay_exact(books):
         books.now += 60
         ranges = [(100 * minute + n, 100 * minute + n, 0, 10, books.now - n) for n in range(50)]
         books.report("h6", part("solo", 0, (1, 1, 0, minute, began), *ranges))  # One never ends.
+        books.checkpoint()
         while books.ledger.expire(books.now):
             pass
         sizes.append(books.size("requests"))
@@ -247,17 +327,6 @@ def test_details_level_off_at_the_operators_number_and_totals_stay_exact(books):
     books.ledger.keep(1)
     books.ledger.expire(books.now)
     assert books.size("requests") >= 500, "details went before their reports could be in"
-
-
-def test_a_ledger_that_has_lost_reports_may_have_lost_whole_generations(books):
-    books.report("h9", confirmed=5, number=6)
-    books.ledger.learn([journaled(3), journaled(4, saved_at=books.now + 1)], books.now + 1)
-    assert [bool(books.gaps(generation=g)) for g in (1, 2, 3, 4, 5)] == [True] * 3 + [False] * 2
-
-
-def test_a_dropped_session_makes_the_report_incomplete(books):
-    books.report("h6", msgspec.structs.replace(part("solo", 0), dropped=True))
-    assert losses.DROPPED in books.gaps()
 
 
 def test_time_ranges_are_exact_and_paged(books, monkeypatch):
@@ -275,30 +344,13 @@ def test_time_ranges_are_exact_and_paged(books, monkeypatch):
     assert sorted(listed) == sorted(request_id(n).hex() for n in range(80))
 
 
-def test_tenants_get_their_names_and_a_resent_request_counts_once(books):
-    books.report("h6", part("solo", 0, (1, 1, 0, 9, NOW), (1, 2, 0, 12, NOW + 1)))
-    books.report("h6", part("solo", 0, (2, 3, 0, 4, NOW), tenant="nameless"))
-    cut = Outcome(request_id(1), 1, "acme", NOW - 1, "cancelled", 8, 0, 2, "cmpl-1")
-    whole = Outcome(request_id(1), 1, "acme", NOW + 1, "completed", 8, 0, 5, "cmpl-1")
-    books.outcomes(whole, Outcome(request_id(3), 0, "acme", NOW, "refused"))
-    books.outcomes(cut, whole)
-    nameless, acme = books.ask(by="tenant")[0]
-    assert (nameless["tenant"][0], nameless["rows"]) == ("#", 4)
-    assert {name: value for name, value in acme.items() if value} == {
-        "tenant": "acme", "rows": 12, "repeated_rows": 9, "prompt_tokens": 8,
-        "completion_tokens": 5, "completed": 1, "refused": 1,
-    }  # fmt: skip
-    assert books.rows(tenant="nameless") == 4
-    (line,) = books.ask(by="request", generation=1, tenant="acme")[0]
-    assert (line["id"], line["result"]) == ("cmpl-1", "completed")
-
-
 def test_details_level_off_and_totals_stay(books):
     sizes = []
     for day in range(20):
         books.now = NOW + day * DAY_S + 60
         ranges = [(100 * day + n, 100 * day + n, 0, 10, books.now - n / 2) for n in range(50)]
         books.report("h6", part("solo", 0, *ranges))
+        books.checkpoint()
         books.ledger.expire(books.now)
         sizes.append(books.size("requests"))
     assert len(set(sizes[8:])) == 1 and sizes[-1] <= 8 * 50
@@ -308,7 +360,7 @@ def test_details_level_off_and_totals_stay(books):
     assert "expired" in books.gaps(request=request_id(1))
     books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW + 59.5)))
     assert books.rows() == 20 * 500, "a repeat was counted again once its details had gone"
-    assert losses.EXPIRED in books.gaps()
+    assert "after their details had expired" in books.gaps()
     assert not books.gaps(since=NOW + DAY_S)
 
 
@@ -316,6 +368,7 @@ def test_a_request_that_keeps_being_resent_outlives_the_retention_and_stays_smal
     for session in range(1, 61):
         books.now = NOW + session * DAY_S / 2
         books.report("h6", part("solo", 0, (1, session, 0, 10, books.now)))
+        books.checkpoint()
         books.ledger.expire(books.now)
     books.report(
         "h6", part("solo", 0, *((1, n, 0, 10, NOW + n * DAY_S / 2) for n in range(50, 61)))
@@ -323,7 +376,8 @@ def test_a_request_that_keeps_being_resent_outlives_the_retention_and_stays_smal
     (line,) = books.ask(by="generation")[0]
     assert (line["rows"], line["repeated_rows"]) == (10, 590)
     assert books.size("repeats") >= 60 - booking.MAX_ATTEMPTS
-    books.ledger.expire(books.now + 8 * DAY_S)
+    books.checkpoint(8 * DAY_S)
+    books.ledger.expire(books.now)
     assert books.size("repeats") == books.size("requests") == 0
 
 
@@ -340,26 +394,6 @@ def test_a_newer_format_is_refused_by_name(books):
         books.report("h1")
 
 
-def test_files_of_the_first_format_still_open(tmp_path):
-    kept = shutil.copytree(Path(__file__).with_name("format-1"), tmp_path / "kept")
-    with closing(sqlite3.connect(kept / "ledger.sqlite")) as file:
-        file.executescript((kept / "ledger.sql").read_text())
-    with closing(Database(kept, "ledger")) as db:
-        books = Books(db)
-        books.report("h6", Harvest(kept / "stage.record").take(FIRST).part)
-        (line,) = books.ask(by="tenant")[0]
-    assert (line["tenant"], line["rows"], line["repeated_rows"]) == ("acme", 20, 12)
-
-
-def test_an_answered_request_whose_rows_no_host_reported_says_so(books):
-    books.outcomes(Outcome(request_id(1), 1, "acme", NOW, "completed", 8, 2, 5, "cmpl-1"))
-    assert "no host reported" in books.gaps(request=request_id(1))
-    books.report("h1", part("east", 3, (1, 1, 2, 11, NOW)))
-    assert "no host reported" in books.gaps(request=request_id(1))
-    books.report("h1", part("east", 3, (1, 1, 2, 12, NOW)))
-    assert books.gaps(request=request_id(1)) == ""
-
-
 def test_a_server_that_rounds_its_floats_drops_no_request(request, monkeypatch):
     """PostgreSQL did so by default before version 12, and may still be told to."""
     url = request.getfixturevalue("postgres").database()
@@ -368,3 +402,27 @@ def test_a_server_that_rounds_its_floats_drops_no_request(request, monkeypatch):
         books = Books(db)
         books.report("h6", part("solo", 0, (1, 1, 0, 5, NOW + 0.1234567)))
         assert books.rows(since=NOW, until=NOW + 1) == 5
+
+
+def test_files_of_the_first_format_still_open(tmp_path):
+    kept = shutil.copytree(Path(__file__).with_name("format-1"), tmp_path / "kept")
+    with closing(sqlite3.connect(kept / "ledger.sqlite")) as file:
+        file.executescript((kept / "ledger.sql").read_text())
+    with closing(Database(kept, "ledger")) as db:
+        books = Books(db)
+        books.report("h6", RecordReader(kept / "stage.record").unlogged(FIRST).part)
+        (line,) = books.ask(by="tenant")[0]
+        assert "h6" in books.gaps(), "it may have lost records since it last reported"
+        books.report("h6", closed=(Closed(tenant_id("h6"), 1, True),))
+        assert not books.gaps()
+    assert (line["tenant"], line["rows"], line["repeated_rows"]) == ("acme", 20, 12)
+    assert (line["prompt_tokens"], line["completion_tokens"], line["completed"]) == (8, 5, 1)
+
+
+def test_an_answered_request_whose_rows_no_host_reported_says_so(books):
+    books.outcomes(ended(1, "completed"))
+    assert "no host reported" in books.gaps(request=request_id(1))
+    books.report("h1", part("east", 3, (1, 1, 0, 9, NOW)))
+    assert "no host reported" in books.gaps(request=request_id(1))
+    books.report("h1", part("east", 3, (1, 1, 0, 10, NOW)))
+    assert books.gaps(request=request_id(1)) == ""

@@ -15,8 +15,8 @@ import pytest
 from ringserve.protocol.usage import RANGE
 from ringserve.rows import MAX_SESSIONS, PROBE
 from ringserve.usage import record
-from ringserve.usage.harvest import Harvest, Label
 from ringserve.usage.record import Record
+from ringserve.usage.record_reader import Label, RecordReader
 from tests.usage.model import batch, request_id, ring_id
 
 
@@ -26,20 +26,20 @@ def path(tmp_path):
     return tmp_path / "a.record"
 
 
-def reap(harvest, ends, *, running_too=True, confirm=True):
+def reap(reader, ends, *, running_too=True, confirm=True):
     """Merge what is owed into `ends`. Every session here starts at its number modulo 7."""
     dropped = False
-    for window in harvest.windows():
-        if sheaf := harvest.take(window, math.inf if running_too else 0):
+    for window in reader.windows():
+        if taken := reader.unlogged(window, math.inf if running_too else 0):
             for request, session, _, _, start, end in np.frombuffer(
-                sheaf.part.ranges, RANGE
+                taken.part.ranges, RANGE
             ).tolist():
                 assert (request, start) == (request_id(session), session % 7)
                 assert end > start
                 ends[session] = max(ends.get(session, 0), end)
-            dropped |= sheaf.part.dropped
+            dropped |= taken.part.dropped
             if confirm:
-                harvest.confirm(sheaf)
+                reader.confirm(taken)
     return dropped
 
 
@@ -58,8 +58,8 @@ def traffic(seed, seats):
         yield batch(*sessions), {session: end for session, _, _, end in sessions}
 
 
-def test_the_agent_may_harvest_between_any_two_instructions_of_the_stage(path):
-    writer, harvest, seen, ran = Record(path), Harvest(path), {}, {}
+def test_the_agent_may_read_between_any_two_instructions_of_the_stage(path):
+    writer, reader, seen, ran = Record(path), RecordReader(path), {}, {}
     rng = random.Random(1)
 
     def trace(frame, event, _):
@@ -67,7 +67,7 @@ def test_the_agent_may_harvest_between_any_two_instructions_of_the_stage(path):
             return None
         frame.f_trace_opcodes = True
         fresh = {}
-        reap(harvest, fresh, confirm=rng.random() < 0.01)
+        reap(reader, fresh, confirm=rng.random() < 0.01)
         assert all(end <= ran[session] for session, end in fresh.items())
         seen.update(fresh)
         return trace
@@ -81,7 +81,7 @@ def test_the_agent_may_harvest_between_any_two_instructions_of_the_stage(path):
         finally:
             sys.settrace(before)
         assert seen == ran
-    assert len(ran) > 2 * len(harvest.mapping.entries), "entries were never reused"
+    assert len(ran) > 2 * len(reader.mapping.entries), "entries were never reused"
 
 
 def write_for_ever(path, seed, released):
@@ -92,22 +92,22 @@ def write_for_ever(path, seed, released):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_a_stage_killed_under_a_running_harvest_leaves_every_released_row(path, seed):
+def test_a_stage_killed_under_a_running_reader_leaves_every_released_row(path, seed):
     context = multiprocessing.get_context("spawn")
-    released, seen, harvest = context.RawValue("q"), {}, Harvest(path)
+    released, seen, reader = context.RawValue("q"), {}, RecordReader(path)
     stage = context.Process(target=write_for_ever, args=(path, seed, released))
     stage.start()
     try:
         while released.value < 3000:
             assert stage.is_alive()
-            reap(harvest, seen, running_too=random.random() < 0.5)
+            reap(reader, seen, running_too=random.random() < 0.5)
             time.sleep(random.random() / 500)
         with pytest.raises(BlockingIOError):
-            harvest.mapping.lock()
+            reader.mapping.lock()
     finally:
         os.kill(stage.pid, signal.SIGKILL)
         stage.join()
-    reap(Harvest(path), seen)  # As a new agent would.
+    reap(RecordReader(path), seen)  # As a new agent would.
     batches, sure = traffic(seed, 300), {}
     for _, ends in itertools.islice(batches, released.value):
         sure.update(ends)
@@ -117,19 +117,19 @@ def test_a_stage_killed_under_a_running_harvest_leaves_every_released_row(path, 
 
 
 def test_probes_count_for_nothing_and_running_sessions_wait_until_they_stand_still(path):
-    writer, harvest, seen = Record(path), Harvest(path), {}
+    writer, reader, seen = Record(path), RecordReader(path), {}
     writer.add(batch((9, 0, 2, 3), flags=PROBE))
     writer.add(batch((7, 0, 0, 5), (14, MAX_SESSIONS - 1, 0, 2)))
-    reap(harvest, seen, running_too=False)
+    reap(reader, seen, running_too=False)
     writer.add(batch((7, 0, 5, 6)))
-    reap(harvest, seen, running_too=False)
+    reap(reader, seen, running_too=False)
     assert seen == {14: 2}
-    reap(harvest, seen, running_too=False)
+    reap(reader, seen, running_too=False)
     assert seen == {14: 2, 7: 6}
 
 
 def test_a_record_holds_a_long_outage_and_then_stops_growing(path):
-    writer, harvest, seen, ran = Record(path), Harvest(path), {}, {}
+    writer, reader, seen, ran = Record(path), RecordReader(path), {}, {}
     batches = traffic(2, 50)
     for table, ends in itertools.islice(batches, 4000):
         writer.add(table)
@@ -138,13 +138,13 @@ def test_a_record_holds_a_long_outage_and_then_stops_growing(path):
     assert path.stat().st_blocks * 512 >= size > 64 * len(ran)
     for number, (table, ends) in enumerate(itertools.islice(batches, 8000)):
         if number % 50 == 0:
-            assert not reap(harvest, seen)
+            assert not reap(reader, seen)
         writer.add(table)
         ran.update(ends)
-    reap(harvest, seen)
+    reap(reader, seen)
     assert seen == ran
     assert path.stat().st_size == size
-    assert len(harvest.windows()) == 1
+    assert len(reader.windows()) == 1
 
 
 @pytest.mark.parametrize("cause", ["full disk", "limit"])
@@ -157,12 +157,12 @@ def test_a_record_with_no_room_says_so_and_recovers(path, monkeypatch, cause):
         monkeypatch.setattr(record, "MAX_ENTRIES", 200)
     else:
         monkeypatch.setattr(os, "posix_fallocate", full)
-    writer, harvest, seen = Record(path), Harvest(path), {}
+    writer, reader, seen = Record(path), RecordReader(path), {}
     for session in range(7, 7 * 300, 7):
         writer.add(batch((session, 0, 0, 3)))
-    assert reap(harvest, seen)
+    assert reap(reader, seen)
     assert 100 < len(seen) < 200
     assert set(seen.values()) == {3}
     writer.add(batch((7000, 0, 0, 4)))
-    assert not reap(harvest, seen)
+    assert not reap(reader, seen)
     assert seen[7000] == 4

@@ -1,4 +1,4 @@
-"""`ringserve usage`: collect from the hosts, and report the rows that stages have run."""
+"""`ringserve usage`: collect from the nodes, and report rows, tokens and results."""
 
 import argparse
 import asyncio
@@ -7,21 +7,24 @@ import re
 import sys
 import time
 from datetime import datetime
-from typing import get_args
+from typing import cast, get_args
 
 import msgspec
 
 from ringserve.api.ids import parse_completion_id
-from ringserve.cli import options
-from ringserve.cli.client import PATIENCE_S, NoLoaderError, whoami
+from ringserve.cli import changes, options
+from ringserve.cli.client import PATIENCE_S, Client, NoLoaderError, whoami
 from ringserve.cli.terminal import listed, plain, say, show, show_result, table, when
 from ringserve.cluster import Cluster
 from ringserve.errors import RingserveError
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import REDIAL_S, Link, dial_loader
+from ringserve.protocol.operator import AcceptGap, Done
 from ringserve.protocol.usage import (
     FEWEST_KEPT,
+    Accept,
     Answer,
+    Gap,
     Grouping,
     Keep,
     LedgerToOperator,
@@ -31,23 +34,26 @@ from ringserve.protocol.usage import (
     Unanswerable,
 )
 from ringserve.usage.accounting import REPEATED, RESULTS, ROWS, TOKENS
+from ringserve.usage.search import utc
 
 UNITS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 LATEST_TIME = 1e11
 MAX_TRIES = 3
-SUMS = (ROWS, REPEATED, *TOKENS)
-COLUMNS = {
-    "stage": ("generation", "ring", "index", "host", "layers", ROWS, REPEATED),
-    "generation": ("generation", *SUMS, *reversed(RESULTS)),
-    "tenant": ("tenant", *SUMS, *reversed(RESULTS)),
-    "request": ("id", "generation", "tenant", "began", "result", *SUMS),
-}
+STAGE_COLUMNS = ("generation", "ring", "index", "host", "layers", ROWS, REPEATED)
+REQUEST_COLUMNS = ("id", "generation", "tenant", "began", "result", ROWS, REPEATED, *TOKENS)
 DECODER = msgspec.msgpack.Decoder(LedgerToOperator)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_cluster(parser)
-    parser.add_argument("--by", choices=get_args(Grouping), default="stage", help="default: stage")
+    parser.add_argument(
+        "--by",
+        nargs="+",
+        action="extend",
+        metavar="KEY",
+        help="what a line is: request, or any of day (UTC), tenant, generation and stage, as in "
+        "--by day,tenant (default: stage)",
+    )
     parser.add_argument("--request", metavar="ID", help="only this completion")
     parser.add_argument("--generation", type=int, metavar="N", help="only this generation")
     parser.add_argument("--tenant", metavar="NAME", help="only this tenant")
@@ -59,8 +65,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument("--until", metavar="TIME", help="only requests that began before this")
     parser.add_argument(
-        "--require-complete", action="store_true", help="fail if the report may lack rows"
+        "--require-complete", action="store_true", help="fail if the report has a gap"
     )
+    parser.add_argument(
+        "--accept", metavar="GAP", help="report nothing, and stop holding this gap against reports"
+    )
+    parser.add_argument("--reason", default="", help="why the gap is accepted, for the history")
     parser.add_argument(
         "--keep",
         type=options.whole_number(FEWEST_KEPT, 10**12),
@@ -75,26 +85,59 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> None:
     query = _query(args)
     identity = Identity(Cluster(args.cluster), "operator", whoami())
+    if (args.keep or args.accept) and (query != Query() or (args.keep and args.accept)):
+        raise RingserveError("--keep and --accept are for the whole ledger, and each goes alone")
+    if args.reason and not args.accept:
+        raise RingserveError("--reason goes with --accept")
     if args.keep:
-        if query != Query():
-            raise RingserveError("--keep is for the whole ledger, and takes no filter")
         asyncio.run(ask(identity, Keep(args.keep)))
         done = f"The ledger keeps details of the latest {args.keep:,} requests. Totals stay."
         show_result(args.json, {"keep": args.keep}, done)
-        return
-    lines, answer = asyncio.run(ask(identity, query))
-    if args.require_complete and answer.gaps:
-        raise RingserveError(f"the report may lack rows: {listed(answer.gaps)}")
+    elif args.accept:
+        _accept(args, identity)
+    else:
+        _report(args, query, *asyncio.run(ask(identity, query)))
+
+
+def _accept(args: argparse.Namespace, identity: Identity) -> None:
+    """The history is written first, so that no gap is ever accepted without a record."""
+    if len(args.reason) > changes.MAX_REASON_CHARACTERS:
+        raise RingserveError(f"--reason takes {changes.MAX_REASON_CHARACTERS} characters at most")
+    _, answer = asyncio.run(ask(identity, Query(("generation",))))
+    gap = next((gap for gap in answer.gaps if gap.id == args.accept.strip()), None)
+    if gap is None:
+        raise RingserveError(
+            f"there is no gap {args.accept!r} to accept; `ringserve usage` lists them"
+        )
+    if not gap.accepted:
+        record = AcceptGap(gap.id, _described(gap), by=whoami(), reason=args.reason)
+        Client(args.cluster).call(record, Done)
+        asyncio.run(ask(identity, Accept(gap.id)))
+    show_result(args.json, {"accepted": gap.id}, f"Accepted: {_described(gap)}.")
+
+
+def _report(args: argparse.Namespace, query: Query, lines: list[Line], answer: Answer) -> None:
+    gaps = [_described(gap) for gap in answer.gaps if not gap.accepted]
+    accepted = [_described(gap) for gap in answer.gaps if gap.accepted]
+    advice = "`ringserve usage --accept GAP` accepts a gap that will not close"
+    if args.require_complete and gaps:
+        raise RingserveError(f"the report may lack rows: {listed(gaps)}. {advice}")
     if args.json:
-        result = {"complete": not answer.gaps, "gaps": answer.gaps, f"{args.by}s": lines}
+        result = {
+            "complete": not gaps,
+            "gaps": gaps,
+            "accepted_gaps": accepted,
+            "gap_details": answer.gaps,
+            "lines" if query.by[1:] else f"{query.by[0]}s": lines,
+        }
         show_result(True, {**result, "since": answer.since, "until": answer.until})
         return
-    columns = COLUMNS[args.by]
+    columns = _columns(query.by)
     cells = [[line[column] for column in columns] for line in lines]
     if args.csv:
         writer = csv.writer(sys.stdout)
         writer.writerow([*columns, "complete"])
-        writer.writerows([*map(_inert, row), "false" if answer.gaps else "true"] for row in cells)
+        writer.writerows([*map(_inert, row), "false" if gaps else "true"] for row in cells)
     elif lines:
         rows = [[*map(_readable, columns, row)] for row in cells]
         show(*table([name.upper() for name in columns], rows))
@@ -103,12 +146,44 @@ def run(args: argparse.Namespace) -> None:
     for name, counted in ("since", answer.since), ("until", answer.until):
         if counted is not None and counted != getattr(query, name):
             say(f"Counted {name} {when(counted)}: usage that old is kept by the hour.")
-    if answer.gaps:
-        say(f"Incomplete: rows may be lacking, because {listed(answer.gaps)}.")
+    if accepted:
+        say(f"Accepted: {listed(accepted)}.")
+    if gaps:
+        say(f"Incomplete: rows may be lacking, because {listed(gaps)}. {advice}.")
+
+
+def _described(gap: Gap) -> str:
+    times = f"from {utc(gap.since)} to" if gap.since else "up to"
+    which = "any request" if gap.requests is None else f"{gap.requests:,} of the requests"
+    text = f"{gap.cause} (gap {gap.id}: {which} begun {times} {utc(gap.until)}"
+    if gap.rows is not None:
+        text += f"; at most {gap.rows:,} rows a stage, and no tokens or results"
+    return f"{text})"
+
+
+def _columns(by: tuple[Grouping, ...]) -> tuple[str, ...]:
+    if "request" in by:
+        return REQUEST_COLUMNS
+    keys = [key for key in by if key != "stage"]
+    rest = STAGE_COLUMNS if "stage" in by else (ROWS, REPEATED, *TOKENS, *RESULTS)
+    return tuple(dict.fromkeys([*keys, *rest]))
+
+
+def _keys(words: list[str]) -> tuple[Grouping, ...]:
+    keys = tuple(dict.fromkeys(" ".join(words).replace(",", " ").split()))
+    known = get_args(Grouping)
+    if not keys or not set(keys) <= set(known):
+        raise RingserveError(f"--by takes {', '.join(known)}, not {' '.join(words)!r}")
+    if "request" in keys and keys[1:]:
+        raise RingserveError(
+            "--by request goes alone: its lines have a tenant, generation and time"
+        )
+    return cast(tuple[Grouping, ...], keys)
 
 
 def _query(args: argparse.Namespace) -> Query:
-    generation, request = args.generation, None
+    generation = args.generation
+    request = None
     if args.request is not None:
         text = args.request.strip()
         if completion := parse_completion_id(text):
@@ -124,7 +199,7 @@ def _query(args: argparse.Namespace) -> Query:
     since, until = (None if t is None else _moment(t, now) for t in (args.since, args.until))
     if since is not None and until is not None and since >= until:
         raise RingserveError("--since must be earlier than --until")
-    return Query(args.by, generation, args.tenant, request, since, until)
+    return Query(_keys(args.by or ["stage"]), generation, args.tenant, request, since, until)
 
 
 def _moment(text: str, now: float) -> float:
@@ -142,7 +217,7 @@ def _moment(text: str, now: float) -> float:
     return min(max(moment, 0), LATEST_TIME)
 
 
-async def _dial(identity: Identity) -> Link:
+async def dial_ledger(identity: Identity) -> Link:
     causes: dict[str, None] = {}
     try:
         return await asyncio.wait_for(dial_loader(identity, "usage", causes.setdefault), PATIENCE_S)
@@ -150,11 +225,11 @@ async def _dial(identity: Identity) -> Link:
         raise NoLoaderError(f"no loader answers: {'; '.join(causes) or 'it is silent'}") from None
 
 
-async def ask(identity: Identity, query: Query | Keep) -> tuple[list[Line], Answer]:
+async def ask(identity: Identity, query: Query | Keep | Accept) -> tuple[list[Line], Answer]:
     for _ in range(MAX_TRIES):
-        link = await _dial(identity)
+        link = await dial_ledger(identity)
         lines: list[Line] = []
-        gaps: dict[str, None] = {}
+        gaps: dict[str, Gap] = {}
         try:
             link.send(query)
             while True:
@@ -164,9 +239,10 @@ async def ask(identity: Identity, query: Query | Keep) -> tuple[list[Line], Answ
                 if isinstance(reply, Lines):
                     lines += reply.lines
                     continue
-                gaps.update(dict.fromkeys(reply.gaps))
+                assert isinstance(reply, Answer)
+                gaps.update((gap.id, gap) for gap in reply.gaps)
                 if reply.more is None:
-                    return lines, msgspec.structs.replace(reply, gaps=list(gaps))
+                    return lines, msgspec.structs.replace(reply, gaps=list(gaps.values()))
                 link.send(msgspec.structs.replace(query, after=reply.more))
         except LinkError as error:
             cause = error

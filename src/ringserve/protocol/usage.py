@@ -1,11 +1,9 @@
-"""Messages to and from the ledger, on links of their own so that they never delay the journal.
+"""The usage log's entries, and messages to and from the ledger.
 
-Usage travels as ranges of positions. A range only ever grows and states a fact, so reports may be
-late, repeated or out of order. An agent has one `Report` unconfirmed at a time, and keeps every
-range until a `Confirmed` says that the ledger holds it durably.
-
-The ledger must also learn what it will never be told. So a report names the disk that it comes
-from and counts the reports before it, which shows when either end has forgotten something.
+Each process of an agent or gateway is a *run*, named by its incarnation, and writes one log. The
+ledger remembers how far it has booked each, and is sent the rest. So an old or empty ledger catches
+up in the same way as one that was away. An entry states facts that only ever grow, so it may come
+late, twice or out of order. These links are apart from the journal's, and never delay it.
 """
 
 from typing import Annotated, Literal
@@ -14,6 +12,7 @@ import numpy as np
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from ringserve.plan.schema import Ring
 from ringserve.protocol.fence import RingId
 
 RANGE = np.dtype(
@@ -26,84 +25,16 @@ RANGE = np.dtype(
         ("end", "<u4"),  # One past the last position.
     ]
 )
-MAX_REPORT_RANGES = 4096
-MAX_OUTCOMES = 1024
-"""In one message."""
 FEWEST_KEPT = 1000
 """The least that an operator may ask the ledger to `Keep`."""
-HEARTBEAT_S = 4.0
-CONFIRM_S = 10.0
-"""A node that waits this long and hears nothing dials again, in case another loader leads now."""
 
 Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Count = Annotated[int, Meta(ge=0, lt=2**32)]
 Time = Annotated[float, Meta(ge=-1e12, le=1e12)]
 RequestId = Annotated[bytes, Meta(min_length=16, max_length=16)]
-
-
-class Part(Struct, frozen=True):
-    """What one stage has run."""
-
-    ring: RingId
-    layer: int
-    """The stage's last layer. A ring's notary reports rows that came back as the last stage's."""
-    ranges: bytes
-    dropped: bool = False
-    """The record had no room for some session."""
-
-
-class Report(Struct, frozen=True, tag=True):
-    disk: Number
-    """Random, and changed whenever the host may have lost records: by a power loss, for one."""
-    number: Number
-    """Counts the host's reports."""
-    confirmed: Number
-    """The newest number that a ledger has confirmed."""
-    clock: Time
-    """The host's Unix time, by which the ledger corrects a clock that is far off."""
-    held: tuple[RingId, ...]
-    """Rings that the host may report more of."""
-    parts: tuple[Part, ...] = ()
-    collected: int = 0
-    """The newest `Collect` whose every range is in this report or an earlier one."""
-    more: bool = False
-    """The host has a backlog, and the next report follows at once."""
-    born: Time = 0
-    """When `disk` was drawn, by the host's clock."""
-    persists: bool = False
-    """The host sends the rest of a backlog after a refusal. Agents before 0.4.0 do not."""
-
-
-class Heartbeat(Struct, frozen=True, tag=True):
-    """Sent every `HEARTBEAT_S`, and before all else when it changes. Answered with `Confirmed`."""
-
-    peers: dict[str, int] = {}
-    """The incarnation of each agent that the node dials, or 0 while it has no link to it."""
-
-
-class Collect(Struct, frozen=True, tag=True):
-    """Report everything now, running sessions too."""
-
-    question: int
-
-
-class Confirmed(Struct, frozen=True, tag=True):
-    refused: tuple[RingId, ...] = ()
-    """No load has these rings on this host. The loader may be behind, so the agent keeps them."""
-
-
-class Pending(Struct, frozen=True, tag=True):
-    """The message is waiting its turn. To send it again would only lengthen the queue."""
-
-
+Name = Annotated[str, Meta(pattern=r"\A[^\x00]*\Z")]
 Result = Literal["refused", "unknown", "failed", "cancelled", "completed"]
 """From worst to best. `unknown`: it is still running, or has started over on another generation."""
-
-OWN_PREFIX = "ringserve:"
-"""No client's tenant may begin with this."""
-PROOF_TENANT = OWN_PREFIX + "proof"
-WARMING_TENANT = OWN_PREFIX + "warming"
-"""The cluster's own requests. Reports leave them out, unless one of these names is asked for."""
 
 
 class Outcome(Struct, frozen=True, array_like=True):
@@ -142,21 +73,90 @@ class Outcome(Struct, frozen=True, array_like=True):
         )
 
 
-class Outcomes(Struct, frozen=True, tag=True):
+class Part(Struct, frozen=True, array_like=True):
+    """What one stage has run."""
+
+    ring: RingId
+    layer: Count
+    """The stage's last layer. A second record of results counts as the last stage's."""
+    ranges: bytes
+    dropped: bool = False
+    """The record had no room for some session."""
+
+    def __post_init__(self) -> None:
+        # What the store cannot take would fail every transaction, and so stop all hosts' usage.
+        storable = 0 <= self.ring.generation < 2**63 and "\0" not in self.ring.ring
+        if len(self.ranges) % RANGE.itemsize or not storable:
+            raise ValueError("a malformed part of a usage log")
+
+
+class Closed(Struct, frozen=True, array_like=True):
+    """A run has ended. It says so itself as it stops, and so does the next run on its disk."""
+
+    run: Number
+    length: Number
+    """Of its log, as found on the disk."""
+    whole: bool
+    """All that it recorded has reached a log."""
+
+
+class Entry(Struct, frozen=True, array_like=True, omit_defaults=True):
+    at: Time
+    outcome: Outcome | None = None
+    parts: tuple[Part, ...] = ()
+    rings: tuple[tuple[RingId, Ring], ...] = ()
+    """For a ledger whose journal has forgotten them."""
+    through: Time = 0
+    """All that this run did before this time is in this entry or an earlier one."""
+    has_stages: bool = False
+    peers: tuple[tuple[Name, Number], ...] = ()
+    """The host and run of each agent that it has had a link to since it last said so."""
+    closed: tuple[Closed, ...] = ()
+
+
+class Offer(Struct, frozen=True, tag=True):
+    """A link's first message: the runs whose logs the node has. Answered with `Booked`."""
+
+    runs: tuple[Number, ...]
+
+
+class Report(Struct, frozen=True, tag=True):
+    """A stretch of one run's log. Answered with `Booked`, and only one is under way at a time."""
+
+    run: Number
+    after: Number
+    """The position that the ledger last gave."""
+    start: Number
+    """It is past `after` only if the node no longer has what lies between."""
+    end: Number
+    entries: list[bytes]
+    """Each is an `Entry` in MessagePack, compressed with zlib."""
     clock: Time
-    outcomes: tuple[Outcome, ...]
+    """The node's Unix time, by which the ledger corrects its entries' times."""
     collected: int = 0
-    confirmed: Number = 0
-    """How many of these a ledger has confirmed to this process. One that has had fewer forgot."""
+    """The newest `Collect` whose whole answer is in this report or an earlier one."""
+    more: bool = False
+    """The node has a backlog, and the next report follows at once."""
 
 
-Grouping = Literal["stage", "generation", "tenant", "request"]
+class Booked(Struct, frozen=True, tag=True):
+    positions: dict[int, int]
+    """How much of each run's log the ledger holds durably."""
+
+
+class Collect(Struct, frozen=True, tag=True):
+    """Log and report everything now, running sessions too. Repeated as a sign of life."""
+
+    question: int
+
+
+Grouping = Literal["day", "tenant", "generation", "stage", "request"]
 Line = dict[str, int | str]
 Cursor = tuple[Time, bytes, Number]
 
 
 class Query(Struct, frozen=True, tag=True):
-    by: Grouping = "stage"
+    by: tuple[Grouping, ...] = ("stage",)
     generation: Number | None = None
     tenant: str | None = None
     request: RequestId | None = None
@@ -173,6 +173,36 @@ class Keep(Struct, frozen=True, tag=True):
     requests: Annotated[int, Meta(ge=1, le=2**63 - 1)]
 
 
+class Accept(Struct, frozen=True, tag=True):
+    """Stop holding a gap against reports, as far as it reaches now. Answered like `Keep`."""
+
+    gap: Name
+
+
+class Backup(Struct, frozen=True, tag=True):
+    """Answered with a `Piece`. Sent again for the next, until an empty `Answer` comes."""
+
+
+class Piece(Struct, frozen=True, tag=True):
+    file: Annotated[str, Meta(pattern=r"\A\w+\.sqlite\Z")]
+    data: bytes
+
+
+class Gap(Struct, frozen=True):
+    """One reason why a report may lack something."""
+
+    id: str
+    cause: str
+    since: float
+    until: float
+    """It touches only requests that began between these Unix times."""
+    requests: int | None = None
+    rows: int | None = None
+    """If the other nodes' logs bound the loss: how many of the report's requests it touches, and
+    the most rows that any stage lacks. Tokens and results are then whole."""
+    accepted: bool = False
+
+
 class Lines(Struct, frozen=True, tag=True):
     """Any number of these come before the `Answer`. One with no lines says that work goes on."""
 
@@ -180,8 +210,7 @@ class Lines(Struct, frozen=True, tag=True):
 
 
 class Answer(Struct, frozen=True, tag=True):
-    gaps: list[str]
-    """Every reason why the lines may lack rows."""
+    gaps: list[Gap] = []
     since: float | None = None
     until: float | None = None
     """The range that was counted. It is widened to whole hours where details have expired."""
@@ -192,8 +221,7 @@ class Unanswerable(Struct, frozen=True, tag=True):
     reason: str
 
 
-AgentToLedger = Report | Heartbeat
-GatewayToLedger = Outcomes | Heartbeat
-OperatorToLedger = Query | Keep
-LedgerToNode = Confirmed | Pending | Collect
-LedgerToOperator = Lines | Answer | Unanswerable
+NodeToLedger = Offer | Report
+OperatorToLedger = Query | Keep | Accept | Backup
+LedgerToNode = Booked | Collect
+LedgerToOperator = Lines | Answer | Piece | Unanswerable

@@ -9,21 +9,29 @@ guess, but because a later layer could not have seen them otherwise.
 Each position is credited to the attempt that took it through the most layers, and at a tie to the
 one that began first. Every other run of it is a repeat.
 
+Tokens and results come from outcomes, which a gateway and a head both log. The gateway's last word
+holds, and without it the head's furthest. A request that was resent counts its best ending, once.
+
 What a request contributes is a function of the set of facts known about it, whatever their order
 and however often they came. Totals are kept right by adding the change in that contribution.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import get_args
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from ringserve.protocol.usage import Outcome, Result
 
 ROWS, REPEATED = "rows", "repeated_rows"
-RESULTS = tuple(result for result in get_args(Result) if result != "unknown")
+RESULTS = ("completed", "cancelled", "failed")
+MAX_CLAIMS = 8
+"""A client may resend one request without end, so only its best exchanges are kept."""
 TOKENS = ("prompt_tokens", "cached_tokens", "completion_tokens")
+_RANKS = {result: rank for rank, result in enumerate(get_args(Result))}
 
 Measure = tuple[str, int, str]
 """A ring, a layer and `ROWS` or `REPEATED`: the rows that got that far and no further. Outcomes
@@ -38,13 +46,6 @@ class Attempt(Struct, array_like=True, gc=False):
     began: float
     steps: list[tuple[int, int]]
     """Layer and end, with layers rising and ends falling."""
-
-    def knows(self, layer: int, end: int, began: float) -> bool:
-        if began >= self.began:
-            for known_layer, known_end in self.steps:
-                if known_layer >= layer:
-                    return known_end >= end
-        return False
 
     def learn(self, layer: int, end: int, began: float) -> None:
         self.began = min(self.began, began)
@@ -67,13 +68,22 @@ class Request(Struct, array_like=True, gc=False):
 
     tenant: int
     first: float
-    """When it began. All of it is booked to that time."""
+    """When its first row ran, or with none, when it was logged. All of it is booked to then."""
     latest: float
     """When its newest attempt began, as first reported, or when a long one was last reported."""
     attempts: list[Attempt] = []
-    outcome: Outcome | None = None
+    settled: Outcome | None = None
+    """The outcome in details of format 1, which counts as it stands."""
     shed: list[tuple[str, int, int]] = []
     """Ring, layer and rows of the attempts that `shed_repeats` has removed."""
+    claims: list[Outcome] = []
+    """The best outcome of each exchange, best first."""
+    last_layer: int = -1
+    """The model's, once it is known."""
+    arrived: float = math.inf
+    """When a gateway first had it, which may be before any row that is known."""
+    unsure_at: float = 0
+    """When the last news of it was logged."""
 
     def attempt(self, session: int) -> Attempt | None:
         for attempt in self.attempts:
@@ -82,33 +92,75 @@ class Request(Struct, array_like=True, gc=False):
                 return attempt
         return None
 
-    def knows(
-        self, session: int, ring: str, layer: int, start: int, end: int, began: float
-    ) -> bool:
-        """Whether `learn` would change nothing, as with most reports of a ring's earlier hosts."""
-        attempt = self.attempt(session)
-        return attempt is not None and attempt.knows(layer, end, began)
-
     def learn(
         self, session: int, ring: str, layer: int, start: int, end: int, began: float
     ) -> None:
-        self.first = min(self.first, began)
+        self.first = min(self.first, began) if self.attempts or self.settled else began
         if attempt := self.attempt(session):
             attempt.learn(layer, end, began)
         else:
             self.latest = max(self.latest, began)
             self.attempts.append(Attempt(session, ring, start, began, [(layer, end)]))
 
-    def learn_outcome(self, outcome: Outcome, began: float) -> None:
-        """A request that was sent again counts once, with the best of its endings."""
-        self.first, self.latest = min(self.first, began), max(self.latest, began)
-        known = self.outcome or outcome
-        self.outcome = max(known, outcome, key=_rank)
+    def learn_outcome(self, outcome: Outcome, at: float) -> None:
+        if not self.attempts:
+            self.first = min(self.first, at)
+        self.latest = max(self.latest, at)
+        known = self.claims or ([self.settled] if self.settled else [])
+        same = [claim for claim in known if claim.exchange == outcome.exchange]
+        others = [claim for claim in known if claim.exchange != outcome.exchange]
+        # Safeguard: an exchange has one outcome
+        others.append(max([outcome, *same], key=_authority))
+        self.claims = sorted(others, key=_merit, reverse=True)[:MAX_CLAIMS]
 
     @property
-    def dated(self) -> bool:
-        """Whether `first` is sure. A resend looks new if all word of its original is lost."""
-        return self.outcome is not None and not self.outcome.streamed
+    def outcome(self) -> Outcome | None:
+        """The result, with the tokens that are billed for it."""
+        if not self.claims:
+            return self.settled
+        best = self.claims[0]
+        running = best.result == "unknown" and not best.final
+        delivered = best.streamed and (running or best.result == "failed")
+        # Safeguard: a request that got no token has none
+        if not (best.completion_tokens and (delivered or best.result in RESULTS[:2])):
+            return replace(best, prompt_tokens=0, cached_tokens=0, completion_tokens=0)
+        if running:  # Heads log only a stream's first and last tokens. Its rows show the others.
+            made = max(map(self._end_of, self.attempts), default=0) - best.prompt_tokens + 1
+            return replace(best, completion_tokens=max(best.completion_tokens, made))
+        return best
+
+    def _end_of(self, attempt: Attempt) -> int:
+        """How far the attempt is known to have come through the whole model."""
+        layer, end = attempt.steps[-1]
+        return end if layer == self.last_layer else attempt.start
+
+    @property
+    def stranded_rows(self) -> int:
+        """Rows that are known to have entered the model, but not to have left it."""
+        return sum(each.steps[0][1] - self._end_of(each) for each in self.attempts)
+
+    @property
+    def unknown_attempts(self) -> int:
+        """Sessions that were opened for it, of which no row is known."""
+        return max(0, sum(claim.attempts for claim in self.claims) - len(self.attempts))
+
+    @property
+    def is_whole(self) -> bool:
+        """It was answered in one attempt whose every row is known, so no lost log can hold more."""
+        if len(self.claims) != 1 or len(self.attempts) != 1:
+            return False
+        claim = self.claims[0]
+        needed = claim.prompt_tokens + claim.completion_tokens - 1
+        answered = claim.result == "completed" and claim.attempts == 1
+        return answered and self._end_of(self.attempts[0]) == needed
+
+    @property
+    def most_unknown_rows(self) -> int:
+        """Were every session to have run to the request's furthest known position, and one more."""
+        ends = [each.steps[0][1] for each in self.attempts]
+        ends += (claim.prompt_tokens + claim.completion_tokens for claim in self.claims)
+        end = max(ends, default=0) + 1
+        return end * self.unknown_attempts + sum(end - self._end_of(each) for each in self.attempts)
 
     def counts(self) -> Counts:
         counts: Counts = defaultdict(int)
@@ -156,8 +208,14 @@ class Request(Struct, array_like=True, gc=False):
         self.shed = [(ring, layer, rows) for (ring, layer), rows in sums.items() if rows]
 
 
-def _rank(outcome: Outcome) -> tuple[int, int, float]:
-    return RESULTS.index(outcome.result), outcome.completion_tokens, -outcome.began
+def _authority(outcome: Outcome) -> tuple[int, ...]:
+    """Of two outcomes of one exchange, the higher is the later news."""
+    progress = outcome.attempts, outcome.completion_tokens, _RANKS[outcome.result]
+    return outcome.final, outcome.result == "completed", *progress
+
+
+def _merit(outcome: Outcome) -> tuple[int, int, float, int]:
+    return _RANKS[outcome.result], outcome.completion_tokens, -outcome.began, outcome.exchange
 
 
 def _credit(attempts: list[Attempt]) -> list[tuple[Attempt, int, int, int]]:
@@ -182,7 +240,8 @@ def _credit(attempts: list[Attempt]) -> list[tuple[Attempt, int, int, int]]:
 
 def by_stage(last_layers: Iterable[int], counts: dict[int, int]) -> list[int]:
     """What each stage of a ring ran, given how many rows ended at each layer."""
-    left, stages = sum(counts.values()), []
+    left = sum(counts.values())
+    stages = []
     for layer in last_layers:
         stages.append(left)
         left -= counts.get(layer, 0)

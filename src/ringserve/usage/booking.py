@@ -1,72 +1,78 @@
-"""Books some reports in one transaction: their ranges, their outcomes and the losses they show."""
+"""Books stretches of logs in one transaction, together with the positions that they reach.
 
-import struct
+- A position moves in the same commit as the counts, so no entry is skipped, whatever fails.
+- A request's details are read back and its old count taken back, so a repeat changes nothing.
+- Without its details a repeat cannot be told from news, so such a range makes a gap and no count.
+"""
+
+import math
+import zlib
 from collections import defaultdict
-from collections.abc import Collection
 from dataclasses import dataclass, field
 
 import msgspec
+import numpy as np
 
-from ringserve.protocol.fence import RingId, admits
-from ringserve.protocol.usage import Confirmed, Outcome, Outcomes, Part, Report
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.usage import RANGE, Booked, Closed, Entry, Outcome, Part, Report
 from ringserve.rows import tenant_id
 from ringserve.sql import Database
-from ringserve.usage import gaps, losses
 from ringserve.usage.accounting import Attempt, Request
-from ringserve.usage.gaps import LARGEST
-from ringserve.usage.losses import RETENTION_S
-from ringserve.usage.tables import HOUR_S, decode_request, decode_ring, encode, read_host
+from ringserve.usage.runs import Run, read_runs, write_runs
+from ringserve.usage.tables import (
+    HOUR_S,
+    LARGEST,
+    add_gap,
+    decode_request,
+    encode,
+    find_ring,
+    put_ring,
+)
 
 SKEW_S = 60
 """A node's clock that is further off than this is corrected."""
 MARGIN_S = 3 * SKEW_S
 """How far two hosts' times for one attempt may differ: by both clocks, and by the trip."""
-LONG_S = 60
-"""A session that still runs at this age keeps its request's details."""
 KEYS_AT_ONCE = 500
 MAX_ATTEMPTS = 8
 """Past this, a request's attempts that hold no credit are stored apart from it."""
-
-RANGES = struct.Struct("<16sQQdII").iter_unpack
+MAX_ENTRY_BYTES = 4 << 20
 
 Key = tuple[bytes, int]
 """Request and generation."""
 _Range = tuple[int, str, int, int, int, float]
 """As `Request.learn` takes it."""
+_decode_entry = msgspec.msgpack.Decoder(Entry).decode
 
 
 @dataclass(frozen=True)
 class Arrival:
+    role: str
     node: str
-    incarnation: int
     at: float
     """The loader's Unix time."""
-    message: Report | Outcomes
-    linked: Collection[int] = ()
-    """The incarnations that are linked under the same name."""
+    report: Report
 
-    def corrected(self, time: float) -> float:
-        """A time from the node's clock, on the loader's."""
-        skew = self.at - self.message.clock
-        if abs(skew) > SKEW_S:
-            time += skew
-        # An impossible time means that the node's clock has been set since.
-        return time if 0 < time < self.at + SKEW_S else self.at
+    def exact(self, time: float) -> float:
+        """A time from the node's clock on the loader's, to compare with other nodes' times."""
+        return min(time + self.at - self.report.clock, self.at)
 
-    def newest(self, part: Part) -> float:
-        """The latest time to which any of the part's rows could be booked."""
-        if part.dropped or not part.ranges:
-            return self.at
-        return max(self.corrected(began) for _, _, _, began, _, _ in RANGES(part.ranges))
+    @property
+    def skew_s(self) -> float:
+        """What to add to times that are booked. It is 0 as a rule, so that they are repeatable."""
+        skew_s = self.at - self.report.clock
+        return skew_s if abs(skew_s) > SKEW_S else 0
 
 
 @dataclass(slots=True)
 class _News:
     tenant: int
     began: float
+    at: float = 0
     ranges: list[_Range] = field(default_factory=list)
     outcomes: list[tuple[Outcome, float]] = field(default_factory=list)
-    running_at: float = 0
+    arrived: float = math.inf
+    last_layer: int = -1
 
 
 class Booking:
@@ -74,144 +80,173 @@ class Booking:
 
     def __init__(self, db: Database, horizon: float) -> None:
         self._db = db
-        # Without its details, a range that was booked before cannot be told from a new one.
-        self._oldest = horizon + MARGIN_S if horizon else float("-inf")
-        self._places: dict[RingId, set[tuple[str, int]]] = {}
-        self._news: dict[Key, _News] = {}
-        self._aged: list[tuple[Arrival, Key, _Range]] = []
-        self._used_at: dict[int, float] = {}
-        """When a gateway last gave each generation a request."""
+        self._oldest = horizon + MARGIN_S if horizon else -math.inf
+        self._runs: dict[int, Run] = {}
+        self._parts: defaultdict[RingId, list[tuple[Arrival, float, Part]]] = defaultdict(list)
+        self._news: defaultdict[Key, _News] = defaultdict(lambda: _News(0, math.inf))
         self._tenants: dict[str, int] = {}
         self._totals: defaultdict[tuple[int, int, int, str, int, str], int] = defaultdict(int)
 
-    def take(self, arrival: Arrival) -> Confirmed:
-        if isinstance(report := arrival.message, Outcomes):
-            gaps.hear_gateway(
-                self._db, arrival.node, arrival.incarnation, report.confirmed, arrival.at
-            )
-            for outcome in report.outcomes:
-                self._take_outcome(outcome, arrival.corrected(outcome.began))
-            return Confirmed()
-        caught_up_at = self._hear(arrival, report)
-        refused = {
-            part.ring
-            for part in report.parts
-            # Safeguard: a report comes from the stage's host
-            if (arrival.node, part.layer) not in self._places_of(part.ring)
-        }
-        for part in report.parts:
-            # Safeguard: a refused part is not booked
-            if part.ring not in refused:
-                self._take_part(arrival, part)
-                # Safeguard: dropped sessions make a gap
-                if part.dropped:
-                    span = caught_up_at - RETENTION_S, arrival.at
-                    gaps.add(self._db, arrival.node, losses.DROPPED, [part.ring.generation], *span)
-        return Confirmed(tuple(sorted(refused)))
+    def take(self, arrival: Arrival) -> Booked:
+        report = arrival.report
+        run = self._run(report.run, arrival.role, arrival.node, math.inf)
+        # Safeguard: a ledger that went back is sent the rest again
+        if report.after <= run.position < report.end:
+            # Safeguard: a hole in a log is a gap
+            has_hole = report.start > run.position
+            for packed in report.entries:
+                try:
+                    entry = _decode_entry(zlib.decompressobj().decompress(packed, MAX_ENTRY_BYTES))
+                except (zlib.error, msgspec.DecodeError):
+                    has_hole = True
+                    continue
+                if has_hole:
+                    self._note_hole(run, arrival.exact(entry.at))
+                    has_hole = False
+                self._take_entry(arrival, run, entry)
+            if has_hole:
+                self._note_hole(run, arrival.at)
+            run.position = report.end
+        return Booked({report.run: run.position})
 
-    def _places_of(self, ring_id: RingId) -> set[tuple[str, int]]:
-        """The hosts and layers that may report on a ring: none unless its load is the journal's."""
-        if ring_id not in self._places:
-            places = self._places[ring_id] = set()
-            for load_id, stages in self._db.execute(
-                "SELECT load_id, stages FROM usage_rings WHERE generation = ? AND ring = ?",
-                (ring_id.generation, ring_id.ring),
-            ):
-                # Safeguard: equality, for a report
-                if admits(RingId(ring_id.generation, load_id, ring_id.ring), ring_id):
-                    ring = decode_ring(stages)
-                    places.update((stage.host, stage.last_layer) for stage in ring.stages)
-                    if notary := ring.notary:
-                        places.add((notary, ring.stages[-1].last_layer))
-        return self._places[ring_id]
+    def _run(self, number: int, role: str, host: str, seen_at: float) -> Run:
+        if number not in self._runs:
+            stored = read_runs(self._db, number)
+            self._runs[number] = stored.get(number) or Run(role, host, math.inf, 0)
+        run = self._runs[number]
+        if seen_at < math.inf:
+            run.since = min(run.since, seen_at)
+            run.seen = max(run.seen, seen_at)
+        return run
 
-    def _hear(self, arrival: Arrival, report: Report) -> float:
-        """Note losses and settled debts. Return when the host had last reported everything."""
-        db, name = self._db, arrival.node
-        host = read_host(db, name)
-        caught_up_at = host.caught_up_at
-        debts = db.execute(
-            "SELECT generation, ring, retired_at FROM usage_debts "
-            "LEFT JOIN usage_rings USING (generation, ring) WHERE host = ?",
-            (name,),
-        )
-        for cause in host.hear(arrival.incarnation, report, arrival.at, arrival.linked):
-            generations, until = [generation for generation, _, _ in debts], gaps.OPEN
-            if cause == losses.LOST_LEDGER:  # Whole generations may be lost. `learn` narrows it.
-                generations, until = [0, LARGEST], arrival.at
-            gaps.add(db, name, cause, generations, caught_up_at - RETENTION_S, until)
-        db.execute(
-            "INSERT INTO usage_hosts VALUES (?, ?) "
-            "ON CONFLICT (host) DO UPDATE SET state = excluded.state",
-            (name, encode(host)),
-        )
-        held = {(ring.generation, ring.ring) for ring in report.held}
-        for generation, ring, retired_at in debts:
-            current = host.incarnations[0] == arrival.incarnation
-            # Safeguard: a host owes what it still holds
-            if retired_at is not None and current and (generation, ring) not in held:
-                db.execute(
-                    "DELETE FROM usage_debts WHERE host = ? AND generation = ? AND ring = ?",
-                    (name, generation, ring),
-                )
-        return caught_up_at
+    def _note_hole(self, run: Run, until: float) -> None:
+        if run.role == "agent":
+            cause = f"host {run.host} no longer has a part of its log that the ledger lacks"
+            add_gap(self._db, run.host, cause, None, max(0, run.through - HOUR_S), until)
 
-    def _take_part(self, arrival: Arrival, part: Part) -> None:
-        # Safeguard: the usage key has the generation
-        generation, ring = part.ring.generation, part.ring.ring
-        for request, session, tenant, began, start, end in RANGES(part.ranges):
-            began = arrival.corrected(began)
-            key, each = (request, generation), (session, ring, part.layer, start, end, began)
-            # Safeguard: a report that is older than its details is not booked
-            if began <= self._oldest:
-                self._aged.append((arrival, key, each))
-            elif start < end:
-                self._take_range(key, tenant & LARGEST, each, arrival.at)
+    def _take_entry(self, arrival: Arrival, run: Run, entry: Entry) -> None:
+        at = arrival.exact(entry.at)
+        self._run(arrival.report.run, run.role, run.host, at)
+        if entry.outcome:
+            self._take_outcome(arrival, entry.outcome, entry.at)
+        for ring_id, ring in entry.rings:
+            if find_ring(self._db, ring_id)[1] is None:
+                put_ring(self._db, ring_id, ring, 0, at)
+        for part in entry.parts:
+            self._parts[part.ring].append((arrival, at, part))
+            # Safeguard: dropped sessions make a gap
+            if part.dropped:
+                cause = f"host {run.host} had no room to record some sessions"
+                add_gap(self._db, run.host, cause, part.ring.generation, run.through - HOUR_S, at)
+        if at > run.closed_at + SKEW_S:  # A second process on its folder took it for dead.
+            run.closed_at = math.inf
+            run.whole = False
+        if entry.through:
+            run.through = max(run.through, arrival.exact(entry.through))
+            run.has_stages = entry.has_stages
+            if entry.has_stages:
+                run.had_stages_at = min(run.had_stages_at, at)
+        for host, number in entry.peers:
+            # Safeguard: a run is known from those who gave it work
+            self._run(number, "agent", host, at)
+        for closed in entry.closed:
+            self._close(run, closed, at)
 
-    def _take_range(self, key: Key, tenant: int, each: _Range, at: float) -> None:
-        if (news := self._news.get(key)) is None:
-            news = self._news[key] = _News(tenant, each[-1])
-        news.ranges.append(each)
-        if at - each[-1] > LONG_S:
-            news.running_at = at
+    def _close(self, by: Run, closed: Closed, at: float) -> None:
+        run = self._run(closed.run, by.role, by.host, math.inf)
+        run.closed_at = min(run.closed_at, at)
+        if run is by:
+            run.whole = True
+        elif run.position < closed.length:
+            self._note_hole(run, at)
+            run.position = closed.length
+            run.whole = True
+        # A gateway that was killed has not logged the requests that it held.
+        elif run.role == "agent":
+            # Safeguard: an old disk is noticed
+            run.whole |= closed.whole and run.position == closed.length
 
-    def _take_aged(self, known: dict[Key, Request]) -> None:
-        """A range from before the horizon counts only if its attempt's details are still there."""
-        expired: defaultdict[tuple[str, int], list[float]] = defaultdict(list)
-        for arrival, key, each in self._aged:
-            if key in known and known[key].attempt(each[0]):
-                self._take_range(key, known[key].tenant, each, arrival.at)
-            else:
-                expired[arrival.node, key[1]].append(each[-1])
-        for (host, generation), times in expired.items():
-            span = min(times) - RETENTION_S, max(times)
-            gaps.add(self._db, host, losses.EXPIRED, [generation], *span)
-
-    def _take_outcome(self, outcome: Outcome, began: float) -> None:
+    def _take_outcome(self, arrival: Arrival, outcome: Outcome, logged_at: float) -> None:
         if outcome.tenant not in self._tenants:
             self._tenants[outcome.tenant] = tenant_id(outcome.tenant)
-        if began > self._oldest:
-            key = outcome.request, outcome.generation
-            news = self._news.setdefault(key, _News(self._tenants[outcome.tenant], began))
-            self._used_at[outcome.generation] = max(began, self._used_at.get(outcome.generation, 0))
-            brief = msgspec.structs.replace(outcome, tenant="")
-            news.outcomes.append((brief, began))
+        at = _possible(logged_at + arrival.skew_s, arrival.at)
+        news = self._news[outcome.request, outcome.generation]
+        news.tenant = self._tenants[outcome.tenant]
+        news.began = min(news.began, at)
+        news.at = max(news.at, arrival.exact(logged_at))
+        if arrival.role == "gateway":
+            news.arrived = min(news.arrived, arrival.exact(outcome.began))
+        news.outcomes.append((msgspec.structs.replace(outcome, tenant=""), at))
+
+    def _take_ranges(self, ring_id: RingId, parts: list[tuple[Arrival, float, Part]]) -> None:
+        """Most ranges are implied by a later layer's, and those are dropped in bulk."""
+        name, ring = find_ring(self._db, ring_id)
+        last_layer = ring.stages[-1].last_layer if ring else -1
+        ranges = np.frombuffer(b"".join(part.ranges for _, _, part in parts), RANGE)
+        sizes = [len(part.ranges) // RANGE.itemsize for _, _, part in parts]
+        facts = [(part.layer, arrival.skew_s, arrival.at, at) for arrival, at, part in parts]
+        layers, skews, received, logged = np.repeat(np.array(facts), sizes, axis=0).T
+        began = ranges["began"] + skews
+        began = np.where((began > 0) & (began < received + SKEW_S), began, received)
+        ends = ranges["end"].astype(np.int64)
+        order = np.lexsort((-ends, -layers, ranges["session"]))
+        sessions = ranges["session"][order]
+        requests = ranges["request"][order]
+        is_first = np.ones(len(order), bool)
+        is_first[1:] = (sessions[1:] != sessions[:-1]) | (requests[1:] != requests[:-1])
+        attempt = np.cumsum(is_first) - 1
+        furthest = np.maximum.accumulate(attempt << 32 | ends[order])
+        is_step = np.diff(furthest, prepend=-1) > 0
+        firsts = np.flatnonzero(is_first)
+        kept = order[is_step]
+        for (request, session, tenant, _, start, end), layer, first_at, last_at in zip(
+            ranges[kept].tolist(),
+            layers[kept].astype(int).tolist(),
+            np.minimum.reduceat(began[order], firsts)[attempt[is_step]].tolist(),
+            np.maximum.reduceat(logged[order], firsts)[attempt[is_step]].tolist(),
+            strict=True,
+        ):
+            if start < end:
+                # Safeguard: the usage key has the generation
+                news = self._news[request, ring_id.generation]
+                news.tenant = tenant & LARGEST
+                news.began = min(news.began, first_at)
+                news.at = max(news.at, last_at)
+                news.last_layer = last_layer
+                news.ranges.append((session, name, layer, start, end, first_at))
 
     def write(self) -> None:
-        db, known = self._db, self._read()
-        self._take_aged(known)
+        db = self._db
+        for ring_id, parts in self._parts.items():
+            self._take_ranges(ring_id, parts)
+        known = self._read()
         changed = []
+        expired: defaultdict[int, list[float]] = defaultdict(list)
         for key, news in self._news.items():
             # Safeguard: a request's details are read back
             request = known.get(key) or Request(news.tenant, news.began, news.began)
-            if self._apply(key, request, news):
-                changed.append((*key, request.first, encode(request)))
+            # Safeguard: repeats that were set aside are recalled
+            if request.shed:
+                self._recall(key, request, news)
+            # Safeguard: a report that is older than its details is not booked
+            if news.began <= self._oldest:
+                expired[key[1]] += self._drop_aged(request, news, is_known=key in known)
+            if news.ranges or news.outcomes:
+                self._apply(key, request, news)
+                unsure_at = None if request.is_whole else request.unsure_at
+                changed.append((*key, request.first, encode(request), unsure_at))
+        for generation, times in expired.items():
+            if times:
+                cause = "a host reported sessions after their details had expired"
+                add_gap(db, "", cause, generation, min(times), max(times))
+        changed.sort()
         db.execute_many(
-            "INSERT INTO usage_requests VALUES (?, ?, ?, ?) ON CONFLICT (request, generation) "
-            "DO UPDATE SET began = excluded.began, details = excluded.details",
+            "INSERT INTO usage_requests VALUES (?, ?, ?, ?, ?) ON CONFLICT (request, generation) "
+            "DO UPDATE SET began = excluded.began, details = excluded.details, "
+            "unsure_at = excluded.unsure_at",
             changed,
         )
-        if added := len(self._news.keys() - known.keys()):
+        if added := sum(row[:2] not in known for row in changed):
             db.execute("UPDATE usage_ledger SET requests = requests + ?", (added,))
         db.execute_many(
             "INSERT INTO usage_totals AS t VALUES (?, ?, ?, ?, ?, ?, ?) "
@@ -224,17 +259,22 @@ class Booking:
             "AND ring = ? AND layer = ? AND measure = ? AND amount = 0",
             [key for key, amount in self._totals.items() if amount < 0],
         )
-        db.execute_many(  # A gateway that was cut off may have used a ring long after it retired.
-            "UPDATE usage_rings SET retired_at = ? WHERE generation = ? AND retired_at < ?",
-            [(at, generation, at) for generation, at in self._used_at.items()],
-        )
         db.execute_many(
             "INSERT INTO usage_tenants VALUES (?, ?) ON CONFLICT DO NOTHING",
             [(tenant, name.encode()) for name, tenant in self._tenants.items()],
         )
+        write_runs(db, self._runs)
+
+    def _drop_aged(self, request: Request, news: _News, *, is_known: bool) -> list[float]:
+        """Keep only what can be told from a repeat. Return when the dropped ranges began."""
+        aged = [r for r in news.ranges if r[-1] <= self._oldest and not request.attempt(r[0])]
+        news.ranges = [each for each in news.ranges if each not in aged]
+        if not is_known:
+            news.outcomes = [each for each in news.outcomes if each[1] > self._oldest]
+        return [each[-1] for each in aged]
 
     def _read(self) -> dict[Key, Request]:
-        ids = [request for request, _ in {*self._news, *(key for _, key, _ in self._aged)}]
+        ids = sorted({request for request, _ in self._news})
         known = {}
         for at in range(0, len(ids), KEYS_AT_ONCE):
             some = ids[at : at + KEYS_AT_ONCE]
@@ -246,21 +286,19 @@ class Booking:
                 known[request, generation] = decode_request(details)
         return known
 
-    def _apply(self, key: Key, request: Request, news: _News) -> bool:
-        """Return whether the request has changed."""
-        # Safeguard: repeats that were set aside are recalled
-        if request.shed:
-            self._recall(key, request, news)
-        fresh = [each for each in news.ranges if not request.knows(*each)]
-        if not fresh and not news.outcomes:
-            return False
-        # Safeguard: a request's earlier count is taken back
-        self._count(key, request, -1)
-        for each in fresh:
+    def _apply(self, key: Key, request: Request, news: _News) -> None:
+        if request.attempts or request.claims or request.settled:
+            # Safeguard: a request's earlier count is taken back
+            self._count(key, request, -1)
+        for each in news.ranges:
             request.learn(*each)
-        for outcome, began in news.outcomes:
-            request.learn_outcome(outcome, began)
-        request.latest = max(request.latest, news.running_at)
+        for outcome, at in news.outcomes:
+            request.learn_outcome(outcome, at)
+        request.unsure_at = max(request.unsure_at, news.at)
+        request.arrived = min(request.arrived, news.arrived)
+        request.last_layer = max(request.last_layer, news.last_layer)
+        if news.at - request.latest > SKEW_S:  # A session that still runs keeps its details.
+            request.latest = news.at
         self._count(key, request, 1)
         if len(request.attempts) > MAX_ATTEMPTS:
             self._db.execute_many(
@@ -268,7 +306,6 @@ class Booking:
                 "(request, generation, session) DO UPDATE SET attempt = excluded.attempt",
                 [(*key, each.session.to_bytes(8), encode(each)) for each in request.shed_repeats()],
             )
-        return True
 
     def _recall(self, key: Key, request: Request, news: _News) -> None:
         present = {attempt.session for attempt in request.attempts}
@@ -284,3 +321,8 @@ class Booking:
         where = int(request.first // HOUR_S), key[1], request.tenant
         for measure, amount in request.counts().items():
             self._totals[where + measure] += sign * amount
+
+
+def _possible(time: float, now: float) -> float:
+    """An impossible time means that the node's clock has been set since."""
+    return time if 0 < time < now + SKEW_S else now

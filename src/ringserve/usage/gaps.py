@@ -1,91 +1,221 @@
-"""Stores the spans of requests whose rows may be lacking. Call these inside a `turn`.
+"""Says what a report may lack. Use it inside a `turn`.
 
-A loss of a host's records may be a second machine under its name, and the first may go on running
-rows. So that gap stays open until a `Roll` shows that the first gets no more work.
+A report is complete when every run that anyone has seen is whole, or has just answered. Any other
+run may have done more after its log's last checkpoint, and the other logs say what that can touch:
+
+- Its rows came from the host before it, or for a head from a gateway, and each of those logs them.
+  So it can touch only requests that had news since then and are not whole. With none, there is no
+  gap, which is why an idle host's loss leaves none.
+- If a gateway is in doubt at the same time as a head, requests may be unknown altogether. The gap
+  then takes in all of that time.
 """
 
-from collections.abc import Collection
+import hashlib
+import math
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterator
+from dataclasses import dataclass
+from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from ringserve.protocol.usage import Gap
 from ringserve.sql import Database
-from ringserve.usage.losses import INCARNATIONS, LOST_OUTCOMES, LOST_RECORDS, RETENTION_S
-from ringserve.usage.roll import Roll
-from ringserve.usage.tables import decode_ring, read_host
+from ringserve.usage.accounting import Request
+from ringserve.usage.runs import Run, read_runs
+from ringserve.usage.tables import decode_request
 
-DAY_S = 86_400
-LARGEST = 2**63 - 1
-MAX_PLACING_S = 3600
-"""A journal that forgets a load never says that its placing has ended."""
-OPEN = 1e11
-"""The `until` of a gap that has not ended."""
-
-
-def add(
-    db: Database, host: str, cause: str, generations: Collection[int], since: float, until: float
-) -> None:
-    if generations:
-        db.execute(
-            """INSERT INTO usage_gaps AS g VALUES (?, ?, ?, ?, ?, ?, ?)
-            ON CONFLICT (host, cause, day, oldest) DO UPDATE SET
-            newest = CASE WHEN g.newest > excluded.newest THEN g.newest ELSE excluded.newest END,
-            since = CASE WHEN g.since < excluded.since THEN g.since ELSE excluded.since END,
-            until = CASE WHEN g.until > excluded.until THEN g.until ELSE excluded.until END""",
-            (host, cause, int(until // DAY_S), min(generations), max(generations), since, until),
-        )
+SLACK_S = 1.0
+"""For error in comparing two nodes' times."""
+UNSEEN_S = 5.0
+"""How long a run may work before a peer's log names it."""
+QUIET_S = 60.0
+"""A node that lives writes a checkpoint more often than this."""
+NEW_LEDGER = "the ledger was lost, and the logs have not shown that they reach back to its start"
+RESTORED = "the ledger is a restored backup, and not every gateway has reported since"
 
 
-def hear_gateway(db: Database, name: str, incarnation: int, confirmed: int, now: float) -> None:
-    key, where = (name, incarnation & LARGEST), "WHERE gateway = ? AND incarnation = ?"
-    known = db.execute(f"SELECT heard, heard_at FROM usage_gateways {where}", key)
-    heard, heard_at = known[0] if known else (0, 0)
-    # Safeguard: a gateway reveals a ledger that forgot
-    if confirmed > heard:
-        add(db, name, LOST_OUTCOMES, (0, LARGEST), heard_at - RETENTION_S, now)
-    db.execute(
-        "DELETE FROM usage_gateways WHERE gateway = ? AND (incarnation = ? OR incarnation NOT IN ("
-        "SELECT incarnation FROM usage_gateways WHERE gateway = ? "
-        "ORDER BY heard_at DESC LIMIT ?))",
-        (*key, name, INCARNATIONS),
-    )
-    heard = max(heard, min(confirmed + 1, LARGEST))
-    db.execute("INSERT INTO usage_gateways VALUES (?, ?, ?, ?)", (*key, heard, now))
+@dataclass(frozen=True)
+class Collected:
+    """Who has just reported everything."""
+
+    began: float
+    ended: float
+    answered: Collection[int]
+    gateways: Collection[str]
+    generations: Collection[int]
+    """Those in the journal."""
 
 
-def review(db: Database, roll: Roll, now: float) -> None:
-    """Open a gap for each replaced machine that is in use again, and end those for the others."""
-    for name, incarnation in roll.strangers():
-        if incarnation in (host := read_host(db, name)).replaced:
-            debts = db.execute("SELECT generation FROM usage_debts WHERE host = ?", (name,))
-            since = host.replaced_at - RETENTION_S
-            add(db, name, LOST_RECORDS, [generation for (generation,) in debts], since, OPEN)
-    gaps = db.execute("SELECT host, oldest, newest, since FROM usage_gaps WHERE until = ?", (OPEN,))
-    neighbours = _neighbours(db) if gaps else {}
-    for name, oldest, newest, since in gaps:
-        host = read_host(db, name)
-        # Nobody uses a ring that is being placed, yet the earlier machine may come to serve it.
-        if now < host.replaced_at + MAX_PLACING_S and db.execute(
-            "SELECT 1 FROM usage_debts LEFT JOIN usage_rings USING (generation, ring) "
-            "WHERE host = ? AND generation BETWEEN ? AND ? AND load_id IS NULL",
-            (name, oldest, newest),
+class _Duty(NamedTuple):
+    generation: int
+    ring: str
+    is_head: bool
+    began: float
+    ended: float
+
+
+def make_gap(key: object, cause: str, since: float, until: float) -> Gap:
+    name = hashlib.blake2b(repr(key).encode(), digest_size=4).hexdigest()
+    return Gap(name, cause, max(0, since), until)
+
+
+def windows(db: Database) -> list[tuple[float, float]]:
+    """The times of requests whose details are the evidence for some gap."""
+    runs = read_runs(db).values()
+    return [_window(run) for run in runs if run.role == "agent" and not run.whole]
+
+
+class Gaps:
+    def __init__(self, db: Database, collected: Collected) -> None:
+        self._db = db
+        self._collected = collected
+        self._now = collected.ended
+        self._nodes: defaultdict[tuple[str, str], dict[int, Run]] = defaultdict(dict)
+        for number, run in sorted(read_runs(db).items(), key=lambda each: each[1].since):
+            self._nodes[run.role, run.host][number] = run
+        self._duties: defaultdict[str, list[_Duty]] = defaultdict(list)
+        for host, generation, ring, head, began, ended in db.execute("SELECT * FROM usage_duties"):
+            ended = math.inf if ended is None else ended
+            self._duties[host].append(_Duty(generation, ring, bool(head), began, ended))
+        self._gateway_doubts = list(self._find_gateway_doubts())
+
+    def touching(
+        self,
+        generation: int | None,
+        since: float,
+        until: float,
+        selects: Callable[[bytes, int, Request], bool],
+    ) -> list[Gap]:
+        """The gaps of a report on these times. `selects` says whether it counts a known request."""
+        duties = [duty for some in self._duties.values() for duty in some]
+        saved_at = min((d.began for d in duties if d.generation == generation), default=0)
+        since = max(since, saved_at - SLACK_S)
+        found = list(self._lasting(generation))
+        for host in sorted(
+            {*self._duties, *(name for role, name in self._nodes if role == "agent")}
         ):
-            continue
-        if roll.only_uses(name, host.incarnations[0], neighbours.get(name, ()), host.replaced_at):
-            db.execute(
-                "DELETE FROM usage_gaps WHERE host = ? AND oldest = ? AND until = ?",
-                (name, oldest, OPEN),
+            own = [duty for duty in self._duties[host] if generation in (None, duty.generation)]
+            if own or not any(generation in (None, duty.generation) for duty in duties):
+                found += self._of_host(host, own, selects)
+        accepted = dict(self._db.execute("SELECT gap, at FROM usage_accepted"))
+        gaps: dict[str, Gap] = {}
+        for gap in found:
+            if gap.requests or (gap.until >= since and gap.since < until):
+                # Safeguard: accepting a gap covers no later time
+                is_accepted = accepted.get(gap.id, -math.inf) >= min(gap.until, until)
+                if gap.id not in gaps or gaps[gap.id].accepted:
+                    gaps[gap.id] = replace(gap, accepted=is_accepted)
+        return list(gaps.values())
+
+    def _find_gateway_doubts(self) -> Iterator[tuple[float, float]]:
+        """The times in which some gateway may have had requests that it has not reported."""
+        collected = self._collected
+        for name in {*collected.gateways, *(n for role, n in self._nodes if role == "gateway")}:
+            runs = self._nodes["gateway", name]
+            for number, run in runs.items():
+                if not run.whole and number not in collected.answered:
+                    later = [each.since for each in runs.values() if each.since > run.seen]
+                    yield run.through, min(run.closed_at, *later, run.seen + QUIET_S)
+            if name in collected.gateways and not any(n in collected.answered for n in runs):
+                yield max((run.through for run in runs.values()), default=0), math.inf
+
+    def _doubt_ends(self, since: float, until: float) -> list[float]:
+        doubts = self._gateway_doubts
+        return [end for start, end in doubts if start <= until + SLACK_S and end >= since]
+
+    def _lasting(self, generation: int | None) -> Iterator[Gap]:
+        for host, cause, day, oldest, newest, since, until in self._db.execute(
+            "SELECT * FROM usage_gaps ORDER BY until"
+        ):
+            is_mended = cause in (NEW_LEDGER, RESTORED) and self._has_caught_up(cause, until)
+            if not is_mended and (generation is None or oldest <= generation <= newest):
+                yield make_gap((host, cause, day, oldest), cause, since, until)
+
+    def _has_caught_up(self, cause: str, started_at: float) -> bool:
+        """Gateways' logs name every head, and those name the other hosts, which must answer."""
+        heard = {
+            node
+            for node, runs in self._nodes.items()
+            if any(run.through >= started_at for run in runs.values())
+        }
+        older = any(
+            run.had_stages_at < started_at for runs in self._nodes.values() for run in runs.values()
+        )
+        gateways = {("gateway", name) for name in self._collected.gateways}
+        # Safeguard: a new ledger trusts only logs that are older than it
+        return bool(heard) and gateways <= heard and (older or cause == RESTORED)
+
+    def _of_host(
+        self, host: str, duties: list[_Duty], selects: Callable[[bytes, int, Request], bool]
+    ) -> Iterator[Gap]:
+        collected = self._collected
+        runs = self._nodes["agent", host]
+        duty_ends = max((duty.ended for duty in duties), default=-math.inf)
+        silent = f"host {host} did not report"
+        if not runs:
+            if duties:
+                began = min(duty.began for duty in duties)
+                yield make_gap(host, silent, began, min(duty_ends, self._now))
+            return
+        newest_number, newest = list(runs.items())[-1]
+        may_run = not newest.whole or self._doubt_ends(newest.seen, self._now)
+        # Safeguard: a host in a live ring must answer
+        if duty_ends == math.inf and may_run and not any(n in collected.answered for n in runs):
+            yield make_gap(newest_number, silent, _window(newest)[0], self._now)
+        for number, run in runs.items():
+            since, until = _window(run)
+            if run.whole or number in collected.answered:
+                continue
+            if not run.has_stages and duty_ends < since:
+                continue
+            lost = f"host {host} lost power or its disk, or came back with an old copy"
+            cause = silent if run is newest else lost
+            later = [each.since for each in runs.values() if each.since > run.since]
+            on_duty_until = max(until, min(duty_ends, self._now, *later))
+            doubts = (
+                self._doubt_ends(since, on_duty_until) if any(d.is_head for d in duties) else []
             )
-            served = db.execute(
-                "SELECT generation FROM usage_rings WHERE generation BETWEEN ? AND ?",
-                (oldest, newest),
-            )
-            add(db, name, LOST_RECORDS, [generation for (generation,) in served], since, now)
+            # Safeguard: the agent in use is the one that must report
+            if run.seen >= collected.began:  # Its peer has yet to log what it gave the run.
+                yield make_gap(number, cause, since, min(self._now, run.closed_at))
+            # Safeguard: a head and a gateway in doubt together may hide any request
+            elif doubts or not run.witnessed:
+                end = min(max(doubts, default=0), run.closed_at, self._now)
+                yield make_gap(number, cause, since, max(on_duty_until, end))
+            if touched := list(self._touched(since, until, duties, selects)):
+                times = [request.first for request in touched]
+                rows = sum(request.most_unknown_rows for request in touched)
+                gap = make_gap(number, cause, min(times), max(times))
+                yield replace(gap, requests=len(touched), rows=rows)
+
+    def _touched(
+        self,
+        since: float,
+        until: float,
+        duties: list[_Duty],
+        selects: Callable[[bytes, int, Request], bool],
+    ) -> Iterator[Request]:
+        for key, generation, details in self._db.execute(
+            "SELECT request, generation, details FROM usage_requests WHERE unsure_at >= ?", (since,)
+        ):
+            request = decode_request(details)
+            if min(request.first, request.arrived) > until or not selects(key, generation, request):
+                continue
+            rings = {attempt.ring for attempt in request.attempts}
+            own = [duty for duty in duties if duty.generation == generation]
+            # Safeguard: a lost run touches the requests that are not whole
+            if any(_may_hide(duty, rings, request) for duty in own) or not duties:
+                yield request
 
 
-def _neighbours(db: Database) -> dict[str, set[str]]:
-    """Who hands each host its rows. A retired ring gets work only from a stale gateway."""
-    neighbours: dict[str, set[str]] = {}
-    for (stages,) in db.execute("SELECT stages FROM usage_rings WHERE retired_at IS NULL"):
-        hosts = [stage.host for stage in decode_ring(stages).stages]
-        for before, host in zip([hosts[-1], *hosts], hosts, strict=False):
-            if before != host:
-                neighbours.setdefault(host, set()).add(before)
-    return neighbours
+def _may_hide(duty: _Duty, rings: set[str], request: Request) -> bool:
+    if duty.is_head:
+        return duty.ring in rings or request.unknown_attempts > 0
+    return duty.ring in rings and request.stranded_rows > 0
+
+
+def _window(run: Run) -> tuple[float, float]:
+    """When the run may have worked without the ledger knowing."""
+    since = run.through or min(run.since, run.closed_at) - UNSEEN_S
+    return since - SLACK_S, min(run.seen + UNSEEN_S, run.closed_at + SLACK_S)

@@ -7,23 +7,23 @@ replaced while it was paused, cannot make a count wrong.
 import math
 from collections.abc import Collection, Iterable, Sequence
 
-from ringserve.plan.schema import Ring
 from ringserve.protocol.control import AssignedLoad, RingState
-from ringserve.protocol.usage import Confirmed
+from ringserve.protocol.usage import Booked
 from ringserve.sql import Database
-from ringserve.usage import gaps, losses, tables
+from ringserve.usage import gaps, tables
+from ringserve.usage.accounting import Request
 from ringserve.usage.booking import Arrival, Booking
-from ringserve.usage.gaps import LARGEST
-from ringserve.usage.losses import RETENTION_S
-from ringserve.usage.roll import Roll
-from ringserve.usage.tables import decode_request, encode, turn
+from ringserve.usage.runs import read_runs
+from ringserve.usage.tables import HOUR_S, add_gap, decode_request, put_ring, turn
 
+RETENTION_S = 7 * 24 * HOUR_S
 MAX_REQUESTS = 30_000_000
 """Past this many, or the operator's own number, the oldest details go before their time."""
 MIN_RETENTION_S = 600
 """No details go sooner. It is well over `booking.MARGIN_S`, so that prompt reports count."""
+CATCH_UP_S = 24 * HOUR_S
+"""A new or restored ledger lets no details age for this long, so that late hosts' logs count."""
 EXPIRE_AT_ONCE = 2000
-FORGOTTEN = losses.LOST_LEDGER, losses.LOST_OUTCOMES, losses.NEW_LEDGER
 JournaledLoad = tuple[AssignedLoad, Collection[str]]
 """A load, and the names of its rings that have ever served."""
 
@@ -32,64 +32,60 @@ class Ledger:
     def __init__(self, db: Database) -> None:
         self._db = db
 
-    def expect(self, now: float) -> None:
-        """The cluster has a past. So a missing ledger was lost, even if no node can tell."""
+    def open(self, now: float, *, has_a_past: bool) -> None:
+        """Notice a ledger that was lost or restored, even if no node is there to show it."""
         db = self._db
         with db.transaction():
-            if not db.has_table("usage_ledger"):
+            if has_a_past and not db.has_table("usage_ledger"):
                 tables.create(db)
                 # Safeguard: a ledger that is missing is noticed
-                gaps.add(db, "", losses.NEW_LEDGER, (0, LARGEST), 0, now)
+                add_gap(db, "", gaps.NEW_LEDGER, None, 0, now)
+            if db.path and db.has_table("backup"):
+                ((taken_at,),) = db.execute("SELECT MIN(taken_at) FROM backup")
+                # Safeguard: a restored ledger is noticed
+                add_gap(db, "", gaps.RESTORED, None, taken_at - HOUR_S, now)
+                db.execute("DROP TABLE backup")
 
     def learn(self, loads: Iterable[JournaledLoad], now: float) -> None:
-        """Copy rings from the journal. The copies outlive it, as totals do."""
+        """Copy the journal's rings, and end the duty of every host that is in no live one."""
         db = self._db
         with turn(db):
+            db.execute("UPDATE usage_duties SET ended = ? WHERE ended IS NULL", (now,))
             for assigned, served in loads:
                 load = assigned.load
-                db.execute(  # What was lost before a load was saved cannot be of that load.
-                    "UPDATE usage_gaps SET newest = ? "
-                    "WHERE newest >= ? AND until < ? AND cause IN (?, ?, ?)",
-                    (load.generation - 1, load.generation, load.saved_at, *FORGOTTEN),
-                )
                 for ring in load.plan.rings:
-                    self._learn_ring(assigned, ring, ring.name in served, now)
+                    if ring.name in served:
+                        ended = now if assigned.states[ring.name] == RingState.RETIRED else None
+                        put_ring(db, load.ring_id(ring.name), ring, load.saved_at, ended)
 
-    def _learn_ring(self, assigned: AssignedLoad, ring: Ring, served: bool, now: float) -> None:
-        db, state = self._db, assigned.states[ring.name]
-        key, where = (assigned.load.generation, ring.name), "generation = ? AND ring = ?"
-        began = served and db.change(
-            "INSERT INTO usage_rings VALUES (?, ?, ?, ?, NULL) ON CONFLICT DO NOTHING",
-            (*key, assigned.load.load_id, encode(ring)),
-        )
-        if began or state == RingState.PLACING:
-            db.execute_many(
-                "INSERT INTO usage_debts VALUES (?, ?, ?) ON CONFLICT DO NOTHING",
-                [(host, *key) for host in ring.hosts],
-            )
-        if began:
-            db.execute_many(
-                "INSERT INTO usage_hosts VALUES (?, ?) ON CONFLICT DO NOTHING",
-                [(host, encode(losses.Host(owes_since=now))) for host in ring.hosts],
-            )
-        if state == RingState.RETIRED:
-            db.execute(
-                f"UPDATE usage_rings SET retired_at = ? WHERE {where} AND retired_at IS NULL",
-                (now, *key),
-            )
-            if not db.execute(f"SELECT 1 FROM usage_rings WHERE {where}", key):
-                db.execute(f"DELETE FROM usage_debts WHERE {where}", key)
+    def positions(self, runs: Iterable[int]) -> Booked:
+        with turn(self._db):
+            known = {run: read_runs(self._db, run).get(run) for run in runs}
+        return Booked({number: run.position if run else 0 for number, run in known.items()})
 
-    def book(self, arrivals: Sequence[Arrival]) -> list[Confirmed]:
+    def book(self, arrivals: Sequence[Arrival]) -> list[Booked]:
         with turn(self._db) as horizon:
             booking = Booking(self._db, horizon)
             replies = [booking.take(arrival) for arrival in arrivals]
             booking.write()
         return replies
 
-    def review(self, roll: Roll, now: float) -> None:
+    def expected(self, *, everyone: bool) -> set[tuple[str, str]]:
+        """The role and name of each host in a live ring, or else of every known node."""
         with turn(self._db):
-            gaps.review(self._db, roll, now)
+            live = self._db.execute("SELECT host FROM usage_duties WHERE ended IS NULL")
+            runs = sorted(read_runs(self._db).values(), key=lambda run: run.since)
+        stopped = {(run.role, run.host): run.whole for run in runs}
+        nodes = {("agent", host) for (host,) in live} | (set(stopped) if everyone else set())
+        return {node for node in nodes if everyone or not stopped.get(node)}
+
+    def accept(self, gap: str, now: float) -> None:
+        with turn(self._db):
+            self._db.execute(
+                "INSERT INTO usage_accepted VALUES (?, ?) "
+                "ON CONFLICT (gap) DO UPDATE SET at = excluded.at",
+                (gap, now),
+            )
 
     def keep(self, requests: int) -> None:
         db = self._db
@@ -97,43 +93,57 @@ class Ledger:
             db.execute("DELETE FROM usage_limits")
             db.execute("INSERT INTO usage_limits VALUES (?)", (requests,))
 
-    def _excess(self) -> int:
+    def _expires_before(self, now: float) -> float:
         db = self._db
+        catching_up = db.execute(
+            "SELECT 1 FROM usage_gaps WHERE cause IN (?, ?) AND until > ?",
+            (gaps.NEW_LEDGER, gaps.RESTORED, now - CATCH_UP_S),
+        )
+        before = 0 if catching_up else now - RETENTION_S
         ((count,),) = db.execute("SELECT requests FROM usage_ledger")
         own = db.execute("SELECT requests FROM usage_limits")
-        return int(count - (own[0][0] if own else MAX_REQUESTS))
+        if (excess := count - (own[0][0] if own else MAX_REQUESTS)) > 0:
+            for (last,) in db.execute(
+                "SELECT began FROM usage_requests ORDER BY began LIMIT 1 OFFSET ?",
+                (min(excess, EXPIRE_AT_ONCE) - 1,),
+            ):
+                before = max(before, min(math.nextafter(last, now), now - MIN_RETENTION_S))
+        return before
 
     def expire(self, now: float) -> bool:
         """Delete some of the details that are past the retention. Return whether more are."""
         db = self._db
         with turn(db) as horizon:
-            before = now - RETENTION_S
-            if (excess := self._excess()) > 0:
-                for (last,) in db.execute(
-                    "SELECT began FROM usage_requests ORDER BY began LIMIT 1 OFFSET ?",
-                    (min(excess, EXPIRE_AT_ONCE) - 1,),
-                ):
-                    before = max(before, min(math.nextafter(last, now), now - MIN_RETENTION_S))
+            before = self._expires_before(now)
             oldest = db.execute(
-                "SELECT request, generation, details FROM usage_requests "
+                "SELECT request, generation, details, unsure_at FROM usage_requests "
                 "WHERE began < ? ORDER BY began LIMIT ?",
                 (before, EXPIRE_AT_ONCE),
             )
-            old = {(request, gen): decode_request(details) for request, gen, details in oldest}
-            # A request that was resent lately stays, or its newest attempt could count twice. It
-            # moves up in the index, so that such requests never block the way to the others.
-            resent = [(each.latest, *key) for key, each in old.items() if each.latest >= before]
-            gone = {key: each for key, each in old.items() if each.latest < before}
+            windows = gaps.windows(db) if oldest else []
+            stay: list[tuple[float, bytes, int]] = []
+            gone: dict[tuple[bytes, int], Request] = {}
+            for key, generation, details, unsure_at in oldest:
+                request = decode_request(details)
+                arrived = min(request.first, request.arrived)
+                # Safeguard: a gap's evidence does not expire
+                if unsure_at and any(unsure_at >= a and arrived <= b for a, b in windows):
+                    stay.append((now, key, generation))
+                elif request.latest >= before:  # Or its newest attempt could count twice.
+                    stay.append((request.latest, key, generation))
+                else:
+                    gone[key, generation] = request
+                horizon = max(
+                    horizon, request.latest if (key, generation) in gone else request.first
+                )
             where = "WHERE request = ? AND generation = ?"
-            db.execute_many(f"UPDATE usage_requests SET began = ? {where}", resent)
+            # Those that stay move up in the index, so that they never block the way to the others.
+            db.execute_many(f"UPDATE usage_requests SET began = ? {where}", stay)
             db.execute_many(f"DELETE FROM usage_requests {where}", gone)
             db.execute_many(
                 f"DELETE FROM usage_repeats {where}", [key for key in gone if gone[key].shed]
             )
-            if old:
-                ends = (each.latest if key in gone else each.first for key, each in old.items())
-                db.execute(
-                    "UPDATE usage_ledger SET requests = requests - ?, horizon = ?",
-                    (len(gone), max(horizon, *ends)),
-                )
-        return len(old) == EXPIRE_AT_ONCE
+            db.execute(
+                "UPDATE usage_ledger SET requests = requests - ?, horizon = ?", (len(gone), horizon)
+            )
+        return len(oldest) == EXPIRE_AT_ONCE

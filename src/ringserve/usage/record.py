@@ -1,8 +1,8 @@
 """The file in which a stage records the rows that it has run.
 
 A record is a header and an array of entries, one for each session, mapped by the stage and by its
-agent. It outlives both, and it is also the agent's only queue: an entry stays until the ledger has
-confirmed it. There is no lock, since either process may be stopped or killed at any instruction.
+agent. It outlives both, and an entry stays until the agent has put it durably in the usage log.
+There is no lock, since either process may be stopped or killed at any instruction.
 
 - An entry has two words. The stage alone writes `mark`, which holds the end of the range, and the
   agent alone writes `confirmed`, which is a copy of some earlier mark.
@@ -78,9 +78,6 @@ class Mapping:
         """Raise `BlockingIOError` if another process, such as a dying stage, may still write."""
         fcntl.flock(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
-    def sync(self) -> None:
-        os.fsync(self._file.fileno())
-
     def close(self) -> None:
         if not self._file.closed:  # A mapping would keep the lock, and the file may be used again.
             fcntl.flock(self._file, fcntl.LOCK_UN)
@@ -139,18 +136,19 @@ class Record:
         if np.count_nonzero(probes):
             table = table[probes == 0]
         seats = table["seat"].astype(np.intp)
-        strangers = self._sessions[seats] != table["session"]
-        if np.count_nonzero(strangers):
-            self._seat(table, seats, strangers)
+        newcomers = self._sessions[seats] != table["session"]
+        if np.count_nonzero(newcomers):
+            self._seat(table, seats, newcomers)
         # A session's rows ascend and the last assignment wins, so each mark ends at its highest.
         self._map.marks[self._slots[seats]] = self._bases[seats] + table["position"]
 
     def _seat(
-        self, table: Table, seats: npt.NDArray[np.intp], strangers: npt.NDArray[np.bool_]
+        self, table: Table, seats: npt.NDArray[np.intp], newcomers: npt.NDArray[np.bool_]
     ) -> None:
-        strangers[1:] &= seats[1:] != seats[:-1]
-        firsts, seats = table[strangers], seats[strangers]
-        count, now = len(firsts), time.time()
+        newcomers[1:] &= seats[1:] != seats[:-1]
+        firsts = table[newcomers]
+        seats = seats[newcomers]
+        count = len(firsts)
         if len(self._spare) < count and time.monotonic() >= self._full_until:
             self._find_spare(count)
         if len(self._spare) < count:
@@ -164,7 +162,7 @@ class Record:
         for field in ("request", "session", "tenant"):
             entries[field][slots] = firsts[field]
         entries["start"][slots] = firsts["position"]
-        entries["began"][slots] = now
+        entries["began"][slots] = time.time()
         self._serial = self._serial % 0xFFFF_FFFF + 1
         self._sessions[seats] = firsts["session"]
         self._slots[seats] = slots

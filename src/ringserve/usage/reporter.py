@@ -1,8 +1,10 @@
-"""Carries the ranges in a host's records to the ledger.
+"""Moves a node's usage from its stages' records into its log, and from the log to the ledger.
 
-The records are the queue, so a dead agent or a long outage of the loader needs no other code: what
-is owed is still there when a link next comes up. Ended sessions are reported within two harvests,
-long ones every `RUNNING_S`, and all when the ledger collects.
+- A record's entry is given up only once the log or the ledger holds it durably, so a crash at any
+  point repeats a range at worst.
+- The log is written whether or not a loader is there, so an outage needs no other code.
+- Each checkpoint names the agents that this node has links to. So the ledger learns of a run from
+  those who gave it work, even if that run never reports.
 """
 
 import asyncio
@@ -11,203 +13,262 @@ import math
 import random
 import secrets
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from ringserve import clock
-from ringserve.files import sync_folder
 from ringserve.plan.schema import Ring
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity
-from ringserve.protocol.usage import MAX_REPORT_RANGES, Outcome, Report
+from ringserve.protocol.link import Link, stay_with_loader
+from ringserve.protocol.usage import Closed, Collect, Entry, LedgerToNode, Offer, Outcome
 from ringserve.usage import record, spares
-from ringserve.usage.disk import Disk
-from ringserve.usage.harvest import WINDOW, Harvest, Label, Sheaf
-from ringserve.usage.line import LedgerLine, Peers
+from ringserve.usage.log import Log
+from ringserve.usage.record_reader import WINDOW, Label, Ranges, RecordReader
 
-HARVEST_S = 2.0
+ROUND_S = 2.0
+"""An ended session is logged within two rounds."""
 RUNNING_S = 60.0
+"""A session that is this old is logged about this often."""
+ACTIVE_S = 10.0
+IDLE_S = 30.0
+"""Rounds end in a checkpoint until `ACTIVE_S` after the last news, and then one does this often."""
+SILENT_S = 10.0
+"""A node that hears nothing for this long dials again, in case another loader leads now."""
+FLUSH_S = 1.0
+DECODER = msgspec.msgpack.Decoder(LedgerToNode)
 
 log = logging.getLogger(__name__)
 
 
 class Reporter:
     def __init__(self, identity: Identity, state_dir: Path) -> None:
-        self.peers: Peers = dict
-        self._line = LedgerLine(identity, self._talk, lambda: self.peers())
+        self.peers: Callable[[], dict[str, int]] = dict
+        """Gives the incarnation of each agent that this node has a link to."""
+        self._identity = identity
         self._folder = state_dir / "usage"
+        self._log = Log(self._folder / "log", identity.name, identity.incarnation)
         self._spares = spares.Spares(self._folder)
-        self._records: dict[Path, Harvest] = {}
-        self._open: set[Path] = set()
+        self._records: dict[Path, RecordReader] = {}
+        self._open: dict[Path, Ring] = {}
         self._inherited: set[Path] = set()
         """An earlier agent's records, whose stages may not have died yet."""
-        self._refused: set[RingId] = set()
-        self._told: tuple[RingId, ...] | None = None
-        """`Report.held`, as the ledger last confirmed it on this link."""
-        self._disk: Disk | None = None
-        with suppress(OSError):  # The agent must come up on a full disk, to say so.
-            self._mount()
+        self._closing = list(self._log.unclosed.values())
+        self._described: dict[RingId, Ring] = {}
+        self._unconfirmed: list[Ranges] = []
+        self._unconfirmed_end = 0
+        self._ended: list[RecordReader] = []
+        self._peers: set[tuple[str, int]] = set()
+        self._through = time.time()
+        self._news_at = self._checkpoint_at = self._running_at = clock.now()
+        self._in_round = asyncio.Lock()
+        self._hurry = asyncio.Event()
+        self._link: Link | None = None
+        self._booked: dict[int, int] = {}
+        self._awaiting_reply = True
+        self._asked = self._logged = self._collected = 0
+        """The newest `Collect` that has come, whose answer is in the log, and that was answered."""
+        with suppress(OSError):  # The node must come up on a full disk, to say so.
+            self._inherit()
+
+    def _inherit(self) -> None:
+        for path in sorted(self._folder.glob("*.record")):
+            try:
+                self._records[path] = RecordReader(path)
+                self._inherited.add(path)
+            except (OSError, ValueError, TypeError, msgspec.DecodeError) as error:
+                log.warning("the usage record %s is damaged: %s", path, error)
+                # Safeguard: a damaged record is a loss
+                self._closing = [replace(each, whole=False) for each in self._closing]
+                path.unlink()
+        if self._identity.role == "agent":
+            self._spares.find()
+            self._spares.refill(0)
 
     def open(self, ring_id: RingId, ring: Ring, index: int) -> Path:
         """Make a record for one process of a stage, or raise `OSError`.
 
-        A ring's notary also keeps one under the last stage's index, of the batches that come back.
+        A second record of a ring's results is kept under the last stage's index.
         """
-        self._mount()
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         path = self._folder / f"{ring_id.generation}-{index}-{secrets.token_hex(8)}.record"
         self._spares.move_one(record.draft_of(path))
-        record.create(path, msgspec.msgpack.encode(Label(ring_id, ring.stages[index].last_layer)))
-        self._records[path] = Harvest(path)
-        self._open.add(path)
-        self._refill()
-        self._line.hurry()  # A second machine of this name counts from when it holds a ring.
+        label = Label(ring_id.unplaced, ring.stages[index].last_layer)
+        record.create(path, msgspec.msgpack.encode(label))
+        self._records[path] = RecordReader(path)
+        self._open[path] = ring
+        self._spares.refill(len(self._open))
+        self._news_at = clock.now()
         return path
-
-    def add(self, outcome: Outcome) -> None:
-        """Take a head's account of a session. The ledger has no use for it yet."""
 
     def close(self, path: Path) -> None:
         """Nothing will write to the record again."""
-        self._open.discard(path)
-        # A stage that fails at every start must not pile up files while the loader is away.
+        self._open.pop(path, None)
+        self._news_at = clock.now()
+        # A stage that fails at every start must not use up the spares.
         if path in self._records and not self._records[path].ever_used:
             self._records.pop(path).close()
-            with suppress(OSError):
-                if self._spares.short and path.stat().st_size == spares.SPARE_BYTES:
-                    self._spares.add(path)
-                else:
-                    path.unlink()
+            self._spares.take_unused(path)
 
-    def _refill(self) -> None:
-        """Keep enough spares for an overlapping reload, and for a stage that dies during it."""
-        self._spares.wanted = max(spares.MIN_SPARES, len(self._open) + 1)
-        self._spares.refill()
-
-    async def _dispose(self, harvest: Harvest) -> None:
-        """Of a record that has ended, and that the ledger has whole."""
-        if self._records.pop(harvest.path, None):
-            harvest.close()
-            with suppress(OSError):
-                if self._spares.short:
-                    self._spares.add(await asyncio.to_thread(spares.blank, harvest.path))
-                else:
-                    await asyncio.to_thread(harvest.path.unlink)
+    def add(self, outcome: Outcome) -> None:
+        """Log an outcome, before the client hears of it. With no room, its other witness has it."""
+        if self._log.has_room:
+            self._log.append(Entry(time.time(), outcome))
+            self._news_at = clock.now()
 
     async def run(self) -> None:
-        while self._disk is None:
-            await asyncio.sleep(HARVEST_S)
-            with suppress(OSError):
-                self._mount()
-        await self._line.run()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(stay_with_loader(self._identity, "usage", self._converse))
+            while True:
+                await self._round()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(ROUND_S):
+                        await self._hurry.wait()
+                self._hurry.clear()
 
     async def flush(self) -> None:
-        """Report closed records now, since a host that stops may never start again."""
-        await self._line.flush()
+        """End the run, once its stages have exited. The node may never start again."""
+        await self._round(last=True)
+        give_up_at = clock.now() + FLUSH_S
+        while self._link and self._log.owed(self._booked) and clock.now() < give_up_at:
+            await asyncio.sleep(0.005)
 
     def finish(self) -> None:
-        """Sync, once every stage has exited, so that a reboot does not look like a power loss."""
-        if self._disk:
-            with suppress(OSError):
-                for harvest in self._records.values():
-                    # Safeguard: a clean stop syncs the records
-                    harvest.mapping.sync()
-                sync_folder(self._folder)
-                self._disk.save(sync=True, all_synced=True)
+        """`flush` has done it all."""
 
-    def _mount(self) -> Disk:
-        if self._disk is None:
-            disk = Disk(self._folder)
-            for path in sorted(self._folder.glob("*.record")):
-                try:
-                    self._records[path] = Harvest(path)
-                    self._inherited.add(path)
-                except (ValueError, TypeError, msgspec.DecodeError) as error:
-                    log.warning("the usage record %s is damaged: %s", path, error)
-                    # Safeguard: a damaged record is a loss
-                    disk.renew()
-                    disk.save(sync=True)
-                    path.unlink()
-            self._spares.find()
-            self._disk = disk
-            self._refill()
-        return self._disk
+    async def _round(self, *, last: bool = False) -> None:
+        async with self._in_round:
+            link, question = self._link, self._asked
+            if await self._log.rotate(self._booked):
+                self._described.clear()
+            if await self._confirm() and self._log.has_room:
+                await self._checkpoint(everything=last or question != self._logged, last=last)
+                if link is self._link:
+                    self._logged = question
+            else:
+                await self._log.sync()
+        await self._send()
 
-    async def _talk(self) -> None:
-        self._told = None
-        collected, running_at = 0, clock.now()
-        while True:
-            question = self._line.question
-            asked = question != collected
-            began_before = -math.inf
-            if asked or clock.now() >= running_at:
-                began_before = math.inf if asked else time.time() - RUNNING_S
-                # Hosts that dialled together must not all send their long sessions together.
-                running_at = clock.now() + RUNNING_S * random.uniform(0.5, 1)
-                self._refused.clear()
-            await self._harvest(began_before, question if asked else 0)
-            collected = question
-            await self._line.rest(HARVEST_S)
+    async def _checkpoint(self, *, everything: bool, last: bool) -> None:
+        self._ended = [reader for reader in self._records.values() if self._has_ended(reader)]
+        await self._log_ranges(everything)
+        closed = []
+        # Safeguard: a run is closed only when its stages have ended
+        if not self._inherited:
+            closed += self._closing
+            self._closing.clear()
+        if last and not self._open:
+            closed.append(Closed(self._identity.incarnation, self._log.end, whole=True))
+        peers = set(self.peers().items())
+        now = clock.now()
+        if closed or peers != self._peers:
+            self._news_at = now
+        if everything or now < self._news_at + ACTIVE_S or now > self._checkpoint_at + IDLE_S:
+            seen = tuple(sorted(peers | self._peers))
+            checkpoint = self._through, bool(self._open), seen, tuple(closed)
+            self._log.append(Entry(time.time(), None, (), (), *checkpoint))
+            self._peers = peers
+            self._checkpoint_at = now
+        self._unconfirmed_end = self._log.end
+        await self._log.sync()
+        await self._confirm()
 
-    async def _harvest(self, began_before: float, question: int) -> None:
-        sheaves: list[Sheaf] = []
-        due = bool(question)
-        ended = [harvest for harvest in self._records.values() if self._has_ended(harvest)]
-        # A ring that is refused meanwhile is still sent whole, so the ledger knows what it lacks.
-        for harvest in [h for h in self._records.values() if h.label.ring not in self._refused]:
-            # One that was closed during a report may be another stage's file by now.
-            if harvest.path not in self._records:
-                continue
-            for window in harvest.windows():
-                if sheaf := harvest.take(window, math.inf if harvest in ended else began_before):
-                    sheaves.append(sheaf)
-                if sum(len(sheaf.slots) for sheaf in sheaves) > MAX_REPORT_RANGES - WINDOW:
-                    await self._report(sheaves, more=True)
-                    due = True
-                    sheaves = []
-                await asyncio.sleep(0)
-        if sheaves or due or self._told != self._held():
-            await self._report(sheaves, question)
-        for harvest in ended:
-            if harvest.label.ring not in self._refused:
-                await self._dispose(harvest)
-        self._refill()
-        if self._told != self._held():
-            await self._report([])
+    async def _log_ranges(self, everything: bool) -> None:
+        through = began_at = time.time()
+        began_before = math.inf if everything else -math.inf
+        if not everything and clock.now() >= self._running_at:
+            began_before = began_at - RUNNING_S
+            # Hosts that started together must not all send their long sessions together.
+            self._running_at = clock.now() + RUNNING_S * random.uniform(0.5, 1)
+        taken: list[Ranges] = []
+        for reader in list(self._records.values()):
+            # One that was closed meanwhile may be another stage's file by now.
+            for window in reader.windows() if reader.path in self._records else ():
+                ranges = reader.unlogged(
+                    window, math.inf if reader in self._ended else began_before
+                )
+                if reader.withheld:
+                    through = began_before
+                if ranges:
+                    taken.append(ranges)
+                if sum(len(each.slots) for each in taken) > 2 * WINDOW:
+                    self._append(taken)
+                    taken = []
+                    await asyncio.sleep(0)
+        if taken:
+            self._append(taken)
+        self._through = max(self._through, through)
 
-    def _has_ended(self, harvest: Harvest) -> bool:
-        if harvest.path in self._inherited:
+    def _append(self, taken: list[Ranges]) -> None:
+        rings = {
+            each.part.ring: ring
+            for each in taken
+            if (ring := self._open.get(each.reader.path)) and each.part.ring not in self._described
+        }
+        self._described.update(rings)
+        parts = tuple(each.part for each in taken)
+        self._log.append(Entry(time.time(), None, parts, tuple(rings.items())))
+        self._unconfirmed += taken
+        self._news_at = clock.now()
+
+    async def _confirm(self) -> bool:
+        """Give up what the last checkpoint has logged, and return whether that was possible."""
+        durable = max(self._log.synced, self._booked.get(self._identity.incarnation, 0))
+        # Safeguard: a range stays in its record until it is durable
+        if durable < self._unconfirmed_end:
+            return False
+        for taken in self._unconfirmed:
+            taken.reader.confirm(taken)
+        self._unconfirmed.clear()
+        if not self._closing:
+            self._log.mark_closed()
+        while self._ended:
+            reader = self._ended.pop()
+            if self._records.pop(reader.path, None):
+                reader.close()
+                await self._spares.take_used(reader.path)
+        return True
+
+    def _has_ended(self, reader: RecordReader) -> bool:
+        if reader.path in self._inherited:
             with suppress(BlockingIOError):
-                harvest.mapping.lock()
-                self._inherited.remove(harvest.path)
-        return harvest.path not in self._open and harvest.path not in self._inherited
+                reader.mapping.lock()
+                self._inherited.remove(reader.path)
+        return reader.path not in self._open and reader.path not in self._inherited
 
-    def _held(self) -> tuple[RingId, ...]:
-        return tuple(sorted({harvest.label.ring for harvest in self._records.values()}))
+    async def _converse(self, link: Link) -> None:
+        self._link = link
+        self._asked = self._logged = self._collected = 0
+        link.send(Offer((*self._log.ends, self._identity.incarnation)))
+        try:
+            while True:
+                message = await link.receive(DECODER, SILENT_S)
+                if isinstance(message, Collect):
+                    self._asked = message.question
+                else:
+                    self._booked.update(message.positions)
+                    self._awaiting_reply = False
+                    await self._send()
+                if self._asked != self._logged:
+                    self._hurry.set()
+        finally:
+            self._link = None
+            self._awaiting_reply = True
 
-    async def _report(self, sheaves: list[Sheaf], question: int = 0, more: bool = False) -> None:
-        disk, held = self._mount(), self._held()
-        parts = tuple(sheaf.part for sheaf in sheaves)
-        disk.number += 1
-        await asyncio.to_thread(_save, disk)
-        numbers = disk.id, disk.number, disk.confirmed
-        reply = await self._line.exchange(
-            Report(*numbers, time.time(), held, parts, question, more, disk.born, persists=True)
-        )
-        self._told = held
-        self._refused.update(reply.refused)
-        # Before any entry is given up, or a ledger that forgets this report would go unnoticed.
-        disk.confirmed = disk.number
-        await asyncio.to_thread(_save, disk)
-        for sheaf in sheaves:
-            # Safeguard: a refused report stays owed
-            if sheaf.part.ring not in reply.refused:
-                sheaf.harvest.confirm(sheaf)
-
-
-def _save(disk: Disk) -> None:
-    # If this fails, the next agent's numbers are behind the ledger's, which reads as a lost disk.
-    with suppress(OSError):
-        disk.save()
+    async def _send(self) -> None:
+        link, logged = self._link, self._logged
+        owed = self._log.owed(self._booked)
+        if link is None or self._awaiting_reply or not (owed or logged != self._collected):
+            return
+        self._awaiting_reply = True
+        run = owed[0] if owed else self._identity.incarnation
+        report = await self._log.read(run, self._booked.get(run, 0))
+        if link is self._link:
+            more = bool(self._log.owed({**self._booked, run: report.end}))
+            if not more:
+                self._collected = logged
+            link.send(replace(report, collected=self._collected, more=more))

@@ -1,9 +1,10 @@
 """Blank records, made ahead so that a stage can start and count its rows on a full disk.
 
 Freeing reserved space at need would not do, since whatever filled the disk would take it first.
-So a spare is only renamed, and a record that has been reported is blanked and renamed back.
+So a spare is only renamed, and a record that has been logged is blanked and renamed back.
 """
 
+import asyncio
 import os
 import secrets
 from contextlib import suppress
@@ -20,7 +21,7 @@ class Spares:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         self._paths: list[Path] = []
-        self.wanted = MIN_SPARES
+        self._wanted = MIN_SPARES
 
     def find(self) -> None:
         """Take over an earlier agent's."""
@@ -31,24 +32,22 @@ class Spares:
             else:
                 path.unlink()
 
-    def refill(self) -> None:
+    def refill(self, in_use: int) -> None:
+        """Keep enough for an overlapping reload, and for a stage that dies during it."""
+        self._wanted = max(MIN_SPARES, in_use + 1)
         with suppress(OSError):
-            while len(self._paths) > self.wanted:
+            while len(self._paths) > self._wanted:
                 self._paths.pop().unlink()
-            while self.short:
+            while len(self._paths) < self._wanted:
                 path = self._folder / f"{secrets.token_hex(8)}.draft"
                 try:
                     with path.open("xb") as file:
                         os.posix_fallocate(file.fileno(), 0, SPARE_BYTES)
-                    self.add(path)
+                    self._add(path)
                 finally:
                     path.unlink(missing_ok=True)
 
-    @property
-    def short(self) -> bool:
-        return len(self._paths) < self.wanted
-
-    def add(self, blank: Path) -> None:
+    def _add(self, blank: Path) -> None:
         self._paths.append(blank.rename(blank.with_suffix(".spare")))
 
     def move_one(self, to: Path) -> None:
@@ -56,8 +55,22 @@ class Spares:
             with suppress(FileNotFoundError):
                 self._paths.pop().rename(to)
 
+    def take_unused(self, record: Path) -> None:
+        with suppress(OSError):
+            if len(self._paths) < self._wanted and record.stat().st_size == SPARE_BYTES:
+                self._add(record)
+            else:
+                record.unlink()
 
-def blank(record: Path) -> Path:
+    async def take_used(self, record: Path) -> None:
+        with suppress(OSError):
+            if len(self._paths) < self._wanted:
+                self._add(await asyncio.to_thread(_blank, record))
+            else:
+                await asyncio.to_thread(record.unlink)
+
+
+def _blank(record: Path) -> Path:
     """Durably empty a record: after a power loss, old entries must not show under a new label."""
     draft = record.rename(draft_of(record))
     try:

@@ -1,7 +1,7 @@
 """Usage twice over: every row as it really ran, and the ledger's accounting of reported ranges."""
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -10,7 +10,7 @@ from ringserve.proof.history import StageUsage, UsageReport
 from ringserve.proof.simulator.world import EPOCH_S, Process, World
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import RANGE, Outcome, Part
-from ringserve.rows import ENTRY, PROBE, Table
+from ringserve.rows import PROBE, Table
 from ringserve.usage.accounting import REPEATED, ROWS, Request, by_stage
 
 _Range = tuple[int, bytes, int, str, int, int, int, float]
@@ -25,17 +25,26 @@ class Usage:
         self._began: dict[tuple[int, int], tuple[int, float]] = {}
         self._runs: defaultdict[tuple[int, range], list[tuple[bytes, int]]] = defaultdict(list)
         self._first: dict[tuple[int, bytes], float] = {}
-        self._notarised: set[bytes] = set()
+        self._recorders: dict[bytes, set[str]] = {}
+        """Who has recorded each batch as having left the last stage."""
+        self._on_one_host: set[RingId] = set()
         self.outcomes: list[Outcome] = []
+        """Every gateway's last word on every exchange."""
+        self.on_outcome: Callable[[Process, Outcome], None] = lambda node, outcome: None
         self.unreported: dict[str, list[Part]] = {}
         """What each machine's records hold for the ledger."""
 
     def record(self, machine: str, ring_id: RingId, ring: Ring, index: int, table: Table) -> None:
+        if index == len(ring.stages) - 1 and not (table["flags"] & PROBE).all():
+            self._recorders[table.tobytes()] = {ring.stages[index].host}
+        if ring.second_recorder is None:
+            self._on_one_host.add(ring_id.unplaced)
         table = table[table["flags"] & PROBE == 0]
         stage, generation = ring.stages[index], ring_id.generation
         self._rings[generation, ring.name] = ring
         requests = table["request"].copy().view("V16").ravel().tolist()
         positions, ends = table["position"].tolist(), {}
+        tenants = dict(zip(table["session"].tolist(), table["tenant"].tolist(), strict=True))
         self._runs[generation, stage.layers] += zip(requests, positions, strict=True)
         for row in zip(requests, table["session"].tolist(), positions, strict=True):
             self._began.setdefault((row[1], index), (row[2], self._world.now))
@@ -46,24 +55,28 @@ class Usage:
                 (generation, request, session, ring.name, stage.last_layer, start, end, began)
             )
             self._first.setdefault((generation, request), began)
-            entry = np.array([(request, session, 0, EPOCH_S + began, start, end)], RANGE)
-            part = Part(ring_id, stage.last_layer, entry.tobytes())
+            entry = np.array(
+                [(request, session, tenants[session], EPOCH_S + began, start, end)], RANGE
+            )
+            part = Part(ring_id.unplaced, stage.last_layer, entry.tobytes())
             self.unreported.setdefault(machine, []).append(part)
 
     def add(self, node: Process, outcome: Outcome) -> None:
-        self.outcomes.append(outcome)
+        if outcome.final:
+            self.outcomes.append(outcome)
+        self.on_outcome(node, outcome)
 
     def returned(self, ring_id: RingId, host: str, tables: Sequence[bytes]) -> None:
-        """The head records these just before their tokens leave. The notary must have, by then."""
-        ring = self._rings.get((ring_id.generation, ring_id.ring))
+        """The head records these just before their tokens leave. By then two hosts must have."""
         for table in tables:
-            if ring and ring.notary and not np.frombuffer(table, ENTRY)["flags"][0] & PROBE:
-                if host == ring.notary:
-                    self._notarised.add(table)
-                self._world.reached["results by way of a notary"] += host != ring.notary
-                self._world.require(
-                    table in self._notarised, f"only one host of {ring_id} recorded a result"
-                )
+            if hosts := self._recorders.get(table):
+                hosts.add(host)
+                self._world.reached["results by way of a notary"] += len(hosts) > 1
+                alone = ring_id.unplaced in self._on_one_host
+                self._world.require(len(hosts) > 1 or alone, f"only {host} recorded a result")
+
+    def ring(self, ring_id: RingId) -> Ring:
+        return self._rings[ring_id.generation, ring_id.ring]
 
     def ran_since(self, since: float) -> dict[tuple[int, int], int]:
         """By generation and layer, the rows of the requests that began after that time."""

@@ -25,23 +25,25 @@ class Label(msgspec.Struct, frozen=True):
 
 
 @dataclass(frozen=True)
-class Sheaf:
-    """Ranges taken from one record, and what to write there once the ledger has them."""
+class Ranges:
+    """Ranges taken from one record, and what to write there once they are durable."""
 
-    harvest: "Harvest"
+    reader: "RecordReader"
     part: Part
     slots: npt.NDArray[np.intp]
     marks: Marks
     dropped: int
 
 
-class Harvest:
+class RecordReader:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.mapping = Mapping(path)
         self.label = msgspec.msgpack.decode(self.mapping.label, type=Label)
         self._seen: dict[int, Marks] = {}
         """The marks of each window that owed something when it was last looked at."""
+        self.withheld = False
+        """The last call of `unlogged` left out a running session."""
 
     @property
     def ever_used(self) -> bool:
@@ -58,8 +60,8 @@ class Harvest:
             self.mapping.remap()
         return range(FIRST, max(min(used, len(self.mapping.entries)), FIRST + 1), WINDOW)
 
-    def take(self, window: int, began_before: float = math.inf) -> Sheaf | None:
-        """What a window owes, less the running sessions that began since `began_before`.
+    def unlogged(self, window: int, began_before: float = math.inf) -> Ranges | None:
+        """A window's ranges that are not in the log, but for running sessions that are young.
 
         Stages are not told when a session ends, so one counts as running until its mark has stood
         still from one look to the next.
@@ -70,13 +72,16 @@ class Harvest:
         dropped = mapping.header[DROPPED]
         newly_dropped = window == FIRST and dropped != mapping.header[DROPPED_CONFIRMED]
         seen = self._seen.pop(window, marks[:0])
+        self.withheld = False
         if not np.count_nonzero(owed) and not newly_dropped:
             return None
         self._seen[window] = marks
         due = mapping.entries["began"][window : window + WINDOW] < began_before
         due[: len(seen)] |= marks[: len(seen)] == seen
+        self.withheld = bool(np.count_nonzero(owed & ~due))
         owed &= due
-        marks, slots = marks[owed], np.flatnonzero(owed) + window
+        marks = marks[owed]
+        slots = np.flatnonzero(owed) + window
         if not len(slots) and not newly_dropped:
             return None
         entries = mapping.entries.take(slots)
@@ -86,10 +91,10 @@ class Harvest:
             ranges[field] = entries[field]
         ranges["end"] = marks & END_BITS
         part = Part(self.label.ring, self.label.layer, ranges.tobytes(), newly_dropped)
-        return Sheaf(self, part, slots, marks, dropped)
+        return Ranges(self, part, slots, marks, dropped)
 
-    def confirm(self, sheaf: Sheaf) -> None:
+    def confirm(self, taken: Ranges) -> None:
         # Safeguard: only what was reported is confirmed
-        self.mapping.confirmed[sheaf.slots] = sheaf.marks
-        if sheaf.part.dropped:
-            self.mapping.header[DROPPED_CONFIRMED] = sheaf.dropped
+        self.mapping.confirmed[taken.slots] = taken.marks
+        if taken.part.dropped:
+            self.mapping.header[DROPPED_CONFIRMED] = taken.dropped

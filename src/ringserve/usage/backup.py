@@ -1,0 +1,59 @@
+"""Sends an operator a copy of the store's SQLite files, while they are in use.
+
+Each copy is one read transaction, so it is whole and holds up no writer. It gets a table `backup`,
+by which a loader that opens it knows that later changes are missing.
+"""
+
+import asyncio
+import os
+import sqlite3
+import tempfile
+import time
+from contextlib import closing
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+
+from ringserve.protocol.link import Link
+from ringserve.protocol.usage import Backup, Piece
+from ringserve.sql import StoreError
+
+PIECE_BYTES = 4 << 20
+PATIENCE_S = 60.0
+DECODER = msgspec.msgpack.Decoder(Backup)
+
+
+async def send_backup(link: Link, ledger: Path | None) -> None:
+    if ledger is None:
+        raise StoreError("it is in PostgreSQL, so copy it with pg_dump or the server's own backups")
+    for path in sorted(ledger.parent.glob("*.sqlite")):
+        try:
+            with await asyncio.to_thread(_copy, path) as copy:
+                while data := await asyncio.to_thread(copy.read, PIECE_BYTES):
+                    link.send(Piece(path.name, data))
+                    await link.receive(DECODER, PATIENCE_S, 4096)
+        except (OSError, sqlite3.Error) as error:
+            raise StoreError(f"{path} cannot be copied beside itself: {error}") from error
+
+
+def _copy(path: Path) -> BinaryIO:
+    """The copy has no name once it is made, so that it goes with its reader."""
+    for leftover in path.parent.glob("*.copying"):
+        if leftover.stat().st_mtime < time.time() - PATIENCE_S:
+            leftover.unlink()
+    descriptor, name = tempfile.mkstemp(".copying", dir=path.parent)
+    try:
+        with (
+            closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)) as source,
+            closing(sqlite3.connect(name, isolation_level=None)) as copy,
+        ):
+            taken_at = time.time()
+            source.backup(copy)
+            copy.execute("PRAGMA journal_mode = OFF")
+            copy.execute("CREATE TABLE IF NOT EXISTS backup (taken_at DOUBLE PRECISION)")
+            copy.execute("INSERT INTO backup VALUES (?)", (taken_at,))
+        return open(name, "rb")
+    finally:
+        os.close(descriptor)
+        os.unlink(name)
