@@ -71,7 +71,7 @@ def run(args: argparse.Namespace) -> None:
     if keys is None and not _is_loopback(args.listen):
         raise RingserveError(f"{args.listen} is beyond loopback, so it needs --api-keys FILE")
     state_dir = options.state_dir(args, "gateway")
-    stored = StateFile(state_dir, identity.cluster.id), KeyLog(state_dir)
+    stored = StateFile(state_dir, identity.cluster.id), KeyLog(state_dir), state_dir
     with bind(args.listen) as listener:
         address = f"{'https' if tls else 'http'}://{advertised(listener, args.advertise)}"
         settings = Settings(listener, address, access, tls, args.model_root, args.grace_s, *stored)

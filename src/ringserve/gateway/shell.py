@@ -64,8 +64,7 @@ from ringserve.protocol.link import (
 )
 from ringserve.protocol.sessions import HeadToGateway
 from ringserve.state_file import StateFile
-from ringserve.usage.line import incarnations
-from ringserve.usage.outcomes import OutcomeReporter
+from ringserve.usage.reporter import Reporter
 from ringserve.web.connection import HEAD_S, Connection
 from ringserve.web.output import Flusher
 
@@ -93,6 +92,7 @@ class Settings:
     grace_s: float
     state: StateFile
     key_log: KeyLog
+    state_dir: Path
 
 
 def _stored(known: Assignment, problem: str) -> None:
@@ -110,9 +110,10 @@ class Shell:
         if connections < MAX_CONNECTIONS:
             log.warning("the file limit of %d allows only %d connections", files, connections)
         self._site = Site(self._core, self._act, settings.access, connections)
-        self._outcomes = OutcomeReporter(
-            identity, lambda: incarnations(self._diallers, self._heads)
-        )
+        self._outcomes = Reporter(identity, settings.state_dir)
+        self._outcomes.peers = lambda: {
+            host: link.peer.incarnation for host, link in self._heads.items()
+        }
         self._keeper = KeyKeeper(settings.key_log)
         self._loader: Link | None = None
         self._heads: dict[str, Link] = {}
