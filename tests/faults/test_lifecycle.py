@@ -20,7 +20,7 @@ def shared_memory(processes):
         line for p in processes for line in Path(f"/proc/{p.pid}/maps").read_text().split("\n")
     )
     names = {line.split()[5] for line in lines if "/dev/shm/" in line or "/memfd:" in line}
-    return names - {"/memfd:ringserve-gates"}  # An agent has one, of a fixed size, for its life.
+    return names - {"/memfd:ringserve-flags"}  # An agent has one, of a fixed size, for its life.
 
 
 def ports(processes):
