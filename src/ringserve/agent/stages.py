@@ -82,7 +82,6 @@ class Stages:
         for ring in list(self._returns):
             self.close_ring(ring)
         await self._reporter.flush()
-        self._reporter.finish()
 
     def start(self, order: StartStage) -> None:
         load = order.load
