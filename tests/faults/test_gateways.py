@@ -146,7 +146,8 @@ def test_a_cut_stream_never_looks_whole_to_the_stock_client(cluster, start, faul
 
 
 def test_no_work_is_done_for_200_clients_that_left(cluster, start, record_property):
-    run = start(cluster.plan(EAST, stand_in=BRISK | {"row_us": 30}))
+    room_for_all = {"cache_rows": 200 * 21_000}
+    run = start(cluster.plan(EAST, stand_in=BRISK | {"row_us": 30}, limits=room_for_all))
 
     def send(numbers, prompt):
         return [run.send(completion(prompt, 20_000, seed=n, stream=n % 2 == 0)) for n in numbers]
