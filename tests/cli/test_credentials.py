@@ -81,7 +81,7 @@ def test_a_host_cannot_invent_a_retirement(running):
             link.abort()
 
     stranger = replace(east, ring="none")  # Its refusal shows that the lies have been read.
-    lies = Refused(east, retired=True), refusal(forged, east)
+    lies = Refused(east), refusal(forged, east)
     with unharmed_traffic(running):
         for host in {stage.host for stage in stages}:
             uvloop.run(tell("agent", host, "ring", *lies, Ask(stranger)))

@@ -14,6 +14,7 @@ from tests.hosts.network import Network  # noqa: E402
 
 PORTS = {"loader": 7400, "agent": 7401, "gateway": 8000}
 SMALL_DISK = 'mount -t tmpfs -o size=64m tmpfs "$0" && exec "$@"'
+OWN_HOSTS = 'mount --bind "$0" /etc/hosts && exec "$@"'
 
 
 class Machines(LocalCluster):
@@ -24,6 +25,8 @@ class Machines(LocalCluster):
         self.store = []
         """The loaders' option for PostgreSQL."""
         self.small_disks = set()
+        self.hosts_file = None
+        """If set, it is every node's /etc/hosts, and agents go by their names."""
 
     def up(self, plan, *gateway_options):
         addresses = ",".join(self._address("loader", name) for name in self.loaders)
@@ -49,6 +52,10 @@ class Machines(LocalCluster):
         state_dir.mkdir(mode=0o700, exist_ok=True)
         argv = [*RINGSERVE, role, "--cluster", self.folder, "--name", name, "--listen", address]
         argv += ["--state-dir", state_dir, *options]
+        if self.hosts_file:
+            if role == "agent":
+                argv += ["--listen", "[::]:7401", "--advertise", f"{name}:7401"]
+            argv = ["unshare", "--mount", "sh", "-c", OWN_HOSTS, self.hosts_file, *argv]
         if name in self.small_disks:
             argv = ["unshare", "--mount", "sh", "-c", SMALL_DISK, state_dir, *argv]
         with self.network.on(name), (self.root / f"{name}.log").open("ab") as log:

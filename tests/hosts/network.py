@@ -67,6 +67,20 @@ class Network:
         _enter(self._router)
         _ip(f"address add {router}/30 dev {machine}", f"link set {machine} up")
 
+    def renumber(self, machine):
+        """Give the machine another address. Packets for the old one vanish."""
+        old = self._addresses[machine]
+        prefix, _, last = old.rpartition(".")
+        router, own = f"{prefix}.{int(last) + 127}", f"{prefix}.{int(last) + 128}"
+        with self.on(machine):
+            _ip(
+                f"address del {old}/30 dev eth0",
+                f"address add {own}/30 dev eth0",
+                f"route replace default via {router}",
+            )
+        _ip(f"address add {router}/30 dev {machine}", f"route add blackhole {old}/32")
+        self._addresses[machine] = own
+
     @contextmanager
     def on(self, machine):
         """What the block starts runs on that machine."""

@@ -88,8 +88,8 @@ def test_a_batch_of_an_unknown_ring_is_refused_and_the_link_goes_on(connect):
 
 
 def test_rows_are_encrypted_through_a_proxy_that_looks_like_the_same_machine(connect, monkeypatch):
-    async def from_another_machine(family, target):
-        return await open_socket(family, "\0nobody" if family == socket.AF_UNIX else target)
+    async def from_another_machine(family, target, **how):
+        return await open_socket(family, "\0nobody" if family == socket.AF_UNIX else target, **how)
 
     seen, open_socket = bytearray(), tcp.open_socket
     monkeypatch.setattr(tcp, "open_socket", from_another_machine)
@@ -180,12 +180,12 @@ def test_each_link_has_its_own_secret_and_a_ticket_serves_once(connect, invitati
 
 
 def test_a_process_without_the_ticket_cannot_take_the_local_socket(connect, monkeypatch):
-    async def after_another_process(family, target):
+    async def after_another_process(family, target, **how):
         if family == socket.AF_UNIX and not strangers:
             strangers.append(stranger := socket.socket(family))
             stranger.connect(target)
             stranger.sendall(bytes(joining.TICKET_BYTES))
-        return await open_socket(family, target)
+        return await open_socket(family, target, **how)
 
     strangers, open_socket = [], tcp.open_socket
     monkeypatch.setattr(tcp, "open_socket", after_another_process)
@@ -203,3 +203,19 @@ def test_the_core_hears_why_a_link_cannot_be_made_and_when_it_can(connect):
     assert hop.near.failures.get(timeout=WAIT_S) == "it expects h1 at another address"
     hop.far.welcomes = True
     assert hop.near.failures.get(timeout=WAIT_S) == ""
+
+
+def test_a_link_that_carries_only_small_batches_still_learns_its_cost(connect):
+    def crawl(data):
+        with cable:
+            time.sleep(len(data) / ROW_BYTES * 0.002)
+        return data
+
+    def learnt():
+        hop.send(1)
+        hop.next()
+        return hop.near.links.cost("h2", ROW_BYTES)[1] > 0.001
+
+    cable = threading.Lock()
+    hop = connect(crawl)
+    wait_for(learnt, "the link's cost")

@@ -34,7 +34,6 @@ from ringserve.protocol.handshake import HANDSHAKE_S, Identity, LinkError, Purpo
 from ringserve.protocol.link import REDIAL_S, Link, cause_of, dial
 from ringserve.protocol.ring import PeerMessage
 from ringserve.stage.flags import ReadyFlags
-from ringserve.usage.line import incarnations
 
 TRIM_S = 10.0
 TRIM_STEP_S = 0.02
@@ -114,8 +113,7 @@ class DataPlane:
             self._dialling[key] = self._tasks.create_task(self._stay_linked(*key))
 
     def incarnations(self) -> dict[str, int]:
-        hosts = (host for host, _, purpose in self._dialling if purpose == "ring")
-        return incarnations(hosts, self._outgoing)
+        return {host: link.peer.incarnation for host, link in self._outgoing.items()}
 
     async def _stay_linked(self, host: str, address: str, purpose: Purpose) -> None:
         use: Callable[[Link, Callable[[], None]], Awaitable[None]]

@@ -83,10 +83,10 @@ async def join(link: Link, origin: str) -> Sockets:
             if local:
                 await loop.sock_sendall(sockets[0], reply.tickets[0])
             for ticket in () if local else reply.tickets:
-                sock = await tcp.open_socket(link.socket.family, link.socket.getpeername())
+                target = link.socket.getpeername()
+                sock = await tcp.open_socket(link.socket.family, target, for_rows=True)
                 sockets.append(on_failure.enter_context(sock))
                 tcp.tune(sock, KEEPALIVE_S)
-                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, tcp.CONGESTION_CONTROL)
                 await loop.sock_sendall(sock, ROWS + ticket)
             link.send(Joined(local))
             await link.receive(_JOINED)

@@ -112,9 +112,13 @@ async def connect(address: str, within_s: float) -> socket.socket:
     raise UnreachableError(address, "; ".join(f"{ip} {cause}" for ip, cause in causes.items()))
 
 
-async def open_socket(family: int, target: tuple[str, int] | str) -> socket.socket:
+async def open_socket(
+    family: int, target: tuple[str, int] | str, *, for_rows: bool = False
+) -> socket.socket:
     sock = socket.socket(family)
     try:
+        if for_rows:  # Not later, since a socket that began under BBR goes on pacing.
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, CONGESTION_CONTROL)
         sock.setblocking(False)
         await asyncio.get_running_loop().sock_connect(sock, target)
     except BaseException:

@@ -15,8 +15,9 @@ from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT
 from ringserve.rows import ENTRY, MAX_BATCH_ROWS, Rows, Table
 from ringserve.stage.linux import advise
 
-BUFFERS = MAX_BATCHES_IN_FLIGHT + 256
-"""The spare ones are for batches of a closed epoch that a stage or a link still holds."""
+BUFFERS = 2 * MAX_BATCHES_IN_FLIGHT + 256
+"""A ring has two heads while an old placement drains. The spare ones are for batches of a closed
+epoch that a stage or a link still holds."""
 
 
 def _round_up(size: int, unit: int) -> int:

@@ -1,0 +1,49 @@
+"""A link's own measure of its speed, against a model of a shaped wire."""
+
+import pytest
+
+from ringserve.net.meter import FRESH_S, MIN_WINDOW_BYTES, QUEUE_S, Meter
+
+BUCKET_BYTES = 256 << 10
+
+
+class Wire:
+    def __init__(self, round_trip_s=0):
+        self.meter, self.now, self.acknowledged = Meter(round_trip_s), 0, 0
+
+    def carry(self, size, rate, times=1, pause_s=0):
+        """After a rest, the shaper's bucket passes at once."""
+        for _ in range(times):
+            self.now += 0.05
+            self.meter.observe(self.acknowledged, False, self.now)
+            for done in range(0, size, step := 64 << 10):
+                self.now += step / rate * (done >= BUCKET_BYTES) + pause_s * (done == 10 * step)
+                self.acknowledged += step
+                self.meter.observe(self.acknowledged, True, self.now)
+
+
+@pytest.mark.parametrize("rate", [15e6, 120e6, 1200e6])
+def test_neither_bursts_nor_rests_nor_a_few_pauses_change_the_measure(rate):
+    wire = Wire()
+    wire.carry(BUCKET_BYTES, rate, 100)
+    assert wire.meter.byte_s == 0 and wire.meter.wants_padding(wire.now)
+    for _ in range(3):
+        wire.carry(1 << 20, rate, 12)
+        wire.carry(1 << 20, rate, pause_s=0.015)
+    assert wire.meter.byte_s == pytest.approx(1 / rate)
+
+
+def test_the_measure_and_the_window_follow_a_change_of_speed():
+    wire = Wire(round_trip_s=0.0005)
+    for rate in 1200e6, 100e6, 1200e6:
+        wire.carry(4 << 20, rate, 50)
+        assert wire.meter.byte_s == pytest.approx(1 / rate)
+        window = max(rate * (0.001 + QUEUE_S), MIN_WINDOW_BYTES)
+        assert wire.meter.window_bytes == pytest.approx(window, 0.01)
+
+
+def test_padding_is_wanted_only_while_there_is_no_fresh_sample():
+    wire = Wire()
+    wire.carry(4 << 20, 100e6)
+    assert not wire.meter.wants_padding(wire.now)
+    assert wire.meter.wants_padding(wire.now + FRESH_S + 0.1)
