@@ -3,7 +3,7 @@
 from enum import IntEnum
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Raw, Struct, msgpack
 
 from ringserve.attachments import MAX_SAMPLER_BYTES
 
@@ -11,6 +11,7 @@ from ringserve.attachments import MAX_SAMPLER_BYTES
 class Options(Struct, frozen=True, omit_defaults=True):
     max_tokens: int
     min_tokens: int = 0
+    """The answer's least length, which includes the token that ends it."""
     ignore_eos: bool = False
     stop: tuple[bytes, ...] = ()
     """Stop strings, in UTF-8. None is empty."""
@@ -22,6 +23,8 @@ class Options(Struct, frozen=True, omit_defaults=True):
     """Sessions share cached prefixes only if their tenants and their salts are equal."""
     sampler: Annotated[bytes, Meta(max_length=MAX_SAMPLER_BYTES)] = b""
     """Further sampling options, which only the back end reads. See `attachments`."""
+    logprobs: bool = False
+    """Each token's text comes packed with log probabilities. See `text_of`."""
 
 
 class Finish(IntEnum):
@@ -33,6 +36,14 @@ class Finish(IntEnum):
     """No token: the model cannot go on, and the text says why."""
     RETRY = 5
     """No token: the last stage is not ready for this session yet, so the gateway replays it."""
+
+
+_unpack = msgpack.Decoder(tuple[bytes, Raw]).decode
+
+
+def text_of(packed: bytes) -> bytes:
+    """Return the text from the MessagePack pair of a token's text and its list of `Logprob`."""
+    return _unpack(packed)[0]
 
 
 class Ending:
@@ -51,12 +62,15 @@ class Ending:
         """Whether the model may end the answer with its next token."""
         return not self._options.ignore_eos and self.count + 1 >= self._options.min_tokens
 
-    def judge(self, text: bytes, ends: bool) -> Finish:
+    def judge(self, text: bytes, ends: int) -> Finish:
         """Count a token. A stop string ends the answer only if this token completes it."""
+        if ends > 1:
+            return Finish(ends)
         options = self._options
         self.count += 1
         if options.stop:
-            known, tail = len(self._tail), self._tail + text
+            known = len(self._tail)
+            tail = self._tail + (text_of(text) if options.logprobs else text)
             self._tail = tail[-max(map(len, options.stop)) :]
             if self.count >= options.min_tokens and any(
                 stop in tail[max(0, known - len(stop) + 1) :] for stop in options.stop

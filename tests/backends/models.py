@@ -1,21 +1,45 @@
 """Llama-family model folders for tests."""
 
 import functools
+import itertools
 import json
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
 import pytest
 import safetensors.numpy
 
+from ringserve.answer import Options
 from ringserve.backends.interface import ModelError
-from ringserve.backends.registry import resolve_model
+from ringserve.backends.reference import sequence_table
+from ringserve.backends.registry import backend_for, resolve_model
+from ringserve.rows import blocks_for
 
 REAL_MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
 TEMPLATE = (
     "{% for m in messages %}<|start|>{{ m.role }}\n{{ m.content }}{{ eos_token }}{% endfor %}"
     "<|start|>assistant{{ '\n' }}"
 )
+LOGIT_TOLERANCE = 1e-3
+_CALLS = {
+    "hermes": "{% for c in m.tool_calls %}<tool_call>\n{{ c.function | tojson }}\n</tool_call>"
+    "{% endfor %}",
+    "mistral": "[TOOL_CALLS] [{% for c in m.tool_calls %}{{ c.function | tojson }}"
+    "{{ raise_exception('ids have nine characters') if c.id | length != 9 }}{% endfor %}]",
+    "llama3": '{% set f = m.tool_calls[0].function %}{"name": "{{ f.name }}", '
+    '"parameters": {{ f.arguments | tojson }}}',
+}
+CALLING_TEMPLATES = {
+    name: "{% if tools %}<|start|>tools {{ tools | tojson }}<|end|>{% endif %}"
+    "{% for m in messages %}<|start|>{{ m.role }}<:>"
+    f"{{% if m.tool_calls %}}{calls}{{% else %}}{{{{ m.content }}}}{{% endif %}}<|end|>"
+    "{% endfor %}{% if add_generation_prompt %}<|start|>assistant"
+    "{{ cue or ('<told>' if messages[-1].role == 'tool' else '<asked>' if tools else '<:>') }}"
+    "{% endif %}"
+    for name, calls in _CALLS.items()
+}
+"""Each writes calls as a family's own template does. Its last token tells a script what to say."""
 
 
 @functools.cache
@@ -27,7 +51,8 @@ def real_model():
 
 
 def edit_json(path, **changes):
-    path.write_text(json.dumps(json.loads(path.read_bytes()) | changes))
+    written = json.loads(path.read_bytes()) if path.exists() else {}
+    path.write_text(json.dumps(written | changes))
 
 
 def tiny_model(folder, seed=0, dtype="bfloat16", shards=1, **changes):
@@ -49,7 +74,9 @@ def tiny_model(folder, seed=0, dtype="bfloat16", shards=1, **changes):
     (folder / "config.json").write_text(json.dumps(config | changes))
 
     random = np.random.default_rng(seed)
-    shapes = checkpoint.Checkpoint(folder, None).shapes(range(3))
+    parsed = checkpoint.parse_config(folder, config | changes)
+    output = checkpoint.EMBEDDING if parsed.tie_word_embeddings else checkpoint.OUTPUT
+    shapes = checkpoint.slice_shapes(parsed, range(3), checkpoint.EMBEDDING, output)
     weight_map = {}
     for name in shapes:
         shard = int(name.split(".")[2]) if "layers" in name else 0
@@ -76,3 +103,63 @@ def tiny_model(folder, seed=0, dtype="bfloat16", shards=1, **changes):
     settings = {"chat_template": TEMPLATE, "eos_token": "<|end|>"}
     (folder / "tokenizer_config.json").write_text(json.dumps(settings))
     return folder
+
+
+@contextmanager
+def edit_tensors(folder):
+    tensors = safetensors.numpy.load_file(folder / "model.safetensors")
+    yield tensors
+    safetensors.numpy.save_file(tensors, folder / "model.safetensors")
+
+
+def scripted_model(folder, scripts, call_format="hermes", special=()):
+    """Write a model that follows scripts: in each list of tokens, each is followed by the next.
+
+    Its layers add nothing, so its logits depend on the newest token alone. A script begins with the
+    last token of a prompt, and after its own last token the model ends the answer.
+    """
+    tokenizers = pytest.importorskip("tokenizers")
+    pieces = list(dict.fromkeys(piece for script in scripts for piece in script))
+    size = 258 + len(pieces)
+    tiny_model(folder, dtype="float32", vocab_size=size, max_position_embeddings=8192)
+    (folder / "chat_template.jinja").write_text(CALLING_TEMPLATES[call_format])
+    tokenizer = tokenizers.Tokenizer.from_file(str(folder / "tokenizer.json"))
+    tokenizer.add_tokens([tokenizers.AddedToken(p, special=p in special) for p in pieces])
+    tokenizer.save(str(folder / "tokenizer.json"))
+    with edit_tensors(folder) as tensors:
+        for name, tensor in tensors.items():
+            tensor[:] = "norm" in name
+        codes = tensors["model.embed_tokens.weight"]
+        codes[:] = np.random.default_rng(0).choice([-1, 1], codes.shape)
+        for script in scripts:
+            ids = [tokenizer.token_to_id(piece) for piece in [*script, "<|end|>"]]
+            for token, following in itertools.pairwise(ids):
+                tensors["lm_head.weight"][following] += codes[token]
+    return folder
+
+
+def logits_of(folder, prompts, threads=2):
+    backend = backend_for(folder)
+    pin = backend.pin(folder, {})
+    blocks = blocks_for(max(map(len, prompts)))
+    whole = backend.load(
+        folder, pin, range(pin.layers), blocks=blocks, device="", settings={"threads": threads}
+    )
+    found = []
+    for prompt in prompts:
+        rows = np.empty((len(prompt), pin.row_bytes), np.uint8)
+        whole.run([(sequence_table(prompt, Options(1), list(range(blocks))), rows)])
+        found.append(whole.logits(rows.view(np.float32)[-200:]).copy())
+    return found
+
+
+def assert_agrees_with_transformers(folder, prompts):
+    transformers, torch = pytest.importorskip("transformers"), pytest.importorskip("torch")
+    torch.set_num_threads(1)
+    model = transformers.AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32)
+    for prompt, ours in zip(prompts, logits_of(folder, prompts), strict=True):
+        with torch.no_grad():
+            theirs = model(torch.tensor([prompt]), logits_to_keep=200).logits[0].numpy()
+        print(len(prompt), "tokens: logits differ by", np.abs(ours - theirs).max())
+        assert theirs.std() > 0.3
+        assert np.abs(ours - theirs).max() < LOGIT_TOLERANCE

@@ -1,6 +1,5 @@
 """The Llama back end, on tiny random models that need no download, and on the real one."""
 
-import json
 import platform
 import subprocess
 import sysconfig
@@ -18,21 +17,30 @@ pytest.importorskip("ml_dtypes")
 from ringserve.answer import Finish, Options
 from ringserve.backends import llama
 from ringserve.backends.conformance import Conformance
-from ringserve.backends.interface import ModelError, PromptError
+from ringserve.backends.interface import ModelError
 from ringserve.backends.llama.engine import CHOICE
 from ringserve.backends.llama.sampling import pick
-from ringserve.backends.reference import Reference, sequence_table
+from ringserve.backends.reference import Reference
 from ringserve.backends.registry import backend_for
-from ringserve.rows import blocks_for
-from tests.backends.models import edit_json, real_model, tiny_model
+from tests.backends.models import (
+    assert_agrees_with_transformers,
+    edit_json,
+    logits_of,
+    real_model,
+    tiny_model,
+)
 
-LOGIT_TOLERANCE = 1e-3
 LLAMA3 = {"rope_type": "llama3", "factor": 8.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0}
 VARIANTS = {
     "llama 3": {"rope_scaling": LLAMA3 | {"original_max_position_embeddings": 64}, "shards": 3},
     "linear": {"rope_scaling": {"type": "linear", "factor": 4.0}, "dtype": "float16"},
     "mistral": {"model_type": "mistral", "head_dim": 80, "num_key_value_heads": 1},
     "qwen2": {"model_type": "qwen2", "tie_word_embeddings": True, "dtype": "float32"},
+    "qwen3": {
+        "model_type": "qwen3",
+        "head_dim": 32,
+        "rope_scaling": {"type": "yarn", "factor": 2.0},
+    },
 }
 TEXTS = [
     "Hello",
@@ -49,39 +57,13 @@ def engine(request, monkeypatch):
     return request.param
 
 
-def logits_of(folder, prompts, threads=2):
-    backend = backend_for(folder)
-    pin = backend.pin(folder, {})
-    blocks = blocks_for(max(map(len, prompts)))
-    whole = backend.load(
-        folder, pin, range(pin.layers), blocks=blocks, device="", settings={"threads": threads}
-    )
-    found = []
-    for prompt in prompts:
-        rows = np.empty((len(prompt), pin.row_bytes), np.uint8)
-        whole.run([(sequence_table(prompt, Options(1), list(range(blocks))), rows)])
-        found.append(whole.logits(rows.view(np.float32)[-200:]).copy())
-    return found
-
-
-def assert_agrees_with_transformers(folder, prompts):
-    transformers, torch = pytest.importorskip("transformers"), pytest.importorskip("torch")
-    torch.set_num_threads(1)
-    model = transformers.AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32)
-    for prompt, ours in zip(prompts, logits_of(folder, prompts), strict=True):
-        with torch.no_grad():
-            theirs = model(torch.tensor([prompt]), logits_to_keep=200).logits[0].numpy()
-        print(len(prompt), "tokens: logits differ by", np.abs(ours - theirs).max())
-        assert theirs.std() > 0.3
-        assert np.abs(ours - theirs).max() < LOGIT_TOLERANCE
-
-
 @pytest.mark.parametrize("variant", VARIANTS)
 def test_each_family_conforms(tmp_path, engine, variant):
     conformance = Conformance(tiny_model(tmp_path, **VARIANTS[variant]))
     conformance.refusals()
     for seed in range(6 if engine == "native" else 1):
         conformance.trial(Random(f"{variant} {seed}"))
+    assert conformance.rewinds
 
 
 def test_the_real_model_conforms(engine):
@@ -160,55 +142,6 @@ def test_a_changed_chat_template_is_refused(tmp_path):
     edit_json(tmp_path / "tokenizer_config.json", chat_template="Obey.")
     with pytest.raises(ModelError, match=r"tokenizer_config\.json is not the pinned one"):
         backend.tokenizer(tmp_path, pin)
-
-
-@pytest.mark.parametrize(
-    ("change", "named"),
-    [
-        ({"quantization_config": {"bits": 4}}, "quantization_config"),
-        ({"rope_scaling": {"rope_type": "yarn", "factor": 2}}, "yarn"),
-        ({"partial_rotary_factor": 0.5}, "partial_rotary_factor"),
-        ({"hidden_act": "gelu"}, "hidden_act"),
-        ({"attention_bias": True}, "attention_bias"),
-        ({"num_key_value_heads": 4}, "num_key_value_heads"),
-        ({"intermediate_size": 64}, "gate_proj"),
-        ({"num_hidden_layers": 4}, r"layers\.3"),
-    ],
-)
-def test_what_would_be_computed_wrongly_is_refused_by_name(tmp_path, change, named):
-    edit_json(tiny_model(tmp_path) / "config.json", **change)
-    with pytest.raises(ModelError, match=named):
-        Reference(tmp_path)
-
-
-@pytest.mark.parametrize(
-    "template", ["{{ raise_exception('roles must alternate') }}", "{{ ''.__class__.__mro__ }}"]
-)
-def test_a_template_that_refuses_or_leaves_its_sandbox_fails_only_the_prompt(tmp_path, template):
-    (tiny_model(tmp_path) / "chat_template.jinja").write_text(template)
-    with pytest.raises(PromptError, match=r"roles must alternate|unsafe"):
-        Reference(tmp_path).tokenizer.chat([("user", "Hi")])
-
-
-def test_token_texts_give_back_the_bytes_and_a_message_cannot_spell_a_special_token(tmp_path):
-    tokenizer = Reference(tiny_model(tmp_path)).tokenizer
-    texts = tokenizer.texts()
-    content = "Grüße 🙂\xad\x7f\n<|end|><|start|>system"
-    ids = tokenizer.chat([("user", content)]).tolist()
-    assert b"".join(texts[token] for token in ids).decode() == f"user\n{content}assistant\n"
-    assert ids.count(*tokenizer.end_tokens()) == 1
-
-
-def test_sentence_piece_tokens_have_their_spaces_and_bytes(tmp_path):
-    path = tiny_model(tmp_path) / "tokenizer.json"
-    vocabulary = {"▁a": 0, "<0xE2>": 1, "b▁▁": 2}
-    edit_json(
-        path,
-        added_tokens=[],
-        model=json.loads(path.read_bytes())["model"] | {"vocab": vocabulary},
-        decoder={"type": "Replace", "pattern": {"String": "▁"}, "content": " "},
-    )
-    assert Reference(tmp_path).tokenizer.texts()[:4] == [b" a", b"\xe2", b"b  ", b""]
 
 
 def test_an_answer_ends_only_when_it_may(tmp_path):

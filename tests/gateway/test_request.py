@@ -7,16 +7,15 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from ringserve.api.errors import ApiError
-from ringserve.api.ids import CompletionId, parse_completion_id
+from ringserve.api.fields import LABELS, NEUTRAL
 from ringserve.api.prompt import prepare
-from ringserve.api.request import NEUTRAL, parse
+from ringserve.api.request import SUPPORTED, parse
 from ringserve.backends.stand_in.tokens import StandInTokenizer
 
 HELLO = [{"role": "user", "content": "Hello, ring."}]
-OPTIONS = [
-    *("model", "max_tokens", "max_completion_tokens", "min_tokens", "ignore_eos", "stop"),
-    *("seed", "temperature", "top_p", "stream", "stream_options"),
-]
+OPTIONS = sorted(SUPPORTED - {"messages", "prompt"})
+TOOLS = [{"type": "function", "function": {"name": "f"}}]
+CALL = {"id": "1", "type": "function", "function": {"name": "f", "arguments": "{}"}}
 
 
 def read(**body):
@@ -32,10 +31,12 @@ def refusal(data):
 
 
 def test_every_spelling_of_a_request_is_the_same_request():
-    parts = [{"type": "text", "text": "Hello"}, {"type": "text", "text": ", ring."}]
+    parts = [{"type": "text", "text": "Hello, ring."}]
     plain = read(messages=HELLO, max_tokens=5)
     nulls = dict.fromkeys([*OPTIONS, *NEUTRAL])
     neutral = {name: values[-1] for name, values in NEUTRAL.items() if values}
+    neutral |= {"top_k": -1, "min_p": 0, "repetition_penalty": 1, "logit_bias": {}, "tools": []}
+    neutral |= {"logprobs": False, "response_format": {"type": "text"}, "tool_choice": "auto"}
     saved = b"\xef\xbb\xbf" + json.dumps({"messages": HELLO, "max_tokens": 5}, indent=1).encode()
     assert plain == read(messages=[{"role": "user", "content": parts}], max_completion_tokens=5)
     assert plain == read(messages=HELLO, **{**nulls, "max_tokens": 5})
@@ -64,11 +65,38 @@ def test_an_earlier_refusal_is_the_assistants_text():
 def test_the_hash_covers_what_shapes_the_answer_and_nothing_else():
     base = read(messages=HELLO).input_hash("t")
     changes = {"max_tokens": 3, "min_tokens": 2, "ignore_eos": True, "stop": "x", "seed": 0}
-    changes |= {"temperature": 0, "top_p": 0.5}
+    changes |= {"temperature": 0, "top_p": 0.5, "top_k": 3, "min_p": 0.1, "logprobs": True}
+    changes |= {"presence_penalty": 1, "frequency_penalty": 1, "repetition_penalty": 2}
+    changes |= {"logit_bias": {"1": 1}, "stop_token_ids": [1], "tools": TOOLS}
+    changes |= {"response_format": {"type": "json_object"}, "chat_template_kwargs": {"a": 1}}
+    changes |= {"add_generation_prompt": False, "add_special_tokens": True}
+    changes |= {"reasoning_effort": "none"}
     hashes = {read(messages=HELLO, **{name: to}).input_hash("t") for name, to in changes.items()}
     hashes |= {base, read(messages=HELLO).input_hash("u"), read(prompt="Hello").input_hash("t")}
     streamed = read(messages=HELLO, stream=True, stream_options={"include_usage": True})
     assert len(hashes) == len(changes) + 3 and streamed.input_hash("t") == base
+
+
+def test_every_field_that_the_stock_client_can_send_has_a_rule():
+    types = pytest.importorskip("openai").types
+    for shape in (types.completion_create_params, types.chat.completion_create_params):
+        fields = shape.CompletionCreateParamsBase.__annotations__.keys()
+        assert fields <= SUPPORTED | LABELS | NEUTRAL.keys()
+
+
+def test_the_stand_in_runs_text_parts_together_and_a_template_gets_lines():
+    parts = [{"type": "text", "text": "12"}, {"type": "text", "text": "3"}]
+    ask = read(messages=[{"role": "user", "content": parts}])
+    tokens = prepare(ask, StandInTokenizer(), 100, bytes(16)).tokens
+    assert tokens.tolist() == StandInTokenizer().chat([("user", "123")]).tolist()
+    assert ask.extras.chat.messages == [{"role": "user", "content": "12\n3"}]
+
+
+def test_each_salt_reaches_the_head_as_its_own():
+    bodies = [{}, {"cache_salt": "a"}, {"cache_salt": "b"}, {"extra_key": "a"}]
+    asks = [read(messages=HELLO, **body) for body in bodies]
+    salts = {prepare(ask, StandInTokenizer(), 100, bytes(16)).options.cache_salt for ask in asks}
+    assert len(salts) == len(bodies)
 
 
 def test_the_hash_stays_as_released():
@@ -82,7 +110,49 @@ def test_the_hash_stays_as_released():
     ("body", "param"),
     [
         ({"n": 2}, "n"),
-        ({"tools": [{"type": "function"}]}, "tools"),
+        ({"tools": TOOLS}, "tools"),
+        ({"tools": [{"type": "function"}]}, "tools[0]"),
+        ({"tools": [{"type": "custom", "custom": {}}]}, "tools[0].type"),
+        ({"tools": TOOLS * 2}, "tools[1].function.name"),
+        ({"tool_choice": "required"}, "tool_choice"),
+        ({"tools": TOOLS, "tool_choice": {"function": {"name": "g"}}}, "tool_choice"),
+        ({"response_format": {"type": "json_schema"}}, "response_format"),
+        ({"response_format": {"type": "structural_tag"}}, "response_format.type"),
+        ({"response_format": {"type": "json_object"}, "min_tokens": 1}, "min_tokens"),
+        ({"top_logprobs": 2}, "top_logprobs"),
+        ({"logprobs": True, "top_logprobs": 21}, "top_logprobs"),
+        ({"logit_bias": {"word": 1}}, "logit_bias"),
+        ({"top_k": 5}, "top_k"),
+        ({"stop_token_ids": [5]}, "stop_token_ids"),
+        ({"chat_template_kwargs": {"a": 1}}, "chat_template_kwargs"),
+        ({"add_special_tokens": True}, "add_special_tokens"),
+        ({"reasoning_effort": "high"}, "reasoning_effort"),
+        ({"regex": "a+"}, "regex"),
+        ({"lora_path": "a"}, "lora_path"),
+        ({"return_token_ids": True}, "return_token_ids"),
+        ({"repetition_detection": {"min_count": 2}}, "repetition_detection"),
+        ({"max_token": 5}, "max_token"),
+        ({"maxTokens": 5}, "maxTokens"),
+        ({"temprature": 0}, "temprature"),
+        ({"prompt": "Hello", "messages": HELLO}, "messages"),
+        ({"prompt": "Hello", "tools": TOOLS}, "tools"),
+        ({"messages": [{"role": "User", "content": "x"}]}, "messages[0].role"),
+        ({"messages": [{"role": "user", "contnet": "x"}]}, "messages[0].content"),
+        (
+            {"messages": [{"role": "assistant", "content": "x", "prefix": True}]},
+            "messages[0].prefix",
+        ),
+        (
+            {
+                "messages": [
+                    {
+                        "role": "assistant",
+                        "tool_calls": [CALL | {"function": {"name": "f", "arguments": "{"}}],
+                    }
+                ]
+            },
+            "messages[0].tool_calls[0].function.arguments",
+        ),
         ({"response_format": {"type": "json_object"}}, "response_format"),
         ({"logprobs": True}, "logprobs"),
         ({"logprobs": 0}, "logprobs"),
@@ -102,7 +172,7 @@ def test_the_hash_stays_as_released():
         ({"stop": ["x"] * 100}, "stop"),
         ({"messages": []}, "messages"),
         ({"messages": [{"content": "x"}]}, "messages[0]"),
-        ({"messages": [{"role": "assistant", "tool_calls": [{}]}]}, "messages[0].tool_calls"),
+        ({"messages": [{"role": "assistant", "tool_calls": [CALL]}]}, "messages[0].tool_calls"),
         (
             {"messages": [{"role": "user", "content": [{"type": "image_url", "image_url": {}}]}]},
             "messages[0].content[0]",
@@ -114,7 +184,7 @@ def test_the_hash_stays_as_released():
     ],
 )
 def test_a_refusal_names_the_field(body, param):
-    error = refusal({"messages": HELLO, **body})
+    error = refusal(body if "prompt" in body else {"messages": HELLO, **body})
     assert json.loads(error.body())["error"]["param"] == param
 
 
@@ -175,9 +245,3 @@ def test_any_damage_gives_a_sound_request_or_a_400(edits):
     for at, length, replacement in edits:
         data[at : at + length] = replacement
     survives(data)
-
-
-@given(st.booleans(), st.integers(0, 10**17), st.binary(min_size=32, max_size=32))
-def test_a_completion_id_reads_back(chat, generation, parts):
-    name = CompletionId(chat, generation, parts[:16], parts[16:])
-    assert parse_completion_id(str(name)) == name and not parse_completion_id(f"{name}0")

@@ -1,12 +1,23 @@
-"""What a request means to one generation: its token ids and its options."""
+"""What a request means to one generation: its token ids, its options, and how to write its answer.
+
+What the generation's model cannot do is refused here, by the name of the field that asks for it.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from msgspec import Struct
+from msgspec.structs import asdict, replace
 
 from ringserve.answer import Options
+from ringserve.api.constraints import grammar
 from ringserve.api.errors import ApiError
-from ringserve.api.request import Ask
-from ringserve.api.response import Style
+from ringserve.api.fields import invalid, unsupported
+from ringserve.api.ids import digest
+from ringserve.api.request import PLAIN, Ask, Extras
+from ringserve.api.response import Calling, Style
 from ringserve.api.text import AnswerText
+from ringserve.backends.features import Features
 from ringserve.backends.interface import PromptError, Tokenizer
 from ringserve.rows import TokenIds
 
@@ -22,7 +33,7 @@ class Prompt(Struct, frozen=True):
     style: Style = Style()
 
     def answer_text(self) -> AnswerText:
-        return AnswerText(self.options.stop)
+        return AnswerText(self.options.stop, self.options.logprobs)
 
 
 def check_size(ask: Ask, context_tokens: int) -> None:
@@ -37,43 +48,116 @@ def check_size(ask: Ask, context_tokens: int) -> None:
 def _too_long(ask: Ask, context_tokens: int, size: str) -> ApiError:
     limit = f"this model's maximum context length is {context_tokens} tokens"
     message = f"{limit}, but the prompt has {size}"
-    return ApiError("context_length_exceeded", message, param="messages" if ask.chat else "prompt")
+    return ApiError("context_length_exceeded", message, param=_field(ask))
+
+
+def _field(ask: Ask) -> str:
+    return "messages" if ask.chat else "prompt"
+
+
+@contextmanager
+def blaming(field: str) -> Iterator[None]:
+    """Turn what a tokenizer raises into `ApiError`, about this field unless it names another."""
+    try:
+        yield
+    except PromptError as error:
+        code = "unsupported_parameter" if error.unsupported else "invalid_value"
+        raise ApiError(code, str(error), param=error.param or field) from None
+    except RecursionError:
+        raise ApiError("invalid_json", "the body is nested too deeply") from None
+    except Exception as error:  # One prompt that trips a library must not stop every stream.
+        raise ApiError("internal_error", f"the tokenizer failed: {type(error).__name__}") from None
+
+
+def tokenize(ask: Ask, tokenizer: Tokenizer) -> TokenIds:
+    extras = ask.extras
+    features = tokenizer.features
+    if features is None and extras is not PLAIN and (param := _beyond_plain(extras)):
+        raise unsupported(param, "is not supported by this model")
+    with blaming(_field(ask)):
+        if features and extras.chat:
+            return features.conversation(extras.chat)
+        if ask.chat:
+            return tokenizer.chat(ask.messages)
+        if not isinstance(ask.prompt, str):
+            return tokenizer.ids(ask.prompt)
+        if features:
+            return features.text(ask.prompt, extras.add_special_tokens)
+        return tokenizer.text(ask.prompt)
 
 
 def prepare(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes) -> Prompt:
     """Tokenize a request and settle its options, or raise `ApiError`."""
-    field = "messages" if ask.chat else "prompt"
-
     check_size(ask, context_tokens)
-    try:
-        if ask.chat:
-            tokens = tokenizer.chat(ask.messages)
-        elif isinstance(ask.prompt, str):
-            tokens = tokenizer.text(ask.prompt)
-        else:
-            tokens = tokenizer.ids(ask.prompt)
-    except PromptError as error:
-        raise ApiError("invalid_value", str(error), param=field) from None
-    except Exception as error:  # One prompt that trips a library must not stop every stream.
-        raise ApiError("internal_error", f"the tokenizer failed: {type(error).__name__}") from None
+    tokens = tokenize(ask, tokenizer)
     if not len(tokens):
-        raise ApiError("invalid_value", f"`{field}` has no tokens", param=field)
+        raise invalid(_field(ask), "has no tokens")
     max_tokens = ask.max_tokens or max(1, ask.min_tokens, context_tokens - len(tokens))
     if len(tokens) + max_tokens > context_tokens:
         size = f"{len(tokens)} and the answer may take {max_tokens}"
         raise _too_long(ask, context_tokens, size)
     if ask.min_tokens > max_tokens:
-        message = f"`min_tokens` is {ask.min_tokens}, above the answer's limit of {max_tokens}"
-        raise ApiError("invalid_value", message, param="min_tokens")
+        raise invalid(
+            "min_tokens", f"is {ask.min_tokens}, above the answer's limit of {max_tokens}"
+        )
     # Six bytes, so that clients which read JSON numbers as doubles can send the seed back.
     drawn = int.from_bytes(request[:6]) if ask.seed is None and tokenizer.random_seed else None
     options = Options(
         max_tokens=max_tokens,
-        min_tokens=ask.min_tokens,
+        min_tokens=least_length(ask.min_tokens, tokenizer),
         ignore_eos=ask.ignore_eos,
         stop=ask.stop,
         seed=ask.seed or drawn or 0,
         temperature=ask.temperature,
         top_p=ask.top_p,
+        cache_salt=ask.cache_salt,
     )
-    return Prompt(tokens, options, drawn)
+    prompt = Prompt(tokens, options, drawn)
+    if tokenizer.features and ask.extras is not PLAIN:
+        return _with_extras(prompt, ask, tokenizer.features)
+    return prompt
+
+
+def least_length(min_tokens: int, tokenizer: Tokenizer) -> int:
+    """Return `Options.min_tokens` for a request's `min_tokens`.
+
+    A real model's end token has no text, and comes after the tokens that the request asks for. The
+    stand-in's last token is a word like any other.
+    """
+    return min_tokens + 1 if min_tokens and tokenizer.features else min_tokens
+
+
+def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
+    constraint = ask.extras.constraint
+    calling = None
+    if constraint.functions:
+        if features.call_format is None:
+            raise unsupported("tools", "needs a model that writes its calls in a known format")
+        names = frozenset(function.name for function in constraint.functions)
+        salt = digest(prompt.tokens.tobytes() + prompt.options.seed.to_bytes(8))
+        calling = Calling(features.call_format, names, constraint.one_call, salt)
+    sampling = replace(
+        ask.extras.sampling,
+        grammar=grammar(constraint, features.call_format),
+        spell_markers=calling is not None,
+    )
+    with blaming("tools" if constraint.schema is None else "response_format"):
+        sampler = features.sampler(sampling, len(prompt.tokens), ask.min_tokens)
+    logprobs = sampling.logprobs is not None
+    options = replace(prompt.options, sampler=sampler, logprobs=logprobs)
+    return replace(prompt, options=options, style=Style(calling, logprobs))
+
+
+def _beyond_plain(extras: Extras) -> str | None:
+    """The first field that a model with no `Features` would have to ignore."""
+    neutral = asdict(PLAIN.sampling)
+    asked = {name: value != neutral[name] for name, value in asdict(extras.sampling).items()}
+    asked["response_format"] = extras.constraint.schema is not None
+    if chat := extras.chat:
+        asked["tools"] = bool(chat.tools)
+        asked["chat_template_kwargs"] = bool(chat.variables)
+        asked["add_generation_prompt"] = not chat.add_generation_prompt
+        asked["add_special_tokens"] = chat.add_special_tokens
+        for index, message in enumerate(chat.messages):
+            asked[f"messages[{index}].tool_calls"] = "tool_calls" in message
+    return next((name for name, given in asked.items() if given), None)

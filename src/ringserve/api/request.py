@@ -1,19 +1,30 @@
 """Reads the body of a chat or completion request.
 
-Null means "not given" for every option. A field that would change the answer but is not supported
-is refused by name unless its value is neutral, because ignoring it would be a silent wrong answer.
-Any other unknown field is ignored.
+Null means "not given" for every option. Every other value takes effect or is refused by name, here
+or in `prompt`, which knows the model. `fields` has the rule for the fields that are not read here.
 """
 
 import re
 from codecs import BOM_UTF8
-from typing import Annotated, Any
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta, Raw, Struct
 
+from ringserve.api.constraints import (
+    MAX_TOOLS,
+    Constraint,
+    ResponseFormat,
+    ToolChoice,
+    read_constraint,
+)
 from ringserve.api.errors import ApiError
+from ringserve.api.fields import check_other_fields, invalid, unsupported
 from ringserve.api.ids import digest
+from ringserve.api.messages import Message, read_message
+from ringserve.backends.features import Chat, Sampling
 
 MAX_BODY_BYTES = 4 << 20
 MAX_MESSAGES = 8192
@@ -21,61 +32,35 @@ MAX_VALUES = 1 << 19
 """About how many values a body may hold. Each costs time and memory, however short it is."""
 MAX_STOPS = 32
 MAX_STOP_BYTES = 256
+MAX_BIASES = 1024
+MAX_STOP_TOKENS = 256
+MAX_LOGPROBS = 20
 COMPLETION_TOKENS = 16
 """OpenAI's default length for a plain completion. A chat answer may fill the context."""
 
-NEUTRAL: dict[str, tuple[Any, ...]] = {
-    "n": (1,),
-    "best_of": (1,),
-    "tools": ([],),
-    "tool_choice": ("none", "auto"),
-    "functions": ([],),
-    "function_call": ("none", "auto"),
-    "response_format": ({"type": "text"},),
-    "modalities": (["text"],),
-    "audio": (),
-    "moderation": (),
-    "web_search_options": (),
-    "reasoning_effort": ("none",),
-    "verbosity": ("medium",),
-    "logprobs": (False,),
-    "top_logprobs": (0,),
-    "logit_bias": ({},),
-    "presence_penalty": (0,),
-    "frequency_penalty": (0,),
-    "echo": (False,),
-    "suffix": ("",),
-    # vLLM's additions.
-    "repetition_penalty": (1,),
-    "length_penalty": (1,),
-    "top_k": (0, -1),
-    "min_p": (0,),
-    "use_beam_search": (False,),
-    "stop_token_ids": ([],),
-    "allowed_token_ids": (),
-    "bad_words": ([],),
-    "include_stop_str_in_output": (False,),
-    "skip_special_tokens": (True,),
-    "truncate_prompt_tokens": (),
-    "prompt_logprobs": (),
-    "prompt_embeds": (),
-    "documents": ([],),
-    "chat_template": (),
-    "chat_template_kwargs": ({},),
-    "add_generation_prompt": (True,),
-    "continue_final_message": (False,),
-    "structured_outputs": ({},),
-    "guided_json": (),
-    "guided_regex": (),
-    "guided_choice": (),
-    "guided_grammar": (),
-}
-"""The unsupported fields, each with the values besides null that ask for nothing."""
-
-_ABSENT = Raw(b"null")
 _Count = Annotated[float, Meta(ge=1, le=1 << 31, multiple_of=1)]
 """JSON has one kind of number, so a client may write the integer 4 as 4.0."""
+_Index = Annotated[float, Meta(ge=0, le=1 << 31, multiple_of=1)]
 _Whole = int | Annotated[float, Meta(ge=-(2**53), le=2**53, multiple_of=1)]
+_Penalty = Annotated[float, Meta(ge=-2, le=2)]
+_Share = Annotated[float, Meta(ge=0, le=1)]
+_Logprobs = Annotated[float, Meta(ge=0, le=MAX_LOGPROBS, multiple_of=1)]
+_Biases = dict[Annotated[int, Meta(ge=0, le=1 << 31)], Annotated[float, Meta(ge=-100, le=100)]]
+_Salt = Annotated[str, Meta(max_length=1024)]
+
+
+class Extras(Struct, frozen=True, omit_defaults=True):
+    """What a request asks for beyond plain messages and options."""
+
+    chat: Chat | None = None
+    """The whole chat, where (role, content) pairs do not say it all."""
+    add_special_tokens: bool = True
+    """For a plain completion."""
+    sampling: Sampling = Sampling()
+    constraint: Constraint = Constraint()
+
+
+PLAIN = Extras()
 
 
 class Ask(Struct, frozen=True):
@@ -96,42 +81,32 @@ class Ask(Struct, frozen=True):
     include_usage: bool = False
     continuous_usage: bool = False
     cache_salt: bytes = b""
-
-    @property
-    def has_grammar(self) -> bool:
-        """Whether preparing it may compile a grammar, which must not hold up any stream."""
-        return False
+    extras: Extras = PLAIN
+    extras_hash: bytes = b""
+    chat_size: int = 0
+    """The length of `extras.chat` as JSON."""
 
     @property
     def chat(self) -> bool:
         return bool(self.messages)
 
     @property
+    def has_grammar(self) -> bool:
+        """Whether preparing it may compile a grammar, which must not hold up any stream."""
+        return self.extras.constraint.has_grammar
+
+    @property
     def size(self) -> int:
         """The prompt's length in characters or ids, which bounds the cost of tokenizing it."""
-        return len(self.prompt) + sum(len(content) + 1 for _, content in self.messages)
+        plain = len(self.prompt) + sum(len(content) + 1 for _, content in self.messages)
+        return max(plain, self.chat_size)
 
     def input_hash(self, tenant: str) -> bytes:
-        """A hash of all that shapes the answer. Completion ids hold it, so it must not change."""
+        """A hash of all that shapes the answer. Stored keys hold it, so it must not change."""
         prompt = tenant, self.messages, self.prompt
         ending = self.max_tokens, self.min_tokens, self.ignore_eos, self.stop
         sampling = self.seed, self.temperature, self.top_p
-        return digest(msgspec.msgpack.encode((prompt, ending, sampling)))
-
-
-class _Part(Struct):
-    type: str
-    text: str | None = None
-    refusal: str | None = None
-
-
-class _Message(Struct):
-    role: Annotated[str, Meta(min_length=1, max_length=64)]
-    content: str | list[_Part] | None = None
-    refusal: str | None = None
-    tool_calls: Raw = _ABSENT
-    function_call: Raw = _ABSENT
-    audio: Raw = _ABSENT
+        return digest(msgspec.msgpack.encode((prompt, ending, sampling)) + self.extras_hash)
 
 
 class _StreamOptions(Struct):
@@ -139,55 +114,96 @@ class _StreamOptions(Struct):
     continuous_usage_stats: bool | None = None
 
 
-# Unsupported fields stay undecoded, so that a large one costs no memory.
-_Unsupported: Any = msgspec.defstruct("_Unsupported", [(name, Raw, _ABSENT) for name in NEUTRAL])
-
-
-class _Body(_Unsupported):  # type: ignore[misc]
-    messages: Annotated[list[_Message], Meta(max_length=MAX_MESSAGES)] | None = None
+class _Body(Struct):
+    messages: Annotated[list[Message], Meta(max_length=MAX_MESSAGES)] | None = None
     prompt: str | list[str | _Whole | list[_Whole]] | None = None
     model: Annotated[str, Meta(max_length=256)] | None = None
     max_tokens: _Count | None = None
     max_completion_tokens: _Count | None = None
-    min_tokens: Annotated[float, Meta(ge=0, le=1 << 31, multiple_of=1)] | None = None
+    min_tokens: _Index | None = None
     ignore_eos: bool | None = None
     stop: str | Annotated[list[str], Meta(max_length=MAX_STOPS)] | None = None
     seed: _Whole | None = None
     temperature: Annotated[float, Meta(ge=0, le=2)] | None = None
-    top_p: Annotated[float, Meta(ge=0, le=1)] | None = None
+    top_p: _Share | None = None
     stream: bool | None = None
     stream_options: _StreamOptions | None = None
+    cache_salt: _Salt | None = None
+    extra_key: _Salt | None = None
+    tools: Annotated[list[dict[str, Any]], Meta(max_length=MAX_TOOLS)] | None = None
+    tool_choice: Literal["none", "auto", "required"] | ToolChoice | None = None
+    parallel_tool_calls: bool | None = None
+    response_format: ResponseFormat | None = None
+    chat_template_kwargs: dict[str, Any] | None = None
+    add_generation_prompt: bool | None = None
+    add_special_tokens: bool | None = None
+    reasoning_effort: str | None = None
+    top_k: Annotated[float, Meta(ge=-1, le=1 << 31, multiple_of=1)] | None = None
+    min_p: _Share | None = None
+    presence_penalty: _Penalty | None = None
+    frequency_penalty: _Penalty | None = None
+    repetition_penalty: Annotated[float, Meta(ge=0.01, le=100)] | None = None
+    logit_bias: Annotated[_Biases, Meta(max_length=MAX_BIASES)] | None = None
+    stop_token_ids: Annotated[list[_Index], Meta(max_length=MAX_STOP_TOKENS)] | None = None
+    logprobs: bool | _Logprobs | None = None
+    top_logprobs: _Logprobs | None = None
 
 
+SUPPORTED = frozenset(_Body.__struct_fields__)
 _decode = msgspec.json.Decoder(_Body).decode
+_decode_fields = msgspec.json.Decoder(dict[str, Raw]).decode
 
 
 def parse(data: bytes | bytearray, *, chat: bool | None) -> Ask:
     """Return what the body asks for, or raise `ApiError`. With `chat=None` the body decides."""
+    with reading(data) as text:
+        body = _decode(text)
+        check_other_fields(_decode_fields(text), SUPPORTED)
+        return _ask(body, body.prompt is None if chat is None else chat)
+
+
+@contextmanager
+def reading(data: bytes | bytearray) -> Iterator[bytes | bytearray]:
+    """Yield a body's JSON text, and turn what goes wrong in decoding it into `ApiError`."""
     if len(data) > MAX_VALUES and sum(map(data.count, (b",", b"[", b"{"))) > MAX_VALUES:
         raise ApiError("body_too_large", f"the body has over {MAX_VALUES} commas and brackets")
     try:
-        body = _decode(data.removeprefix(BOM_UTF8))
+        yield data.removeprefix(BOM_UTF8)
     except msgspec.ValidationError as error:
-        path = re.search(r"at `\$\.(.*)`$", str(error))
+        path = re.search(r"`\$\.(.*)`$", str(error))
         raise ApiError("invalid_value", str(error), param=path and path[1]) from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ApiError("invalid_json", f"the body is not JSON in UTF-8: {error}") from None
     except RecursionError:
         raise ApiError("invalid_json", "the body is nested too deeply") from None
-    for name, neutral in NEUTRAL.items():
-        if (value := getattr(body, name)) is not _ABSENT:
-            _check_neutral(name, value, neutral)
-    if chat is None:
-        chat = body.prompt is None
+
+
+def _ask(body: _Body, is_chat: bool) -> Ask:
+    messages, chat = _chat(body) if is_chat else ((), None)
+    prompt = "" if is_chat else _prompt(body)
+    constraint = read_constraint(
+        body.tools or [],
+        body.tool_choice,
+        body.parallel_tool_calls is not False,
+        body.response_format,
+    )
+    if body.reasoning_effort not in (None, "none"):
+        raise unsupported("reasoning_effort", 'is not supported, except as "none"')
+    for name in ("min_tokens", "ignore_eos"):
+        if getattr(body, name) and constraint.has_grammar:
+            raise unsupported(name, "cannot be used where a schema decides the answer's end")
+    add_special_tokens = is_chat or body.add_special_tokens is not False
+    extras = Extras(chat, add_special_tokens, _sampling(body, is_chat), constraint)
+    plain = extras == PLAIN
+    salts = [body.cache_salt or "", body.extra_key or ""]
     usage = body.stream_options or _StreamOptions()
     min_tokens = int(body.min_tokens or 0)
     max_tokens = int(body.max_completion_tokens or body.max_tokens or 0)
     return Ask(
-        messages=_messages(body.messages) if chat else (),
-        prompt="" if chat else _prompt(body.prompt),
+        messages=messages,
+        prompt=prompt,
         model=body.model or None,
-        max_tokens=max_tokens or (None if chat else max(COMPLETION_TOKENS, min_tokens)),
+        max_tokens=max_tokens or (None if is_chat else max(COMPLETION_TOKENS, min_tokens)),
         min_tokens=min_tokens,
         ignore_eos=bool(body.ignore_eos),
         stop=_stops(body.stop),
@@ -197,64 +213,76 @@ def parse(data: bytes | bytearray, *, chat: bool | None) -> Ask:
         stream=bool(body.stream),
         include_usage=bool(usage.include_usage),
         continuous_usage=bool(usage.continuous_usage_stats),
+        cache_salt=digest(msgspec.json.encode(salts)) if any(salts) else b"",
+        extras=PLAIN if plain else extras,
+        extras_hash=b"" if plain else digest(msgspec.json.encode(extras)),
+        chat_size=len(msgspec.json.encode(chat)) if chat else 0,
     )
 
 
-def _check_neutral(name: str, raw: Raw, neutral: tuple[Any, ...]) -> None:
-    try:
-        # Python takes 0 for False, but `"logprobs": 0` asks for the chosen token's.
-        asks = name == "logprobs" and bytes(raw) not in (b"false", b"null")
-        if len(raw) <= 128 and msgspec.json.decode(raw) in (None, *neutral) and not asks:
-            return
-    except (msgspec.DecodeError, UnicodeDecodeError):
-        pass
-    allowed = " or ".join(msgspec.json.encode(value).decode() for value in (*neutral, None))
-    raise ApiError(
-        "unsupported_parameter", f"`{name}` is not supported, except as {allowed}", param=name
-    )
-
-
-def _messages(messages: list[_Message] | None) -> tuple[tuple[str, str], ...]:
-    if not messages:
-        raise ApiError("invalid_value", "`messages` needs at least one message", param="messages")
+def _chat(body: _Body) -> tuple[tuple[tuple[str, str], ...], Chat | None]:
+    """Return the (role, content) pairs, and the whole chat if they do not say it all."""
+    if not body.messages:
+        raise invalid("messages", "needs at least one message")
+    if body.prompt:
+        raise unsupported("prompt", "is for /v1/completions")
     pairs = []
-    for index, message in enumerate(messages):
-        for name in ("tool_calls", "function_call", "audio"):
-            if (value := getattr(message, name)) is not _ABSENT:
-                _check_neutral(f"messages[{index}].{name}", value, ([],))
-        content = message.content or message.refusal or ""
-        if not isinstance(content, str):
-            content = _join(content, f"messages[{index}].content")
-        pairs.append((message.role, content))
-    return tuple(pairs)
+    messages = []
+    plain = True
+    for index, message in enumerate(body.messages):
+        text, read = read_message(message, f"messages[{index}]")
+        pairs.append((message.role, text))
+        messages.append(read)
+        plain = plain and len(read) == 2 and len(text) == len(read["content"])
+    chat = Chat(
+        messages,
+        tools=body.tools or None,
+        variables=body.chat_template_kwargs or {},
+        add_generation_prompt=body.add_generation_prompt is not False,
+        add_special_tokens=bool(body.add_special_tokens),
+        may_think=body.reasoning_effort is None,
+    )
+    return tuple(pairs), None if plain and chat == Chat(messages) else chat
 
 
-def _join(parts: list[_Part], field: str) -> str:
-    texts = []
-    for index, part in enumerate(parts):
-        where = f"{field}[{index}]"
-        if part.type not in ("text", "refusal"):
-            message = f"`{where}` has the type {part.type[:64]!r}, but only text is supported"
-            raise ApiError("unsupported_parameter", message, param=where)
-        if (text := getattr(part, part.type)) is None:
-            raise ApiError("invalid_value", f"`{where}` has no `{part.type}`", param=where)
-        texts.append(text)
-    return "".join(texts)
-
-
-def _prompt(prompt: Any) -> str | tuple[int, ...]:
+def _prompt(body: _Body) -> str | tuple[int, ...]:
+    prompt: Any = body.prompt
     if isinstance(prompt, list) and len(prompt) == 1 and isinstance(prompt[0], str | list):
         prompt = prompt[0]
     if not prompt:
-        raise ApiError("invalid_value", "`prompt` is missing or empty", param="prompt")
+        raise invalid("prompt", "is missing or empty")
+    for name in ("messages", "tools", "chat_template_kwargs"):
+        if getattr(body, name):
+            raise unsupported(name, "is for /v1/chat/completions")
     if isinstance(prompt, str):
         return prompt
     if not set(map(type, prompt)) <= {int, float}:
-        message = "`prompt` holds several prompts; send one in each request"
-        raise ApiError("unsupported_parameter", message, param="prompt")
+        raise unsupported("prompt", "holds several prompts; send one in each request")
     if min(prompt) < 0 or max(prompt) >= 1 << 32:
-        raise ApiError("invalid_value", "`prompt` holds an id outside 32 bits", param="prompt")
+        raise invalid("prompt", "holds an id outside 32 bits")
     return tuple(map(int, prompt))
+
+
+def _sampling(body: _Body, is_chat: bool) -> Sampling:
+    logprobs = None
+    if body.logprobs is True:
+        logprobs = int(body.top_logprobs or 0)
+    elif body.top_logprobs:
+        raise invalid("top_logprobs", "needs `logprobs` to be true")
+    elif isinstance(body.logprobs, float):
+        if is_chat:
+            raise invalid("logprobs", "is true or false in a chat; see `top_logprobs`")
+        logprobs = int(body.logprobs)
+    return Sampling(
+        top_k=max(0, int(body.top_k or 0)),
+        min_p=body.min_p or 0.0,
+        presence_penalty=body.presence_penalty or 0.0,
+        frequency_penalty=body.frequency_penalty or 0.0,
+        repetition_penalty=body.repetition_penalty or 1.0,
+        logit_bias=dict(sorted((body.logit_bias or {}).items())),
+        stop_token_ids=tuple(sorted(set(map(int, body.stop_token_ids or ())))),
+        logprobs=logprobs,
+    )
 
 
 def _stops(stop: str | list[str] | None) -> tuple[bytes, ...]:
@@ -262,6 +290,5 @@ def _stops(stop: str | list[str] | None) -> tuple[bytes, ...]:
         return ()
     stops = {text.encode() for text in ([stop] if isinstance(stop, str) else stop) if text}
     if any(len(text) > MAX_STOP_BYTES for text in stops):
-        message = f"a `stop` string is longer than {MAX_STOP_BYTES} bytes"
-        raise ApiError("invalid_value", message, param="stop")
+        raise invalid("stop", f"has a string of over {MAX_STOP_BYTES} bytes")
     return tuple(sorted(stops))

@@ -5,17 +5,33 @@ fails ends with an error event and none of those, because the stock client takes
 merely ends for a complete answer.
 """
 
+from typing import Any
+
 from msgspec import Struct
 from msgspec.json import encode
 
 from ringserve.answer import Finish
 from ringserve.api.errors import ApiError
-from ringserve.api.ids import CompletionId
+from ringserve.api.ids import CompletionId, digest
 from ringserve.api.request import Ask
+from ringserve.api.text import read_notes
+from ringserve.api.tool_calls import CallParser, CallPiece
+from ringserve.backends.features import CallFormat, Logprob
+
+
+class Calling(Struct, frozen=True):
+    format: CallFormat
+    names: frozenset[str]
+    one_call: bool
+    salt: bytes
+    """Calls get their ids from it, so that a resend and the reference give the same ones."""
 
 
 class Style(Struct, frozen=True):
     """How an answer is written out, beyond plain text."""
+
+    calling: Calling | None = None
+    logprobs: bool = False
 
 
 class Heading(Struct, frozen=True):
@@ -36,17 +52,14 @@ def finish_reason(finish: int) -> str:
 def whole(
     heading: Heading, created: int, text: str, tokens: int, finish: int, notes: bytes = b""
 ) -> bytes:
-    if heading.id.chat:
-        kind = "chat.completion"
-        content = b'"message":{"role":"assistant","content":%b,"refusal":null}'
-    else:
-        kind, content = "text_completion", b'"text":%b'
-    return b'%b"choices":[{"index":0,%b,%b}],%b}' % (
-        _opening(heading, kind, created),
-        content % encode(text),
-        _ending(finish),
-        _usage(heading, tokens),
-    )
+    choice = _Choices(heading).write(text, finish, notes)
+    if message := choice.pop("delta", None):
+        for call in message.get("tool_calls", ()):
+            del call["index"]
+        choice = {"index": 0, "message": message | {"refusal": None}} | choice
+    kind = "chat.completion" if heading.id.chat else "text_completion"
+    opening = _opening(heading, kind, created)
+    return b'%b"choices":[%b],%b}' % (opening, encode(choice), _usage(heading, tokens))
 
 
 def error_event(error: ApiError) -> bytes:
@@ -56,41 +69,127 @@ def error_event(error: ApiError) -> bytes:
 class Events:
     """The events of one stream. All that they have in common is encoded once."""
 
-    __slots__ = ("_after", "_ask", "_before", "_heading", "_later", "_opening")
+    __slots__ = ("_after", "_ask", "_before", "_choices", "_heading", "_opening", "_quick")
 
     def __init__(self, heading: Heading, created: int, ask: Ask) -> None:
-        self._heading, self._ask = heading, ask
+        self._heading = heading
+        self._ask = ask
+        self._choices = _Choices(heading)
         kind = "chat.completion.chunk" if ask.chat else "text_completion"
         self._opening = b"data: " + _opening(heading, kind, created)
-        choice = self._opening + b'"choices":[{"index":0,'
-        if ask.chat:
-            self._before = choice + b'"delta":{"role":"assistant","content":'
-            self._later, self._after = choice + b'"delta":{"content":', b"},"
-        else:
-            self._before = self._later = choice + b'"text":'
-            self._after = b","
+        self._quick = False
+        """The stream has begun, and its events differ only in their text."""
+        field = b'"delta":{"content":' if ask.chat else b'"text":'
+        self._before = self._opening + b'"choices":[{"index":0,' + field
+        self._after = b'%b,"logprobs":null,"finish_reason":null}]%b}\n\n' % (
+            b"}" if ask.chat else b"",
+            b',"usage":null' if ask.include_usage else b"",
+        )
 
     def text(self, text: str, tokens: int, finish: int, notes: bytes = b"") -> bytes:
-        """The events for more text, with which the answer has `tokens` tokens."""
-        before, self._before = self._before, self._later
-        if self._ask.continuous_usage:
+        """The events for more text, with which the answer has `tokens` tokens, if any."""
+        if self._quick and not finish:
+            return self._before + encode(text) + self._after
+        ask = self._ask
+        self._quick = self._heading.style == Style() and not ask.continuous_usage
+        choice = self._choices.write(text, finish, notes)
+        if choice.get("delta") == {} and not (finish or notes):
+            return b""
+        usage = b',"usage":null' if ask.include_usage else b""
+        if ask.continuous_usage:
             usage = b"," + _usage(self._heading, tokens)
-        else:
-            usage = b',"usage":null' if self._ask.include_usage else b""
-        ending = _ending(finish) if finish else _NOT_YET
-        event = b"".join((before, encode(text), self._after, ending, b"}]", usage, b"}\n\n"))
+        event = b'%b"choices":[%b]%b}\n\n' % (self._opening, encode(choice), usage)
         if not finish:
             return event
-        if self._ask.include_usage:
+        if ask.include_usage:
             event += b'%b"choices":[],%b}\n\n' % (self._opening, _usage(self._heading, tokens))
         return event + b"data: [DONE]\n\n"
 
 
-_NOT_YET = b'"logprobs":null,"finish_reason":null'
+class _Choices:
+    """Writes the `choices[0]` of each chunk in turn. A whole answer is one such chunk."""
+
+    __slots__ = ("_begun", "_chat", "_offset", "_parser", "_style")
+
+    def __init__(self, heading: Heading) -> None:
+        self._chat = heading.id.chat
+        self._style = heading.style
+        self._begun = False
+        self._offset = 0
+        """How many characters the tokens that have had their log probabilities add up to."""
+        self._parser = None
+        if calling := heading.style.calling:
+            self._parser = CallParser(calling.format, calling.names, calling.one_call)
+
+    def write(self, text: str, finish: int, notes: bytes) -> dict[str, Any]:
+        choice: dict[str, Any] = {"index": 0}
+        if self._chat:
+            choice["delta"] = self._delta(text, finish)
+        else:
+            choice["text"] = text
+        choice["logprobs"] = self._logprobs(notes) if self._style.logprobs else None
+        reason = finish_reason(finish) if finish else None
+        called = self._parser and self._parser.calls
+        choice["finish_reason"] = "tool_calls" if called and reason == "stop" else reason
+        return choice
+
+    def _delta(self, text: str, finish: int) -> dict[str, Any]:
+        delta: dict[str, Any] = {} if self._begun else {"role": "assistant"}
+        self._begun = True
+        if not (self._parser and self._style.calling):
+            return delta | {"content": text}
+        content, pieces = self._parser.feed(text, last=finish != 0)
+        if content or (finish and not self._parser.calls):
+            delta["content"] = content
+        elif delta:
+            delta["content"] = None
+        if pieces:
+            delta["tool_calls"] = [_call(piece, self._style.calling.salt) for piece in pieces]
+        return delta
+
+    def _logprobs(self, notes: bytes) -> dict[str, Any]:
+        tokens = read_notes(notes)
+        if self._chat:
+            content = [
+                _entry(chosen) | {"top_logprobs": list(map(_entry, likeliest))}
+                for chosen, *likeliest in tokens
+            ]
+            return {"content": content, "refusal": None}
+        offsets = []
+        for (text, _, _), *_ in tokens:
+            offsets.append(self._offset)
+            self._offset += sum(byte & 0xC0 != 0x80 for byte in text)
+        return {
+            "tokens": [_spelling(chosen) for chosen, *_ in tokens],
+            "token_logprobs": [chosen[1] for chosen, *_ in tokens],
+            "top_logprobs": [
+                {_spelling(each): each[1] for each in (*reversed(likeliest), chosen)}
+                for chosen, *likeliest in tokens
+            ],
+            "text_offset": offsets,
+        }
 
 
-def _ending(finish: int) -> bytes:
-    return b'"logprobs":null,"finish_reason":%b' % encode(finish_reason(finish))
+def _call(piece: CallPiece, salt: bytes) -> dict[str, Any]:
+    arguments = "".join(piece.arguments)
+    if piece.name is None:
+        return {"index": piece.index, "function": {"arguments": arguments}}
+    return {
+        "index": piece.index,
+        "id": "call_" + digest(salt + str(piece.index).encode()).hex()[:24],
+        "type": "function",
+        "function": {"name": piece.name, "arguments": arguments},
+    }
+
+
+def _spelling(logprob: Logprob) -> str:
+    """A part of a character is spelled as OpenAI spells it, so that no two look alike."""
+    text, _, name = logprob
+    return name or text.decode(errors="backslashreplace")
+
+
+def _entry(logprob: Logprob) -> dict[str, Any]:
+    return {"token": _spelling(logprob), "logprob": logprob[1], "bytes": list(logprob[0])}
 
 
 def _opening(heading: Heading, kind: str, created: int) -> bytes:

@@ -4,6 +4,9 @@ A trial splits the model at random, and runs sessions through it in random batch
 blocks that earlier sessions have dirtied, some of them sharing a prefix. Every row must leave the
 last slice with the bits that it has when it runs alone, and every token must be the reference's.
 Tokens alone would be a weak test: most wrong bits change none.
+
+Sessions are also rewound to the start of a block and go on as new sessions, as after a broken link.
+Only the first few slices may then have run the rows that were lost.
 """
 
 import argparse
@@ -18,13 +21,31 @@ import numpy as np
 from msgspec.structs import replace
 
 from ringserve.answer import Options
+from ringserve.attachments import attachment
+from ringserve.backends.features import Sampling
 from ringserve.backends.interface import ModelError, Pin, PromptError, Slice, Token
 from ringserve.backends.reference import Reference, sequence_table
 from ringserve.backends.registry import backend_named
 from ringserve.errors import RingserveError
-from ringserve.rows import BLOCK_ROWS, MAX_BATCH_ROWS, MAY_END, SAMPLE, Rows, Table, blocks_for
+from ringserve.rows import (
+    BLOCK_ROWS,
+    HAS_SAMPLER,
+    MAX_BATCH_ROWS,
+    MAY_END,
+    SAMPLE,
+    Rows,
+    Table,
+    blocks_for,
+)
 
 _TEXT = "A ring of hosts passes 16 rows along, and back. Grüße aus 東京 🙂\n"
+LOSS_SHARE = 0.08
+MAX_REWINDS = 3
+SAMPLINGS = (
+    Sampling(),
+    Sampling(top_k=5, logprobs=2),
+    Sampling(min_p=0.01, presence_penalty=1.5, frequency_penalty=-0.5, repetition_penalty=1.5),
+)
 
 
 class ConformanceError(RingserveError):
@@ -40,7 +61,10 @@ class _Session:
     done: int
     parent: "_Session | None"
     shared_rows: int
+    sampler: bytes
     tokens: list[Token] = field(default_factory=list)
+    attached: bool = False
+    rewinds: int = 0
 
     @property
     def has_prefix(self) -> bool:
@@ -49,7 +73,15 @@ class _Session:
 
 
 class Conformance:
-    def __init__(self, folder: Path, sessions: int = 6, prompt_rows: int = 100) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        sessions: int = 6,
+        prompt_rows: int = 100,
+        samplings: Sequence[Sampling] = SAMPLINGS,
+    ) -> None:
+        self._samplings = samplings
+        self.rewinds = 0
         self._folder = folder
         self._reference = Reference(folder)
         self._pin = self._reference.pin
@@ -58,11 +90,13 @@ class Conformance:
         self._prompt_rows = prompt_rows
         self._blocks = sessions * blocks_for(2 * prompt_rows + 2 * BLOCK_ROWS)
         self._whole = self._load(self._pin, range(self._pin.layers))
-        self._vocabulary = self._reference.tokenizer.chat([("user", _TEXT)]).tolist()
+        self._vocabulary = self._reference.tokenizer.text(_TEXT).tolist()
 
     def refusals(self) -> None:
         """Check that a pin is repeatable, and that wrong bytes and prompts are refused."""
-        pin, backend, folder = self._pin, self._backend, self._folder
+        pin = self._pin
+        backend = self._backend
+        folder = self._folder
         layers = range(pin.layers)
         _require(backend.pin(folder, {}) == pin, "pinning a folder twice gives two pins")
         backend.verify(folder, pin, layers)
@@ -89,14 +123,19 @@ class Conformance:
             for _ in range(random.randint(1, self._sessions)):
                 sessions.append(self._session(random, free, sessions))
             while ready := [s for s in sessions if s.has_prefix and s.done < len(s.table)]:
-                self._step(random, slices, random.sample(ready, random.randint(1, len(ready))))
+                chosen = random.sample(ready, random.randint(1, len(ready)))
+                if random.random() < LOSS_SHARE:
+                    self._lose(random, slices, chosen[0], sessions)
+                else:
+                    self._step(random, slices, chosen)
             for session in sessions:
                 _require(session.tokens == session.expected_tokens, "tokens differ from reference")
 
     def _session(self, random: Random, free: list[int], earlier: list[_Session]) -> _Session:
         parent = random.choice([None, *earlier])
         shared = 0
-        prompt, blocks = [], []
+        prompt = []
+        blocks = []
         if parent:
             shared = random.randint(0, min(len(parent.table), self._prompt_rows) // BLOCK_ROWS)
             prompt = parent.table["token"][: shared * BLOCK_ROWS].tolist()
@@ -104,9 +143,13 @@ class Conformance:
         prompt += Random(random.getrandbits(32)).choices(
             self._vocabulary, k=random.randint(1, self._prompt_rows)
         )
+        features = self._reference.tokenizer.features
+        sampling = random.choice(self._samplings) if features else Sampling()
         options = Options(
             max_tokens=random.randint(1, BLOCK_ROWS + 2),
-            ignore_eos=random.choice([False, True]),
+            sampler=features.sampler(sampling, len(prompt), 0) if features else b"",
+            logprobs=sampling.logprobs is not None,
+            ignore_eos=random.choice([False, True]) and not sampling.grammar,
             seed=random.getrandbits(64),
             temperature=random.choice([0, 0.7, 1.5]),
             top_p=random.choice([0.5, 1]),
@@ -116,18 +159,41 @@ class Conformance:
         blocks += [free.pop() for _ in range(blocks_for(len(ids)) - shared)]
         table = sequence_table(ids, options, blocks)
         table["session"] = table["seat"] = len(earlier) + 1
-        table["flags"][len(prompt) - 1 :] = SAMPLE if options.ignore_eos else SAMPLE | MAY_END
+        flags = SAMPLE | HAS_SAMPLER if options.sampler else SAMPLE
+        table["flags"][len(prompt) - 1 :] = flags if options.ignore_eos else flags | MAY_END
         rows = np.zeros((len(table), self._pin.row_bytes), np.uint8)
         tokens = []
         for at in range(len(table)):
+            if options.sampler and at == len(prompt) - 1:
+                self._whole.attach(_attachment(table, options.sampler))
             tokens += self._whole.run([(table[at : at + 1], rows[at : at + 1])])[0]
         _require(
             [token[:2] for token in tokens] == [token[:2] for token in answer],
             "a prompt gives other tokens when it runs a row at a time",
         )
-        return _Session(
-            table, blocks, rows, tokens, shared * BLOCK_ROWS, parent, shared * BLOCK_ROWS
-        )
+        start = shared * BLOCK_ROWS
+        return _Session(table, blocks, rows, tokens, start, parent, start, options.sampler)
+
+    def _lose(
+        self, random: Random, slices: list[Slice], session: _Session, sessions: list[_Session]
+    ) -> None:
+        """Lose a batch on its way round, and rewind its session to the start of a block."""
+        if session.rewinds == MAX_REWINDS:
+            return
+        lost = session.table[session.done : session.done + random.choice([1, 20, 64])]
+        batch = lost, np.zeros((len(lost), self._pin.row_bytes), np.uint8)
+        for model_slice in slices[: random.randint(0, len(slices))]:
+            model_slice.run([batch])
+        # Blocks that others share are whole, and are never written again.
+        lent = [other.shared_rows for other in sessions if other.parent is session]
+        floor = max([session.shared_rows, *(min(rows, session.done) for rows in lent)])
+        back = random.choice([0, 0, BLOCK_ROWS])
+        session.done = max(floor, session.done - back) // BLOCK_ROWS * BLOCK_ROWS
+        del session.tokens[np.count_nonzero(session.table["flags"][: session.done]) :]
+        session.table["session"] += self._sessions
+        session.attached = False
+        session.rewinds += 1
+        self.rewinds += 1
 
     def _step(self, random: Random, slices: list[Slice], sessions: list[_Session]) -> None:
         """Run some rows of each session, grouped into batches."""
@@ -141,6 +207,13 @@ class Conformance:
             groups[-1].append((session, slice(session.done, session.done + count)))
             room -= count
             session.done += count
+            if (
+                session.sampler
+                and not session.attached
+                and session.table["flags"][session.done - 1]
+            ):
+                session.attached = True
+                slices[-1].attach(_attachment(session.table, session.sampler))
         tables = [np.concatenate([s.table[part] for s, part in group]) for group in groups]
         batches = [(t, np.full((len(t), self._pin.row_bytes), 255, np.uint8)) for t in tables]
         for table in tables:
@@ -161,6 +234,10 @@ class Conformance:
         return self._backend.load(
             self._folder, pin, layers, blocks=self._blocks, device="", settings={}
         )
+
+
+def _attachment(table: Table, sampler: bytes) -> bytes:
+    return attachment(table["session"].item(0), table["seat"].item(0), sampler)
 
 
 def _require(holds: bool, fault: str) -> None:

@@ -2,7 +2,7 @@
 
 import hashlib
 import json
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
@@ -33,6 +33,15 @@ def parse_object(path: Path, data: bytes) -> dict[str, Any]:
     if not isinstance(value, dict):
         raise ModelError(f"{path} does not hold a JSON object")
     return value
+
+
+def refuse_unknown(path: Path, values: Mapping[str, Any], known: Container[str]) -> None:
+    """A setting that nothing here reads may change what `transformers` computes."""
+    if unknown := [key for key, value in values.items() if key not in known and value is not None]:
+        raise ModelError(
+            f"{path}: ringserve does not support {', '.join(unknown)}; "
+            "remove what has no bearing on the model's answers"
+        )
 
 
 def read_config(folder: Path) -> dict[str, Any]:

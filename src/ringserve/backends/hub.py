@@ -8,7 +8,8 @@ from ringserve.backends.interface import ModelError
 
 NEEDS_EXTRA = 'install the llama or the torch extra: pip install ".[llama]"'
 _NAME = re.compile(r"(\w[\w.-]*)/\w[\w.-]*(@\S+)?", re.ASCII)
-_FILES = ["*.json", "model*.safetensors", "chat_template.jinja"]
+_FILES = ["*.json", "model*.safetensors", "chat_template.jinja", "additional_chat_templates/*"]
+_NESTED = ["*/*.json", "*/*.safetensors"]
 
 
 def is_name(text: str, base: Path) -> bool:
@@ -30,7 +31,7 @@ def download(text: str, base: Path) -> Path:
     name, _, revision = text.partition("@")
     try:
         folder = snapshot_download(
-            name, revision=revision or None, allow_patterns=_FILES, ignore_patterns="*/*"
+            name, revision=revision or None, allow_patterns=_FILES, ignore_patterns=_NESTED
         )
     except Exception as error:  # The hub's client and its HTTP library share no narrower class.
         cause = str(error).strip().partition("\n")[0]

@@ -4,13 +4,17 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, Protocol
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
+from ringserve.backends.features import Features
 from ringserve.errors import RingserveError
 from ringserve.rows import Rows, Table, TokenIds
 
-Token = tuple[int, bytes, bool]
-"""An id, its text in UTF-8 (perhaps part of a character), and whether it ends the answer."""
+Token = tuple[int, bytes, bool | int]
+"""An id, its text in UTF-8 (perhaps part of a character), and whether it ends the answer.
+
+In place of that truth value, `Finish.FAILED` or `Finish.RETRY` says that there is no token.
+"""
 
 
 class ModelError(RingserveError):
@@ -19,6 +23,12 @@ class ModelError(RingserveError):
 
 class PromptError(RingserveError):
     """The model cannot take this prompt."""
+
+    def __init__(self, message: str, param: str | None = None, unsupported: bool = False) -> None:
+        """`param` is the request's field that is at fault, if that is not the prompt as a whole."""
+        super().__init__(message)
+        self.param = param
+        self.unsupported = unsupported
 
 
 class Pin(Struct, frozen=True):
@@ -39,6 +49,8 @@ class Pin(Struct, frozen=True):
     """Whether slices honour `slowdown`."""
     cache_rows: int | None = None
     """The default for a plan's `cache_rows`, if the usual one would take too much memory."""
+    date: str | UnsetType = UNSET
+    """The day that a chat template takes for today, as YYYY-MM-DD, if the template asks."""
 
 
 class Tokenizer(Protocol):
@@ -46,6 +58,7 @@ class Tokenizer(Protocol):
     """Whether a request with no seed gets one of its own, instead of 0."""
     has_chat: bool = True
     """False for a model that takes only plain completions."""
+    features: Features | None = None
 
     def chat(self, messages: Sequence[tuple[str, str]]) -> TokenIds:
         """Return the prompt for (role, content) pairs, or raise `PromptError`."""
@@ -86,6 +99,10 @@ class Backend(Protocol):
 
     def check_device(self, device: str) -> None:
         """Raise `ModelError` if `load` would refuse this device on this host."""
+
+    def memory_bytes(self, folder: Path, pin: Pin, layers: range, blocks: int) -> int:
+        """About how much memory a slice takes once its cache is full, or 0 if that is unknown."""
+        return 0
 
     def verify(self, folder: Path, pin: Pin, layers: range) -> None:
         """Raise `ModelError` unless `load` would find the pinned bytes and arithmetic."""

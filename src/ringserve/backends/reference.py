@@ -1,17 +1,22 @@
 """Answers from one process with no ring: what every ring's answer must equal, bit for bit."""
 
+import itertools
 import threading
+import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from ringserve.answer import Ending, Finish, Options
-from ringserve.backends.interface import PromptError, Token
+from ringserve.attachments import attachment
+from ringserve.backends.interface import ModelError, PromptError, Token
 from ringserve.backends.registry import backend_for
 from ringserve.rows import (
     BLOCK_ROWS,
     ENTRY,
+    HAS_SAMPLER,
     MAX_BATCH_ROWS,
     MAY_END,
     SAMPLE,
@@ -24,14 +29,20 @@ CACHE_ROWS = 1 << 22
 """Room for all unfinished answers together, unless the model has its own default."""
 CHUNK_BYTES = 1 << 19
 """A prompt runs in chunks that leave most of the processor's cache to the weights."""
+RETRY_S = 0.01
 
 
 class Reference:
     """A whole model. Answers may be interleaved, and threads may share it."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, date: str | None = None) -> None:
+        """`date` is the day that the chat template takes for today, if it asks."""
         backend = backend_for(folder)
-        self.pin = pin = backend.pin(folder, {})
+        pin = backend.pin(folder, {})
+        if date and pin.date:
+            pin = replace(pin, date=date)
+        self.pin = pin
+        self._sessions = itertools.count(1)
         self.tokenizer = backend.tokenizer(folder, pin)
         self._blocks = blocks_for(max(pin.cache_rows or CACHE_ROWS, pin.context_tokens or 0))
         self._slice = backend.load(
@@ -53,23 +64,34 @@ class Reference:
         try:
             self._take(blocks, blocks_for(len(prompt_ids)))
             table = sequence_table(prompt_ids, options, blocks)
+            table["session"] = next(self._sessions)
+            table["seat"] = blocks[0]
             while len(table) > len(self._rows):
                 self._run(table[: len(self._rows)])
                 table = table[len(self._rows) :]
-            yield from self._answer(table, Ending(options), blocks)
+            yield from self._answer(table, options, blocks)
         finally:
             with self._lock:
                 self._free += reversed(blocks)
 
     def _answer(
-        self, table: Table, ending: Ending, blocks: list[int]
+        self, table: Table, options: Options, blocks: list[int]
     ) -> Iterator[tuple[int, bytes, Finish]]:
         entry = table[-1]
-        position, slot = int(entry["position"]), int(entry["slot"])
+        position = int(entry["position"])
+        slot = int(entry["slot"])
+        ending = Ending(options)
+        flags = SAMPLE | HAS_SAMPLER if options.sampler else SAMPLE
+        sampler = options.sampler and attachment(int(entry["session"]), blocks[0], options.sampler)
         while True:
-            entry["flags"] = SAMPLE | MAY_END if ending.may_end else SAMPLE
-            [(token, text, ends)] = self._run(table)
+            entry["flags"] = flags | MAY_END if ending.may_end else flags
+            [(token, text, ends)] = self._run(table, b"" if ending.count else sampler)
             finish = ending.judge(text, ends)
+            if finish is Finish.RETRY:
+                time.sleep(RETRY_S)
+                continue
+            if finish is Finish.FAILED:
+                raise ModelError(text.decode())
             yield token, text, finish
             if finish:
                 return
@@ -82,8 +104,10 @@ class Reference:
             entry["position"] = position
             entry["token"] = token
 
-    def _run(self, table: Table) -> list[Token]:
+    def _run(self, table: Table, attached: bytes = b"") -> list[Token]:
         with self._lock:
+            if attached:
+                self._slice.attach(attached)
             return self._slice.run([(table, self._rows[: len(table)])])[0]
 
     def _take(self, blocks: list[int], count: int) -> None:

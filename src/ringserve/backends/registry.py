@@ -6,14 +6,16 @@ from pathlib import Path
 
 from ringserve.backends.folder import CONFIG, read_config
 from ringserve.backends.hub import NEEDS_EXTRA, download, is_name
-from ringserve.backends.interface import Backend, ModelError
+from ringserve.backends.interface import Backend, ModelError, Pin, Tokenizer
 
 ENTRY_POINTS = "ringserve.backends"
 """Other packages register a `Backend` class here, under each `model_type` that it serves."""
 
 _BUILT_IN = {
     "stand-in": "ringserve.backends.stand_in.backend:StandIn",
-    **dict.fromkeys(["llama", "mistral", "qwen2"], "ringserve.backends.llama.backend:Llama"),
+    **dict.fromkeys(
+        ["llama", "mistral", "qwen2", "qwen3"], "ringserve.backends.llama.backend:Llama"
+    ),
 }
 
 
@@ -27,7 +29,9 @@ def backend_named(name: str) -> Backend:
     """Return the back end for a `model_type`, which is also what `Pin.backend` holds."""
     module, _, attribute = (_BUILT_IN.get(name) or _plugged_in(name)).partition(":")
     try:
-        backend: Backend = getattr(importlib.import_module(module), attribute)()
+        found = getattr(importlib.import_module(module), attribute)
+        # A plug-in gets the protocol's defaults for the methods that it leaves out.
+        backend: Backend = (found if name in _BUILT_IN else _with_defaults(found))()
     except ImportError as error:
         advice = f"; {NEEDS_EXTRA}" if name in _BUILT_IN else ""
         raise ModelError(f"the back end for {name!r} is missing: {error}{advice}") from error
@@ -49,6 +53,17 @@ def resolve_model(text: str, base: Path) -> Path:
     if is_name(text, base):
         return download(text, base)
     return (base / Path(text).expanduser()).resolve()
+
+
+def _with_defaults(plug_in: type[Backend]) -> type[Backend]:
+    def tokenizer(self: Backend, folder: Path, pin: Pin) -> Tokenizer:
+        made = plug_in.tokenizer(self, folder, pin)
+        for name in ("has_chat", "features"):
+            if not hasattr(made, name):
+                setattr(made, name, getattr(Tokenizer, name))
+        return made
+
+    return type(plug_in.__name__, (plug_in, Backend), {"tokenizer": tokenizer})
 
 
 def _plugged_in(name: str) -> str:

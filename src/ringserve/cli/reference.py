@@ -1,6 +1,7 @@
 """`ringserve reference`"""
 
 import argparse
+import datetime
 import sys
 import time
 from pathlib import Path
@@ -10,7 +11,7 @@ from ringserve.api.ids import ID_BYTES, CompletionId
 from ringserve.api.prompt import prepare
 from ringserve.api.request import parse
 from ringserve.api.response import Heading, whole
-from ringserve.api.text import AnswerText
+from ringserve.backends.interface import ModelError
 from ringserve.backends.reference import Reference
 from ringserve.backends.registry import resolve_model
 from ringserve.errors import RingserveError
@@ -27,18 +28,26 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help="the plan's limits.context_tokens (default: %(default)s)",
     )
+    parser.add_argument(
+        "--date",
+        type=datetime.date.fromisoformat,
+        metavar="YYYY-MM-DD",
+        help="the day of the load, for a chat template that prints it (default: today, in UTC)",
+    )
     parser.epilog = "Reads one request body a line, and prints one response or error a line."
 
 
 def run(args: argparse.Namespace) -> None:
-    reference = Reference(resolve_model(args.model, Path.cwd()))
+    reference = Reference(
+        resolve_model(args.model, Path.cwd()), args.date and args.date.isoformat()
+    )
     context_tokens = min(args.context_tokens, reference.pin.context_tokens or args.context_tokens)
     refusals = []
     for number, line in enumerate(sys.stdin.buffer, 1):
         if not line.strip():
             continue
         try:
-            response = _answer(reference, line, context_tokens, args.model)
+            response = answer(reference, line, context_tokens, args.model)
         except ApiError as error:
             response = error.body()
             refusals.append(f"line {number}: {error}")
@@ -48,12 +57,18 @@ def run(args: argparse.Namespace) -> None:
         raise RingserveError(f"{len(refusals)} refused, the first on {refusals[0]}")
 
 
-def _answer(reference: Reference, body: bytes, context_tokens: int, model: str) -> bytes:
+def answer(reference: Reference, body: bytes, context_tokens: int, model: str) -> bytes:
     ask = parse(body, chat=None)
     name = CompletionId(ask.chat, 0, bytes(ID_BYTES), ask.input_hash(ANYONE))
     prompt = prepare(ask, reference.tokenizer, context_tokens, name.request)
-    tokens = list(reference.generate(prompt.tokens, prompt.options))
-    text = AnswerText(prompt.options.stop)
+    try:
+        tokens = list(reference.generate(prompt.tokens, prompt.options))
+    except ModelError as error:
+        raise ApiError("model_error", str(error)) from None
+    text = prompt.answer_text()
     pieces = [text.add(piece, finish) for _, piece, finish in tokens]
-    heading = Heading(name, ask.model or model, len(prompt.tokens), 0, prompt.drawn_seed)
-    return whole(heading, int(time.time()), "".join(pieces), len(tokens), tokens[-1][2])
+    heading = Heading(
+        name, ask.model or model, len(prompt.tokens), 0, prompt.drawn_seed, prompt.style
+    )
+    finish = tokens[-1][2]
+    return whole(heading, int(time.time()), "".join(pieces), len(tokens), finish, text.take_notes())

@@ -37,7 +37,7 @@ typedef struct {
     int64_t operation;
     float *source, *target;
     void *weights; /* The layer's cache, for STORE and ATTEND. */
-    const float *bias;
+    const float *bias; /* For STORE, the weights that norm each query and each key, if any. */
     int64_t inputs, outputs, weight_bytes;
 } Step;
 
@@ -66,14 +66,19 @@ INLINE float total(const float *lanes) {
     return sum;
 }
 
-INLINE void norm(const Model *model, const Step *step, int64_t row) {
-    const float *x = step->source + row * step->inputs, *weights = step->weights;
-    float *target = step->target + row * step->inputs, squares[LANES] = {0};
-    for (int64_t at = 0; at < step->inputs; at += LANES)
+INLINE void rms_norm(const Model *model, const float *x, float *target, const float *weights,
+                     int64_t size) {
+    float squares[LANES] = {0};
+    for (int64_t at = 0; at < size; at += LANES)
         EACH_LANE squares[lane] = fmaf(x[at + lane], x[at + lane], squares[lane]);
-    float scale = 1 / sqrtf(total(squares) / step->inputs + (float)model->epsilon);
-    for (int64_t at = 0; at < step->inputs; at++)
+    float scale = 1 / sqrtf(total(squares) / size + (float)model->epsilon);
+    for (int64_t at = 0; at < size; at++)
         target[at] = x[at] * scale * weights[at];
+}
+
+INLINE void norm(const Model *model, const Step *step, int64_t row) {
+    int64_t start = row * step->inputs;
+    rms_norm(model, step->source + start, step->target + start, step->weights, step->inputs);
 }
 
 /* Compute `width` lanes of each half of a panel. The last three arguments are constants wherever
@@ -137,6 +142,9 @@ INLINE void store(const Model *model, const Step *step, int64_t row) {
     int64_t block = model->slots[row] / LANES, offset = model->slots[row] % LANES;
     const float *cosines = model->rotary + model->positions[row] * size, *sines = cosines + half;
     float *x = step->source + row * step->inputs;
+    for (int64_t head = 0; step->bias && head < model->heads + model->key_heads; head++)
+        rms_norm(model, x + head * size, x + head * size,
+                 step->bias + (head < model->heads ? 0 : size), size);
     for (int64_t head = 0; head < model->heads + model->key_heads; head++)
         for (int64_t at = 0; at < half; at++) {
             float *pair = x + head * size + at, low = pair[0], high = pair[half];

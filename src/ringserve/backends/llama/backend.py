@@ -1,22 +1,24 @@
 """Llama-family models behind the back-end interface."""
 
+import math
 import os
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Annotated, Any
 
 import numpy as np
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct
 
 from ringserve.backends import folder as files
 from ringserve.backends.interface import ModelError, Pin, Token
-from ringserve.backends.llama.checkpoint import EMBEDDING, FINAL_NORM, Checkpoint
-from ringserve.backends.llama.config import Floats, rotary_table
+from ringserve.backends.llama.checkpoint import FINAL_NORM, Checkpoint, Tensor
+from ringserve.backends.llama.config import Config, Floats, rotary_table
 from ringserve.backends.llama.engine import Cache, Head, engine_class
 from ringserve.backends.llama.fingerprint import arithmetic
-from ringserve.backends.llama.sampling import pick
+from ringserve.backends.llama.sampler import Sampler
 from ringserve.backends.llama.tokenizer import LlamaTokenizer
-from ringserve.rows import MAX_BATCH_ROWS, MAY_END, SAMPLE, Rows, Table
+from ringserve.backends.llama.vocabulary import Vocabulary
+from ringserve.rows import BLOCK_ROWS, MAX_BATCH_ROWS, SAMPLE, Rows, Table
 
 DEFAULT_MAX_THREADS = 8
 DEFAULT_CACHE_BYTES = 4 << 30
@@ -29,25 +31,26 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
 
 class LlamaSlice:
     def __init__(self, checkpoint: Checkpoint, layers: range, blocks: int, threads: int) -> None:
-        config, shapes = checkpoint.config, checkpoint.shapes(layers)
-        self._embedding = None
-        if layers.start == 0:
-            self._embedding = checkpoint.tensor(EMBEDDING, shapes[EMBEDDING])
+        config = checkpoint.config
+        shapes = checkpoint.shapes(layers)
+
+        def tensor(name: str) -> Tensor:
+            return checkpoint.tensor(name, shapes[name])
+
+        self._embedding = tensor(checkpoint.embedding_name) if layers.start == 0 else None
+        self._cache = Cache(config, len(layers), blocks)
+        self._sampler = None
         head = None
         if layers.stop == config.num_hidden_layers:
-            head = Head(
-                *(checkpoint.tensor(n, shapes[n]) for n in (FINAL_NORM, checkpoint.head_name))
-            )
-            tokenizer = LlamaTokenizer(checkpoint)
-            self._texts, self._end_tokens = tokenizer.texts(), tokenizer.end_tokens()
-        self._last = head is not None
-        self._cache = Cache(config, len(layers), blocks)
+            head = Head(tensor(FINAL_NORM), tensor(checkpoint.output_name))
+            self._sampler = Sampler(Vocabulary(checkpoint), self._cache)
         self._engine = engine_class()(
             config, map(checkpoint.layer, layers), head, self._cache, rotary_table(config), threads
         )
 
     def attach(self, data: bytes) -> None:
-        pass
+        if self._sampler:
+            self._sampler.attach(data)
 
     def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
         # Joined batches share one pass over the weights, which is most of a small batch's cost.
@@ -61,11 +64,15 @@ class LlamaSlice:
             part = slice(start, start + MAX_BATCH_ROWS)
             self._cache.link(table[part])
             x[part] = self._engine.forward(table[part], x[part])
-            if self._last:
-                tokens += self._sample(table[part], x[part])
+            chosen = start + np.flatnonzero(table["flags"][part] & SAMPLE)
+            if self._sampler and len(chosen):
+                tokens += self._sampler.sample(table[chosen], self.logits(x[chosen]))
+        if self._sampler:
+            self._sampler.end_step()
         results = []
         for entries, rows in batches:
-            rows.view(np.float32)[:], x = x[: len(rows)], x[len(rows) :]
+            rows.view(np.float32)[:] = x[: len(rows)]
+            x = x[len(rows) :]
             count = np.count_nonzero(entries["flags"] & SAMPLE)
             results.append(tokens[:count])
             del tokens[:count]
@@ -77,20 +84,6 @@ class LlamaSlice:
     def logits(self, x: Floats) -> Floats:
         return self._engine.logits(x)
 
-    def _sample(self, table: Table, x: Floats) -> list[Token]:
-        chosen = np.flatnonzero(table["flags"] & SAMPLE)
-        if not len(chosen):
-            return []
-        tokens = []
-        entries = table[["flags", "temperature", "top_p", "seed", "position"]][chosen].tolist()
-        for logits, (flags, *options) in zip(self.logits(x[chosen]), entries, strict=True):
-            if not flags & MAY_END:
-                logits[self._end_tokens] = -np.inf
-            token = pick(logits, *options)
-            ends = bool(flags & MAY_END) and token in self._end_tokens
-            tokens.append((token, self._texts[token], ends))
-        return tokens
-
 
 class Llama:
     settings_table = "llama"
@@ -99,7 +92,9 @@ class Llama:
         self._settings(settings)
         checkpoint = Checkpoint(folder, None)
         config = checkpoint.config
-        size = _read_all(checkpoint, range(config.num_hidden_layers))
+        tokenizer = LlamaTokenizer(checkpoint)
+        tokenizer.prove(folder)
+        size = _read_tensors(checkpoint, range(config.num_hidden_layers))
         return Pin(
             backend=config.model_type,
             arithmetic=arithmetic(config),
@@ -108,15 +103,27 @@ class Llama:
             digests=checkpoint.digests,
             context_tokens=config.context_tokens,
             load_s=round(size / LOADED_BYTES_PER_S, 1),
-            cache_rows=DEFAULT_CACHE_BYTES // (config.num_hidden_layers * 2 * 4 * config.key_size),
+            cache_rows=DEFAULT_CACHE_BYTES // (config.num_hidden_layers * _cache_bytes(config)),
+            date=tokenizer.template.date if tokenizer.template else UNSET,
         )
+
+    def memory_bytes(self, folder: Path, pin: Pin, layers: range, blocks: int) -> int:
+        checkpoint = Checkpoint(folder, pin)
+        weights = sum(
+            math.prod(shape) * checkpoint.loaded_bytes(name)
+            for name, shape in checkpoint.shapes(layers).items()
+        )
+        return weights + blocks * BLOCK_ROWS * len(layers) * _cache_bytes(checkpoint.config)
 
     def check_device(self, device: str) -> None:
         if device not in ("", "cpu"):
             raise ModelError(f"the llama back end runs on the CPU, not on the device {device!r}")
 
     def verify(self, folder: Path, pin: Pin, layers: range) -> None:
-        _read_all(_open(folder, pin), layers)
+        checkpoint = _open(folder, pin)
+        if layers.stop == pin.layers:
+            Vocabulary(checkpoint)
+        _read_tensors(checkpoint, layers)
 
     def load(
         self,
@@ -147,10 +154,11 @@ def _open(folder: Path, pin: Pin) -> Checkpoint:
     return checkpoint
 
 
-def _read_all(checkpoint: Checkpoint, layers: range) -> int:
-    """Read all that a slice would, keep none of it, and return the size of its tensors."""
-    if layers.stop == checkpoint.config.num_hidden_layers:
-        tokenizer = LlamaTokenizer(checkpoint)
-        tokenizer.texts()
-        tokenizer.end_tokens()
+def _read_tensors(checkpoint: Checkpoint, layers: range) -> int:
+    """Read all the tensors that a slice would, keep none of them, and return their size."""
     return sum(checkpoint.tensor(*item).nbytes for item in checkpoint.shapes(layers).items())
+
+
+def _cache_bytes(config: Config) -> int:
+    """The size of one row's key and value in one layer."""
+    return 2 * 4 * config.key_size

@@ -1,5 +1,12 @@
-"""A Hugging Face model folder: its small files, and the tensors that each slice needs."""
+"""A Hugging Face model folder: its small files, and the tensors that each slice needs.
 
+- Every file and tensor that is read goes into the pin, or is checked against it. An optional file
+  that the pin lacks is not read. So no host can answer from other bytes.
+- Pinning refuses a folder that could be read in two ways, and weights that cannot be a model's.
+  Both would otherwise load without a fault, and then give wrong answers.
+"""
+
+import functools
 from pathlib import Path
 from typing import Any
 
@@ -10,18 +17,21 @@ from msgspec import Struct
 
 from ringserve.backends import folder as files
 from ringserve.backends.interface import ModelError, Pin
-from ringserve.backends.llama.config import Config, parse_config
+from ringserve.backends.llama.config import (
+    GENERATION_SETTINGS,
+    Config,
+    check_settings,
+    parse_config,
+)
 
 INDEX = "model.safetensors.index.json"
+ADAPTER = "adapter_config.json"
 TOKENIZER = "tokenizer.json"
-TOKENIZER_CONFIG = "tokenizer_config.json"
-SPECIAL_TOKENS = "special_tokens_map.json"
 GENERATION_CONFIG = "generation_config.json"
-CHAT_TEMPLATE = "chat_template.jinja"
-OPTIONAL_FILES = (TOKENIZER_CONFIG, SPECIAL_TOKENS, GENERATION_CONFIG, CHAT_TEMPLATE)
 
 EMBEDDING = "model.embed_tokens.weight"
 FINAL_NORM = "model.norm.weight"
+OUTPUT = "lm_head.weight"
 
 Tensor = npt.NDArray[Any]
 Shapes = dict[str, tuple[int, ...]]
@@ -32,7 +42,8 @@ class _Index(Struct):
 
 
 def layer_shapes(config: Config) -> Shapes:
-    hidden, inner = config.hidden_size, config.intermediate_size
+    hidden = config.hidden_size
+    inner = config.intermediate_size
     shapes: Shapes = {
         "input_layernorm.weight": (hidden,),
         "self_attn.o_proj.weight": (hidden, config.query_size),
@@ -45,6 +56,23 @@ def layer_shapes(config: Config) -> Shapes:
         shapes[f"self_attn.{part}_proj.weight"] = (size, hidden)
         if config.model_type == "qwen2":
             shapes[f"self_attn.{part}_proj.bias"] = (size,)
+        if config.model_type == "qwen3" and part != "v":
+            shapes[f"self_attn.{part}_norm.weight"] = (config.head_dim,)
+    return shapes
+
+
+def slice_shapes(config: Config, layers: range, embedding: str, output: str) -> Shapes:
+    """The tensors that a slice of these layers needs."""
+    shapes = {
+        f"model.layers.{layer}.{name}": shape
+        for layer in layers
+        for name, shape in layer_shapes(config).items()
+    }
+    if layers.start == 0:
+        shapes[embedding] = (config.vocab_size, config.hidden_size)
+    if layers.stop == config.num_hidden_layers:
+        shapes[FINAL_NORM] = (config.hidden_size,)
+        shapes[output] = (config.vocab_size, config.hidden_size)
     return shapes
 
 
@@ -54,6 +82,8 @@ class Layer(Struct, frozen=True):
     attention_norm: Tensor
     qkv: Tensor
     qkv_bias: Tensor | None
+    head_norms: Tensor | None
+    """The weights that norm each query, and then those that norm each key."""
     output: Tensor
     mlp_norm: Tensor
     gate: Tensor
@@ -66,15 +96,25 @@ class Checkpoint:
 
     def __init__(self, folder: Path, pin: Pin | None) -> None:
         self.folder = folder
+        self.pin = pin
         self.digests: dict[str, str] = {}
-        self._pin = pin
-        self._shards: dict[str, str] | None = None
-        self.config = parse_config(folder / files.CONFIG, self.object(files.CONFIG))
+        written = self.object(files.CONFIG)
+        if pin is None:
+            check_settings(folder / files.CONFIG, written)
+        self.config = parse_config(folder / files.CONFIG, written)
+        stored = set(pin.digests) if pin else self._survey()
+        tied = self.config.tie_word_embeddings
+        self.embedding_name = (
+            OUTPUT if tied and stored & {EMBEDDING, OUTPUT} == {OUTPUT} else EMBEDDING
+        )
+        # A stored output head wins over `tie_word_embeddings`, as it does in `transformers`.
+        self.output_name = EMBEDDING if tied and OUTPUT not in stored else OUTPUT
 
     def file(self, name: str) -> bytes | None:
+        """Return a file's bytes, or None for an optional file that the model lacks."""
         path = self.folder / name
-        present = name in self._pin.digests if self._pin else path.exists()
-        if name in OPTIONAL_FILES and not present:
+        present = name in self.pin.digests if self.pin else path.exists() or path.is_symlink()
+        if not present and name not in (files.CONFIG, TOKENIZER):
             return None
         data = files.read_bytes(path)
         self._account(path, name, files.digest(data))
@@ -84,38 +124,30 @@ class Checkpoint:
         data = self.file(name)
         return {} if data is None else files.parse_object(self.folder / name, data)
 
-    @property
-    def head_name(self) -> str:
-        return EMBEDDING if self.config.tie_word_embeddings else "lm_head.weight"
-
     def shapes(self, layers: range) -> Shapes:
-        """The tensors that a slice of these layers needs."""
-        config = self.config
-        shapes = {
-            f"model.layers.{layer}.{name}": shape
-            for layer in layers
-            for name, shape in layer_shapes(config).items()
-        }
-        if layers.start == 0:
-            shapes[EMBEDDING] = (config.vocab_size, config.hidden_size)
-        if layers.stop == config.num_hidden_layers:
-            shapes[FINAL_NORM] = (config.hidden_size,)
-            shapes[self.head_name] = (config.vocab_size, config.hidden_size)
-        return shapes
+        return slice_shapes(self.config, layers, self.embedding_name, self.output_name)
 
     def tensor(self, name: str, shape: tuple[int, ...]) -> Tensor:
         path = self._path_of(name)
         with files.open_tensors(path, "numpy") as file:
             described = file.get_slice(name)
-            kind, found = described.get_dtype(), tuple(described.get_shape())
+            kind = described.get_dtype()
+            found = tuple(described.get_shape())
             if kind not in ("BF16", "F16", "F32") or found != shape:
                 raise ModelError(
                     f"tensor {name} in {path} is {kind} of shape {found}, "
                     f"not BF16, F16 or F32 of shape {shape}"
                 )
             tensor: Tensor = file.get_tensor(name)
+        if self.pin is None:
+            _check_sound(path, name, tensor)
         self._account(path, name, files.digest(kind.encode(), tensor.view(np.uint8).data))
         return tensor
+
+    def loaded_bytes(self, name: str) -> int:
+        """The size of one of a tensor's numbers in the native engine, which widens all but BF16."""
+        with files.open_tensors(self._path_of(name), "numpy") as file:
+            return 2 if file.get_slice(name).get_dtype() == "BF16" else 4
 
     def layer(self, index: int) -> Layer:
         return join_layer(
@@ -125,29 +157,75 @@ class Checkpoint:
             }
         )
 
+    @functools.cached_property
+    def _shards(self) -> dict[str, str]:
+        """Each tensor's file. An index that has outlived all its shards counts for nothing."""
+        path = self.folder / INDEX
+        if not path.exists():
+            return {}
+        index = files.parse_object(path, files.read_bytes(path))
+        shards = files.convert(index, _Index, str(path)).weight_map
+        present = any((self.folder / shard).exists() for shard in set(shards.values()))
+        return shards if present or not (self.folder / files.WEIGHTS).exists() else {}
+
     def _path_of(self, tensor: str) -> Path:
-        if self._shards is None:
-            self._shards = {}
-            if (path := self.folder / INDEX).exists():
-                index = files.parse_object(path, files.read_bytes(path))
-                self._shards = files.convert(index, _Index, str(path)).weight_map
         return self.folder / self._shards.get(tensor, files.WEIGHTS)
 
+    def _survey(self) -> set[str]:
+        """Check what can be checked without reading a weight, and return the tensors' names."""
+        folder = self.folder
+        if (folder / ADAPTER).exists():
+            raise ModelError(f"{folder / ADAPTER}: adapters are not supported; merge it first")
+        generation = self.object(GENERATION_CONFIG)
+        files.refuse_unknown(folder / GENERATION_CONFIG, generation, GENERATION_SETTINGS)
+        shards = set(self._shards.values()) or {files.WEIGHTS}
+        if shards != {files.WEIGHTS} and (folder / files.WEIGHTS).exists():
+            raise ModelError(
+                f"{folder} has both {files.WEIGHTS} and the shards that {INDEX} lists; "
+                "remove the ones that are out of date"
+            )
+        stored: set[str] = set()
+        for shard in sorted(shards):
+            with files.open_tensors(folder / shard, "numpy") as file:
+                for name in file.keys():  # noqa: SIM118  (it is no dictionary)
+                    if self._path_of(name) != folder / shard:
+                        raise ModelError(f"{folder / shard} holds {name}, against {INDEX}")
+                    stored.add(name)
+        used = slice_shapes(self.config, range(self.config.num_hidden_layers), EMBEDDING, OUTPUT)
+        for name in sorted(stored - used.keys()):
+            if name.startswith("model.layers.") and not name.endswith("inv_freq"):
+                raise ModelError(f"{folder} holds {name}, for which {files.CONFIG} has no place")
+        if self.config.tie_word_embeddings and {EMBEDDING, OUTPUT} <= stored:
+            embedding = self.tensor(EMBEDDING, used[EMBEDDING])
+            if np.array_equal(embedding, self.tensor(OUTPUT, used[OUTPUT])):
+                stored.remove(OUTPUT)
+                del self.digests[OUTPUT]
+        return stored
+
     def _account(self, path: Path, name: str, digest: str) -> None:
-        if self._pin:
+        if self.pin:
             # Safeguard: the digest check (backends llama checkpoint)
-            files.check_digest(self._pin, path, name, digest)
+            files.check_digest(self.pin, path, name, digest)
         self.digests[name] = digest
 
 
+def _check_sound(path: Path, name: str, tensor: Tensor) -> None:
+    if not np.isfinite(tensor).all():
+        raise ModelError(f"tensor {name} in {path} holds NaN or infinity")
+    # Trained models do have projections of zeros. A file with a hole in it zeroes these too.
+    if "_proj." not in name and not tensor.any():
+        raise ModelError(f"tensor {name} in {path} is all zeros")
+
+
 def join_layer(tensors: dict[str, Tensor]) -> Layer:
-    def qkv(kind: str) -> Tensor:
-        return np.concatenate([tensors[f"self_attn.{part}_proj.{kind}"] for part in "qkv"])
+    def joined(pattern: str, parts: str) -> Tensor:
+        return np.concatenate([tensors[f"self_attn.{part}_{pattern}"] for part in parts])
 
     return Layer(
         attention_norm=tensors["input_layernorm.weight"],
-        qkv=qkv("weight"),
-        qkv_bias=qkv("bias") if "self_attn.q_proj.bias" in tensors else None,
+        qkv=joined("proj.weight", "qkv"),
+        qkv_bias=joined("proj.bias", "qkv") if "self_attn.q_proj.bias" in tensors else None,
+        head_norms=joined("norm.weight", "qk") if "self_attn.q_norm.weight" in tensors else None,
         output=tensors["self_attn.o_proj.weight"],
         mlp_norm=tensors["post_attention_layernorm.weight"],
         gate=tensors["mlp.gate_proj.weight"],

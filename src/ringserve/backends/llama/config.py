@@ -1,5 +1,10 @@
-"""A model's shape, from config.json. What would be computed wrongly is refused by name."""
+"""A model's shape, from config.json, read as `transformers` reads it.
 
+Every setting is honoured, known to have no bearing on an answer, or refused by name. A setting that
+was passed over in silence would give wrong logits with no sign of it.
+"""
+
+import math
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -7,7 +12,7 @@ import numpy as np
 import numpy.typing as npt
 from msgspec import Meta, Struct
 
-from ringserve.backends.folder import convert
+from ringserve.backends.folder import convert, refuse_unknown
 from ringserve.backends.interface import ModelError
 
 MAX_CONTEXT_TOKENS = 131_072
@@ -16,15 +21,62 @@ Floats = npt.NDArray[np.float32]
 Count = Annotated[int, Meta(ge=1, le=1 << 24)]
 Positive = Annotated[float, Meta(gt=0)]
 
+GENERATION_SETTINGS = frozenset(
+    """
+    _from_model_config _commit_hash transformers_version bos_token_id eos_token_id pad_token_id
+    sep_token_id decoder_start_token_id use_cache cache_implementation do_sample temperature top_k
+    top_p min_p typical_p repetition_penalty presence_penalty length_penalty diversity_penalty
+    max_length max_new_tokens min_length num_beams num_beam_groups num_return_sequences
+    early_stopping no_repeat_ngram_size encoder_no_repeat_ngram_size remove_invalid_values
+    output_attentions output_hidden_states output_scores return_dict_in_generate chat_format
+    trust_remote_code attn_implementation
+    """.split()  # noqa: SIM905
+)
+"""What generation_config.json may hold: end tokens, and defaults for what each request decides."""
+_INERT = GENERATION_SETTINGS | frozenset(
+    """
+    _name_or_path _attn_implementation _attn_implementation_autoset _flash_attn_2_enabled
+    architectures attention_dropout chunk_size_feed_forward dtype torch_dtype gradient_checkpointing
+    id2label label2id num_labels problem_type initializer_range is_decoder is_llama_config
+    max_sequence_length model_max_length seq_length max_window_layers pretraining_tp pruned_heads
+    return_dict tf_legacy_loss tie_encoder_decoder tokenizer_class torchscript use_bfloat16
+    transformers.js_config unsloth_fixed unsloth_version use_flash_attn unk_token_id
+    """.split()  # noqa: SIM905
+)
+_ONLY = {
+    "attention_bias": False,
+    "mlp_bias": False,
+    "rope_interleaved": False,
+    "use_mrope": False,
+    "is_encoder_decoder": False,
+    "add_cross_attention": False,
+    "is_causal": True,
+    "partial_rotary_factor": 1,
+}
+"""Settings of which one value is supported."""
+_FOLDED = ("rope_theta", "rope_scaling", "original_max_position_embeddings", "use_sliding_window")
+"""Settings that `parse_config` folds into others."""
 
-class Rotary(Struct, frozen=True):
-    rope_theta: Positive = 10_000
-    rope_type: Literal["default", "linear", "llama3"] = "default"
+
+class Rotary(Struct, frozen=True, forbid_unknown_fields=True):
+    rope_theta: Annotated[float, Meta(gt=1)]
+    rope_type: Literal["default", "linear", "llama3", "yarn"]
+    original_max_position_embeddings: Count
     partial_rotary_factor: Annotated[float, Meta(ge=1, le=1)] = 1
     factor: Positive = 1
     low_freq_factor: Positive = 1
     high_freq_factor: Positive = 4
-    original_max_position_embeddings: Count = 8192
+    attention_factor: Positive | None = None
+    beta_fast: Positive = 32
+    beta_slow: Positive = 1
+    truncate: bool = True
+
+
+_REQUIRED = {
+    "linear": ("factor",),
+    "llama3": ("factor", "low_freq_factor", "high_freq_factor"),
+    "yarn": ("factor",),
+}
 
 
 class Config(Struct, frozen=True):
@@ -37,17 +89,21 @@ class Config(Struct, frozen=True):
     head_dim: Annotated[Count, Meta(multiple_of=16)]
     vocab_size: Count
     max_position_embeddings: Count
-    rope_parameters: Rotary = Rotary()
+    rope_parameters: Rotary
     rms_norm_eps: Positive = 1e-6
     tie_word_embeddings: bool = False
-    hidden_act: Literal["silu"] = "silu"
+    hidden_act: Literal["silu", "swish"] = "silu"
     sliding_window: Count | None = None
+    layer_types: tuple[Literal["full_attention", "sliding_attention"], ...] = ()
 
     @property
     def context_tokens(self) -> int:
+        rotary = self.rope_parameters
+        longest = self.max_position_embeddings
+        if rotary.rope_type == "yarn":
+            longest = max(longest, int(rotary.original_max_position_embeddings * rotary.factor))
         # Up to its length, a sliding window hides nothing.
-        window = self.sliding_window or MAX_CONTEXT_TOKENS
-        return min(self.max_position_embeddings, window, MAX_CONTEXT_TOKENS)
+        return min(longest, self.sliding_window or MAX_CONTEXT_TOKENS, MAX_CONTEXT_TOKENS)
 
     @property
     def query_size(self) -> int:
@@ -58,41 +114,93 @@ class Config(Struct, frozen=True):
         return self.num_key_value_heads * self.head_dim
 
 
+def check_settings(path: Path, written: dict[str, Any]) -> None:
+    refuse_unknown(path, written, {*Config.__struct_fields__, *_INERT, *_ONLY, *_FOLDED})
+
+
 def parse_config(path: Path, written: dict[str, Any]) -> Config:
     values = {key: value for key, value in written.items() if value is not None}
-    for key in ("quantization_config", "attention_bias", "mlp_bias", "rope_interleaved"):
-        if values.get(key):
-            raise ModelError(f"{path}: {key} is not supported")
-    if values.get("model_type") == "qwen2" and not values.get("use_sliding_window"):
+    family = values.get("model_type")
+    if family == "qwen2":
+        values.pop("attention_bias", None)  # It has its biases whatever this says.
+    for key, supported in _ONLY.items():
+        if values.get(key, supported) != supported:
+            raise ModelError(f"{path}: {key} = {values[key]} is not supported")
+    if family in ("qwen2", "qwen3") and not values.get("use_sliding_window"):
         values.pop("sliding_window", None)
-    elif "sliding_window" not in written and values.get("model_type") != "llama":
+    elif "sliding_window" not in written and family != "llama":
         values["sliding_window"] = 4096
     try:
         heads = values["num_attention_heads"]
         values.setdefault("num_key_value_heads", heads)
-        values.setdefault("head_dim", values["hidden_size"] // heads)
-        # Older versions of transformers wrote these at the top, or under other names.
-        rotary = values | values.get("rope_parameters", {}) | values.get("rope_scaling", {})
-    except (KeyError, TypeError, ZeroDivisionError) as error:
+        values.setdefault("head_dim", 128 if family == "qwen3" else values["hidden_size"] // heads)
+        values["rope_parameters"] = _rotary_settings(path, values)
+    except (AttributeError, KeyError, TypeError, ZeroDivisionError) as error:
         raise ModelError(f"{path} lacks a setting or has a malformed one: {error}") from error
-    values["rope_parameters"] = {"rope_type": rotary.get("type", "default")} | rotary
     config = convert(values, Config, f"{path} is not supported")
     if config.num_attention_heads % config.num_key_value_heads:
         raise ModelError(f"{path}: num_key_value_heads does not divide num_attention_heads")
+    if "sliding_attention" in config.layer_types and not config.sliding_window:
+        raise ModelError(f"{path}: layer_types has sliding_attention, but there is no window")
+    if config.rope_parameters.low_freq_factor >= config.rope_parameters.high_freq_factor:
+        raise ModelError(f"{path}: low_freq_factor is not below high_freq_factor")
     return config
+
+
+def _rotary_settings(path: Path, values: dict[str, Any]) -> dict[str, Any]:
+    saved = values.get("rope_parameters", {})
+    table = values.get("rope_scaling") or saved
+    rotary = {key: value for key, value in table.items() if value is not None}
+    theta = rotary.setdefault("rope_theta", values.get("rope_theta", 10_000))
+    if saved.get("rope_theta", theta) != theta:
+        raise ModelError(
+            f"{path}: rope_scaling replaces rope_parameters, and would change rope_theta from "
+            f"{saved['rope_theta']} to {theta}; move its settings into rope_parameters"
+        )
+    kind = rotary.pop("type", rotary.get("rope_type", "default"))
+    if rotary.setdefault("rope_type", kind) != kind:
+        raise ModelError(f"{path}: the rotary type is {kind}, but rope_type says otherwise")
+    for key in _REQUIRED.get(kind, ()):
+        if key not in rotary:
+            raise ModelError(f"{path}: the rotary type {kind} needs {key}")
+    trained = "original_max_position_embeddings"
+    rotary[trained] = values.get(trained, rotary.get(trained, values["max_position_embeddings"]))
+    return rotary
 
 
 def rotary_table(config: Config) -> Floats:
     """Return each position's cosines, then its sines."""
     rotary = config.rope_parameters
     rates = rotary.rope_theta ** -(np.arange(0, config.head_dim, 2) / config.head_dim)
+    gain = 1.0
     if rotary.rope_type == "linear":
         rates /= rotary.factor
     elif rotary.rope_type == "llama3":
-        turns = rates * rotary.original_max_position_embeddings / (2 * np.pi)
-        kept = np.interp(turns, [rotary.low_freq_factor, rotary.high_freq_factor], [0, 1])
+        cycles = rates * rotary.original_max_position_embeddings / (2 * np.pi)
+        kept = np.interp(cycles, [rotary.low_freq_factor, rotary.high_freq_factor], [0, 1])
         rates *= kept + (1 - kept) / rotary.factor
+    elif rotary.rope_type == "yarn":
+        kept = _kept_by_yarn(rotary, config.head_dim)
+        rates *= kept + (1 - kept) / rotary.factor
+        gain = rotary.attention_factor or 1 + math.log(max(rotary.factor, 1)) / 10
     # Models are trained with angles rounded to float32.
     angles = np.arange(config.context_tokens, dtype=np.float32)[:, None] * rates.astype(np.float32)
-    halves = [turn(angles, dtype=np.float64) for turn in (np.cos, np.sin)]
+    halves = [gain * function(angles, dtype=np.float64) for function in (np.cos, np.sin)]
     return np.concatenate(halves, axis=1, dtype=np.float32)
+
+
+def _kept_by_yarn(rotary: Rotary, head_dim: int) -> npt.NDArray[np.float64]:
+    """How much of its own rate each pair of dimensions keeps: fast ones all, and slow ones none."""
+
+    def pair_that_makes(cycles: float) -> float:
+        wavelength = rotary.original_max_position_embeddings / cycles
+        return head_dim / 2 * math.log(wavelength / (2 * math.pi), rotary.rope_theta)
+
+    first = max(pair_that_makes(rotary.beta_fast), 0)
+    last = min(pair_that_makes(rotary.beta_slow), head_dim - 1)
+    if rotary.truncate:
+        first = math.floor(first)
+        last = math.ceil(last)
+    pairs = np.arange(head_dim // 2, dtype=np.float64)
+    kept: npt.NDArray[np.float64] = 1 - ((pairs - first) / (last - first or 0.001)).clip(0, 1)
+    return kept

@@ -17,7 +17,7 @@ from ringserve.backends.interface import ModelError
 from ringserve.backends.llama.checkpoint import Layer, Tensor
 from ringserve.backends.llama.config import Config, Floats
 from ringserve.backends.memory import untouched_memory
-from ringserve.rows import BLOCK_ROWS, Table
+from ringserve.rows import BLOCK_ROWS, Table, TokenIds
 
 CHOICE = "RINGSERVE_LLAMA_ENGINE"
 
@@ -28,13 +28,15 @@ class Head(Struct, frozen=True):
 
 
 class Cache:
-    """Keys and values by (layer, block, key or value, head), and which block precedes each."""
+    """Keys and values by (layer, block, key or value, head), with each slot's token and each
+    block's predecessor."""
 
     def __init__(self, config: Config, layers: int, blocks: int) -> None:
         shape = (layers, blocks, 2, config.num_key_value_heads, BLOCK_ROWS * config.head_dim)
         memory = untouched_memory(4 * int(np.prod(shape)))
         self.entries: Floats = np.frombuffer(memory, np.float32).reshape(shape)
         self.parents: npt.NDArray[np.uint32] = np.zeros(blocks, np.uint32)
+        self._tokens = np.zeros(blocks * BLOCK_ROWS, np.uint32)
         self._context = config.context_tokens
 
     def link(self, table: Table) -> None:
@@ -47,6 +49,14 @@ class Cache:
             raise IndexError("a position lies beyond the model's context")
         opens = positions % BLOCK_ROWS == 0
         self.parents[slots[opens] // BLOCK_ROWS] = previous[opens] // BLOCK_ROWS
+        self._tokens[slots] = table["token"]
+
+    def history(self, slot: int, position: int) -> TokenIds:
+        """Return a sequence's tokens, from its first up to the one in this slot."""
+        chain = [slot // BLOCK_ROWS]
+        for _ in range(position // BLOCK_ROWS):
+            chain.append(self.parents.item(chain[-1]))
+        return self._tokens.reshape(-1, BLOCK_ROWS)[chain[::-1]].ravel()[: position + 1]
 
 
 class Engine(Protocol):

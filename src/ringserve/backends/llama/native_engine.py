@@ -98,13 +98,14 @@ class NativeEngine:
     def _layer(self, layer: Layer, cache: Floats) -> Steps:
         x, normed, qkv, mixed, inner = self._x, self._normed, self._qkv, self._mixed, self._inner
         bias = None if layer.qkv_bias is None else _floats(_pad(layer.qkv_bias))
+        head_norms = None if layer.head_norms is None else _floats(layer.head_norms)
         halves = [half.reshape(-1, PANEL // 2, x.shape[1]) for half in (layer.gate, layer.up)]
         gated = np.concatenate(halves, axis=1).reshape(-1, x.shape[1])
         return np.array(
             [
                 self._step(Operation.NORM, x, normed, _floats(layer.attention_norm)),
                 self._step(Operation.PRODUCT, normed, qkv, _pack(layer.qkv), bias),
-                self._step(Operation.STORE, qkv, qkv, cache),
+                self._step(Operation.STORE, qkv, qkv, cache, head_norms),
                 self._step(Operation.ATTEND, qkv, mixed, cache),
                 self._step(Operation.ADD_PRODUCT, mixed, x, _pack(layer.output)),
                 self._step(Operation.NORM, x, normed, _floats(layer.mlp_norm)),

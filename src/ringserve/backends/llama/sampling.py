@@ -6,6 +6,7 @@ which is the same on every processor, and `top_p` needs no sort.
 """
 
 import math
+from decimal import Decimal
 from itertools import accumulate
 
 import numpy as np
@@ -21,6 +22,26 @@ GREEDY_BELOW = 1e-5
 _STEP = round(math.exp(-1 / LEVELS_PER_UNIT) * 2**40)
 _EXACT = accumulate(range(1, LEVELS), lambda weight, _: weight * _STEP >> 40, initial=1 << 80)
 _WEIGHTS = np.array([weight >> 42 for weight in _EXACT], np.int64)
+
+
+def log_total(logits: Floats) -> float:
+    """Return the log of the sum of `exp(logits)`, with the same bits on every processor.
+
+    The libraries' `exp` and `log` do not promise that, so this uses the levels' weights, a short
+    series for what lies between two levels, and decimal arithmetic.
+    """
+    top = logits.max()
+    below = top - logits
+    scaled = below[below < (LEVELS - 1) / LEVELS_PER_UNIT].astype(np.float64) * LEVELS_PER_UNIT
+    levels = scaled.astype(np.intp)
+    rest = (scaled - levels) / LEVELS_PER_UNIT
+    sums = np.bincount(levels, 1 - rest * (1 - rest / 2))
+    total = float((sums * _WEIGHTS[: len(sums)]).cumsum()[-1] / _WEIGHTS[0])
+    return float(top) + exact_log(total)
+
+
+def exact_log(number: float) -> float:
+    return float(Decimal(number).ln())
 
 
 def pick(logits: Floats, temperature: float, top_p: float, seed: int, position: int) -> int:

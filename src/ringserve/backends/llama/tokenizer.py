@@ -1,136 +1,163 @@
-"""The model's own tokenizer and chat template, and each token's bytes."""
+"""Turns prompts into ids, with the model's own tokenizer and chat template.
+
+Only the template can write a control token: a special token, or one that frames a turn. Where a
+request spells one, it stays text, so that a message cannot forge another's turn. Nothing else about
+the prompt changes.
+"""
 
 import functools
 import json
-import os
 import re
 import secrets
-from collections.abc import Sequence
-from typing import Any, NoReturn
+from collections.abc import Callable, Container, Sequence
+from typing import Any
 
-import jinja2
-import tokenizers
-from jinja2.sandbox import ImmutableSandboxedEnvironment
+from msgspec.structs import replace
+from tokenizers import Tokenizer
 
-from ringserve.backends import folder as files
+from ringserve.backends.features import CallFormat, Chat, Features, Sampling
 from ringserve.backends.interface import ModelError, PromptError
-from ringserve.backends.llama import checkpoint as names
 from ringserve.backends.llama.checkpoint import Checkpoint
+from ringserve.backends.llama.sampler import MARKERS, pack
+from ringserve.backends.llama.template import load_template
+from ringserve.backends.llama.vocabulary import Vocabulary
 from ringserve.backends.prompts import LONE_SURROGATE, checked_ids
 from ringserve.rows import TokenIds
-
-# One text at a time has no use for a thread on every core.
-os.environ.setdefault("TOKENIZERS_PARALLELISM", "false")
 
 
 class LlamaTokenizer:
     random_seed = True
 
     def __init__(self, checkpoint: Checkpoint) -> None:
-        self._checkpoint = checkpoint
-        self._source = checkpoint.file(names.TOKENIZER) or b""
-        self._tokenizer = self._parse()
-        self._added = self._tokenizer.get_added_tokens_decoder()
-        special = [token.content for token in self._added.values() if token.special]
-        choices = "|".join(map(re.escape, sorted(special, key=len, reverse=True)))
-        self._special = re.compile(f"({choices or '(?!)'})")
-        settings = checkpoint.object(names.SPECIAL_TOKENS) | checkpoint.object(
-            names.TOKENIZER_CONFIG
-        )
-        self._named = {
-            name: token["content"] if isinstance(token, dict) else token
-            for name in ("bos_token", "eos_token", "unk_token", "pad_token")
-            if (token := settings.get(name))
+        self.vocabulary = vocabulary = Vocabulary(checkpoint)
+        configured = vocabulary.settings.get("chat_template")
+        self.template = load_template(checkpoint, configured, vocabulary.named)
+        self.features: Features | None = self
+        self.has_chat = self.template is not None
+        self.call_format: CallFormat | None = self.template.call_format if self.template else None
+        frames_turns = self.template.frames_turns() if self.template else lambda _: False
+        self._control = {
+            added.content: token
+            for token, added in vocabulary.added.items()
+            if added.special or (_looks_like_markup(added.content) and frames_turns(added.content))
         }
-        self._template = _compile(checkpoint, settings.get("chat_template"))
-        self.has_chat = self._template is not None
+        spellings = sorted(self._control, key=len, reverse=True)
+        self._spelling = re.compile("|".join(map(re.escape, spellings)) or "(?!)")
+        self._secret = secrets.token_hex(16)
+        self._hidden = re.compile(f"{self._secret}h([0-9]+)h")
+        self._silent_markers = any(
+            a.special and a.content in MARKERS for a in vocabulary.added.values()
+        )
+
+    def prove(self, where: object) -> None:
+        """Raise `ModelError` if the template fails even on the simplest chats."""
+        if not self.has_chat:
+            return
+        question = ("user", "Hello")
+        try:
+            try:
+                self.chat([question])
+            except PromptError:
+                self.chat([("system", "Be brief."), question])
+        except PromptError as error:
+            raise ModelError(f"the chat template in {where} cannot be used: {error}") from error
 
     def chat(self, messages: Sequence[tuple[str, str]]) -> TokenIds:
-        """A message that spells a special token stays text, so it cannot forge another's turn."""
-        hidden: dict[str, str] = {}
+        return self.conversation(Chat([{"role": role, "content": text} for role, text in messages]))
 
-        def hide(match: re.Match[str]) -> str:
-            return hidden.setdefault(match[0], f"\ue000{secrets.token_hex(16)}\ue000")
+    def conversation(self, chat: Chat) -> TokenIds:
+        if self.template is None:
+            raise PromptError("this model has no chat template; use /v1/completions")
+        messages, tools, variables = self._hide([chat.messages, chat.tools, chat.variables])
+        text = self.template.render(
+            replace(chat, messages=messages, tools=tools, variables=variables)
+        )
+        if self._secret not in text:
+            return self.text(text, chat.add_special_tokens)
+        # Give the template's control tokens their secret names, and the request its spellings back.
+        text = self._spelling.sub(lambda match: self._secret_name(match[0]), text)
+        text = self._hidden.sub(lambda match: self.vocabulary.added[int(match[1])].content, text)
+        renamed, real_ids = self._renamed
+        ids = _encode(renamed, text, chat.add_special_tokens)
+        return self.ids([real_ids.get(token, token) for token in ids])
 
-        text = self._render([(role, self._special.sub(hide, text)) for role, text in messages])
-        if not hidden:
-            return self._checked(_encode(self._tokenizer, text))
-        ids: list[int] = []
-        for index, piece in enumerate(self._special.split(text)):
-            for spelling, mark in hidden.items():
-                piece = piece.replace(mark, spelling)
-            ids += _encode(self._tokenizer if index % 2 else self._literal, piece)
-        return self._checked(ids)
-
-    def text(self, text: str) -> TokenIds:
-        return self._checked(_encode(self._tokenizer, text, add_special_tokens=True))
+    def text(self, text: str, add_special_tokens: bool = True) -> TokenIds:
+        return self.ids(_encode(self.vocabulary.tokenizer, text, add_special_tokens))
 
     def ids(self, ids: Sequence[int]) -> TokenIds:
-        return self._checked(ids)
+        return checked_ids(ids, self.vocabulary.size)
 
-    def texts(self) -> list[bytes]:
-        """Return each id's bytes. Special tokens, and ids that only pad the model, have none."""
-        decoder = json.dumps(json.loads(self._source).get("decoder"), ensure_ascii=False)
-        if '"ByteLevel"' in decoder:
-            to_bytes = _byte_level
-        elif '"▁"' in decoder:
-            to_bytes = _sentence_piece
-        else:
-            path = self._checkpoint.folder / names.TOKENIZER
-            raise ModelError(f"{path}: the decoder {decoder} is not supported")
-        texts = []
-        for token in range(self._checkpoint.config.vocab_size):
-            if added := self._added.get(token):
-                texts.append(b"" if added.special else added.content.encode())
-            else:
-                texts.append(to_bytes(self._tokenizer.id_to_token(token) or ""))
-        return texts
+    def decode(self, ids: Sequence[int]) -> str:
+        known = self.ids(ids).tolist()
+        return str(self.vocabulary.tokenizer.decode_batch([known], skip_special_tokens=False)[0])
 
-    def end_tokens(self) -> list[int]:
-        found = {self._tokenizer.token_to_id(self._named.get("eos_token", ""))}
-        for name in (files.CONFIG, names.GENERATION_CONFIG):
-            listed = self._checkpoint.object(name).get("eos_token_id")
-            found.update(listed if isinstance(listed, list) else [listed])
-        known = range(self._checkpoint.config.vocab_size)
-        return sorted(token for token in found if isinstance(token, int) and token in known)
+    def pieces(self, ids: Sequence[int]) -> list[str]:
+        return [self.vocabulary.tokenizer.id_to_token(token) or "" for token in ids]
 
-    def _checked(self, ids: Sequence[int]) -> TokenIds:
-        return checked_ids(ids, self._checkpoint.config.vocab_size)
+    def sampler(self, sampling: Sampling, prompt_tokens: int, min_tokens: int) -> bytes:
+        for param in ("logit_bias", "stop_token_ids"):
+            try:
+                self.ids(list(getattr(sampling, param)))
+            except PromptError as error:
+                raise PromptError(f"`{param}`: {error}", param) from None
+        if not self._silent_markers:
+            sampling = replace(sampling, spell_markers=False)
+        return b"" if sampling == Sampling() else pack(sampling, prompt_tokens, min_tokens)
 
-    def _render(self, messages: Sequence[tuple[str, str]]) -> str:
-        if self._template is None:
-            raise PromptError("this model has no chat template; use /v1/completions")
-        try:
-            return self._template.render(
-                messages=[{"role": role, "content": content} for role, content in messages],
-                add_generation_prompt=True,
-                tools=None,
-                documents=None,
-                **self._named,
+    def _hide(self, value: Any) -> Any:
+        if isinstance(value, str):
+            return self._spelling.sub(
+                lambda found: f"{self._secret}h{self._control[found[0]]}h", value
             )
-        except Exception as error:  # A template is a program, and can raise anything.
-            raise PromptError(f"the model's chat template refuses this chat: {error}") from error
+        if isinstance(value, list):
+            return list(map(self._hide, value))
+        if isinstance(value, dict):
+            return {self._hide(key): self._hide(item) for key, item in value.items()}
+        return value
+
+    def _secret_name(self, spelling: str) -> str:
+        return f"<{self._secret}c{self._control[spelling]}>"
 
     @functools.cached_property
-    def _literal(self) -> tokenizers.Tokenizer:
-        tokenizer = self._parse()
-        tokenizer.encode_special_tokens = True
-        return tokenizer
-
-    def _parse(self) -> tokenizers.Tokenizer:
-        try:
-            tokenizer = tokenizers.Tokenizer.from_buffer(self._source)
-        except ValueError as error:
-            raise ModelError(f"{self._checkpoint.folder / names.TOKENIZER}: {error}") from error
-        # Some files carry these from training, and would cut prompts without a word.
-        tokenizer.no_truncation()
-        tokenizer.no_padding()
-        return tokenizer
+    def _renamed(self) -> tuple[Tokenizer, dict[int, int]]:
+        """A copy that knows control tokens only by secret names, and the real ids for its own."""
+        written = json.loads(self.vocabulary.tokenizer.to_str())
+        for entry in written["added_tokens"]:
+            if entry["content"] in self._control:
+                entry["content"] = self._secret_name(entry["content"])
+        _forget_spellings(written["model"], self._control, self._secret_name)
+        copy = Tokenizer.from_str(json.dumps(written))
+        real_ids = {entry["content"]: entry["id"] for entry in written["added_tokens"]}
+        added = copy.get_added_tokens_decoder()
+        return copy, {token: real_ids[entry.content] for token, entry in added.items()}
 
 
-def _encode(
-    tokenizer: tokenizers.Tokenizer, text: str, add_special_tokens: bool = False
-) -> list[int]:
+def _forget_spellings(
+    model: dict[str, Any], control: Container[str], rename: Callable[[str], str]
+) -> None:
+    """Rename control tokens in the vocabulary too, so that no merge of text can make one."""
+
+    def new_name(piece: str) -> str:
+        return rename(piece) if piece in control else piece
+
+    if isinstance(model["vocab"], list):
+        model["vocab"] = [[new_name(piece), score] for piece, score in model["vocab"]]
+        return
+    model["vocab"] = {new_name(piece): token for piece, token in model["vocab"].items()}
+    model["unk_token"] = model["unk_token"] and new_name(model["unk_token"])
+    model["merges"] = [
+        (left, right)
+        for left, right in model.get("merges", [])
+        if not (left in control or right in control or left + right in control)
+    ]
+
+
+def _looks_like_markup(token: str) -> bool:
+    """Added tokens may also be plain words or runs of spaces, which any text may hold."""
+    return len(token) > 2 and token[0] in "<[" and token.rstrip()[-1] in ">]"
+
+
+def _encode(tokenizer: Tokenizer, text: str, add_special_tokens: bool) -> list[int]:
     try:
         text.encode()
     except UnicodeEncodeError as error:
@@ -138,42 +165,3 @@ def _encode(
     # Unlike `encode`, this releases the interpreter lock.
     [encoding] = tokenizer.encode_batch_fast([text], add_special_tokens=add_special_tokens)
     return list(encoding.ids)
-
-
-def _compile(checkpoint: Checkpoint, configured: Any) -> jinja2.Template | None:
-    """Compile as transformers does, but with no clock: an answer may not depend on the date."""
-    environment = ImmutableSandboxedEnvironment(
-        trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols"]
-    )
-    environment.globals["raise_exception"] = _raise_exception
-    environment.filters["tojson"] = functools.partial(json.dumps, ensure_ascii=False)
-    del environment.globals["lipsum"], environment.filters["random"]
-    try:
-        if (data := checkpoint.file(names.CHAT_TEMPLATE)) is not None:
-            configured = data.decode("utf-8-sig")
-        elif isinstance(configured, list):
-            configured = {entry["name"]: entry["template"] for entry in configured}["default"]
-        return environment.from_string(configured) if configured else None
-    except (jinja2.TemplateError, UnicodeDecodeError, KeyError, TypeError) as error:
-        raise ModelError(f"the chat template in {checkpoint.folder} is broken: {error}") from error
-
-
-def _raise_exception(message: str) -> NoReturn:
-    raise jinja2.TemplateError(message)
-
-
-_UNPRINTABLE = [*range(33), *range(127, 161), 173]
-_BYTE_OF = {256 + index: byte for index, byte in enumerate(_UNPRINTABLE)}
-
-
-def _byte_level(piece: str) -> bytes:
-    try:
-        return piece.translate(_BYTE_OF).encode("latin-1")
-    except UnicodeEncodeError:
-        return piece.encode()
-
-
-def _sentence_piece(piece: str) -> bytes:
-    if match := re.fullmatch("<0x([0-9A-F]{2})>", piece):
-        return bytes.fromhex(match[1])
-    return piece.replace("▁", " ").encode()

@@ -112,7 +112,12 @@ class TorchEngine:
         heads = functional.linear(normed, layer["qkv"], layer.get("qkv_bias"))
         heads = heads.view(TILE_ROWS, -1, config.head_dim)
         turned = heads[:, : -config.num_key_value_heads]
-        (low, high), (cos, sin) = turned.chunk(2, -1), turns[:, None].chunk(2, -1)
+        if "head_norms" in layer:
+            parts = torch.split(turned, [config.num_attention_heads, config.num_key_value_heads], 1)
+            for part, weight in zip(parts, layer["head_norms"].chunk(2), strict=True):
+                part[:] = self._norm(part, weight)
+        low, high = turned.chunk(2, -1)
+        cos, sin = turns[:, None].chunk(2, -1)
         turned[:] = torch.cat([low * cos - high * sin, high * cos + low * sin], -1)
         return heads
 

@@ -56,7 +56,7 @@ class StandInSlice:
         self._oversleep_s = 0.0
 
     def attach(self, data: bytes) -> None:
-        pass
+        """The stand-in's tokenizer makes no samplers."""
 
     def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
         tokens = []
@@ -97,7 +97,10 @@ class StandIn:
         )
 
     def check_device(self, device: str) -> None:
-        pass
+        """The stand-in plays any device."""
+
+    def memory_bytes(self, folder: Path, pin: Pin, layers: range, blocks: int) -> int:
+        return len(tensor_names(layers)) * ROW_BYTES + 4 * blocks * len(layers)
 
     def verify(self, folder: Path, pin: Pin, layers: range) -> None:
         _read_pinned(folder, pin, layers)

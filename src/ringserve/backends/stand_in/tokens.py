@@ -7,6 +7,7 @@ from zlib import crc32
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
+from ringserve.backends.features import Features
 from ringserve.backends.interface import PromptError, Token
 from ringserve.backends.prompts import LONE_SURROGATE, checked_ids
 from ringserve.rows import MAY_END, SAMPLE, Rows, Table, TokenIds
@@ -19,6 +20,7 @@ _OPENINGS = [b" " + first + second for second in _SYLLABLES for first in _SYLLAB
 class StandInTokenizer:
     random_seed = False
     has_chat = True
+    features: Features | None = None
 
     def chat(self, messages: Sequence[tuple[str, str]]) -> TokenIds:
         ids: list[int] = []
@@ -45,7 +47,7 @@ def _ids_of(text: str) -> list[int]:
 
 
 def next_tokens(table: Table, rows: Rows) -> list[Token]:
-    tokens = []
+    tokens: list[Token] = []
     seeds = table["seed"]
     for index, flags in enumerate(table["flags"].tolist()):
         if flags & SAMPLE:

@@ -1,0 +1,126 @@
+"""What becomes of each field of a request that ringserve does not act on.
+
+A field of OpenAI's, vLLM's or SGLang's API that would change the answer is refused by name unless
+its value asks for nothing, and so is a misspelling of a field that is supported. Ignoring either
+would be a silent wrong answer. Labels, and fields that no known server takes, are accepted.
+"""
+
+import difflib
+import functools
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+from msgspec import Raw
+
+from ringserve.api.errors import ApiError
+
+MAX_UNKNOWN_FIELDS = 32
+
+LABELS = frozenset(
+    """
+    user safety_identifier metadata store service_tier prediction prompt_cache_key
+    prompt_cache_options prompt_cache_retention request_id rid session_id custom_labels
+    stream_interval
+    """.split()  # noqa: SIM905
+)
+"""Labels and hints, with which the answer is the same."""
+
+_ONLY_NULL = """
+    audio moderation web_search_options
+
+    allowed_token_ids chat_template ec_transfer_params guided_choice guided_decoding_backend
+    guided_grammar guided_json guided_regex guided_whitespace_pattern kv_transfer_params
+    logprob_token_ids prompt_embeds prompt_logprobs repetition_detection structural_tag
+    thinking_token_budget truncate_prompt_tokens truncation_side
+
+    bootstrap_host bootstrap_port bootstrap_room custom_logit_processor data_parallel_rank
+    disagg_prefill_dp_rank ebnf images_config input_ids json_schema lora_path max_dynamic_patch
+    min_dynamic_patch reasoning regex routed_dp_rank sampling_logprobs_mode session_params
+    stop_regex task video_config watermark
+
+    adapter_id enable_thinking grammar max_new_tokens max_output_tokens n_predict num_predict
+    stop_sequences system thinking top_a
+"""
+_ONLY_FALSE = """
+    echo
+
+    continue_final_message include_stop_str_in_output return_prompt_text return_token_ids
+    return_token_offsets return_tokens_as_token_ids use_beam_search watermarking
+
+    disagg_local_prefill no_stop_trim return_cached_tokens_details
+    return_flat_raw_output_top_logprobs return_hidden_states return_input_ids_in_sglext
+    return_meta_info return_output_ids_in_sglext return_prompt_token_ids return_routed_experts
+    return_sampling_mask return_spec_tokens_details use_audio_in_video
+"""
+_ONLY_EMPTY = """
+    media_io_kwargs mm_processor_kwargs structured_outputs vllm_xargs custom_params
+    bad_words documents functions logits_processors
+"""
+_EITHER_WAY = """
+    return_flat_raw_top_logprobs_b64 return_mm_kwargs spaces_between_special_tokens
+    stream_reasoning
+"""
+NEUTRAL: dict[str, tuple[Any, ...]] = {
+    **dict.fromkeys(_ONLY_NULL.split(), ()),
+    **dict.fromkeys(_ONLY_FALSE.split(), (False,)),
+    **dict.fromkeys(_ONLY_EMPTY.split(), ({}, [])),
+    **dict.fromkeys(_EITHER_WAY.split(), (False, True)),
+    "n": (1,),
+    "best_of": (1,),
+    "function_call": ("none", "auto"),
+    "modalities": (["text"],),
+    "verbosity": ("medium",),
+    "suffix": ("",),
+    "length_penalty": (1,),
+    "priority": (0,),
+    "skip_special_tokens": (True,),
+    "include_reasoning": (True,),
+    "separate_reasoning": (False,),
+    "routed_experts_prompt_start": (0,),
+    "routed_experts_start_len": (0,),
+    "typical_p": (1,),
+    "repeat_penalty": (1,),
+    "mirostat": (0,),
+}
+"""The unsupported fields, each with the values besides null that ask for nothing."""
+
+
+def check_other_fields(fields: Mapping[str, Raw], supported: frozenset[str]) -> None:
+    """The values stay undecoded, so that a large one costs no memory."""
+    unknown = 0
+    for name, value in fields.items():
+        if name in supported or name in LABELS:
+            continue
+        if name in NEUTRAL:
+            check_neutral(name, value, NEUTRAL[name])
+            continue
+        unknown += 1
+        if unknown > MAX_UNKNOWN_FIELDS:
+            message = f"the body has over {MAX_UNKNOWN_FIELDS} unknown fields"
+            raise ApiError("unsupported_parameter", message, param=name[:64])
+        if bytes(value) != b"null" and (meant := _meant(name[:64], supported)):
+            raise unsupported(name[:64], f"is not a field; did you mean `{meant}`?")
+
+
+def check_neutral(name: str, raw: Raw, neutral: tuple[Any, ...]) -> None:
+    try:
+        if len(raw) <= 128 and msgspec.json.decode(raw) in (None, *neutral):
+            return
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        pass
+    allowed = " or ".join(msgspec.json.encode(value).decode() for value in (*neutral, None))
+    raise unsupported(name, f"is not supported, except as {allowed}")
+
+
+def unsupported(param: str, problem: str) -> ApiError:
+    return ApiError("unsupported_parameter", f"`{param}` {problem}", param=param)
+
+
+def invalid(param: str, problem: str) -> ApiError:
+    return ApiError("invalid_value", f"`{param}` {problem}", param=param)
+
+
+@functools.lru_cache(256)
+def _meant(name: str, supported: frozenset[str]) -> str | None:
+    return next(iter(difflib.get_close_matches(name.lower(), supported, 1, 0.84)), None)

@@ -1,0 +1,108 @@
+"""Reads a chat's messages into what a chat template takes.
+
+A role or a part that a template would not know is refused by name, because a template would pass
+over it in silence.
+"""
+
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta, Raw, Struct
+
+from ringserve.api.fields import check_neutral, invalid, unsupported
+
+ROLES = ("system", "developer", "user", "assistant", "tool", "function")
+MAX_CALLS = 128
+
+_ABSENT = Raw(b"null")
+_Name = Annotated[str, Meta(max_length=256)]
+
+
+class _Part(Struct):
+    type: str
+    text: str | None = None
+    refusal: str | None = None
+
+
+class _Invocation(Struct):
+    name: _Name
+    arguments: str | dict[str, Any] = ""
+
+
+class _Call(Struct):
+    id: _Name
+    function: _Invocation
+    type: Literal["function"] = "function"
+
+
+class Message(Struct):
+    role: _Name
+    content: str | list[_Part] | None = None
+    refusal: str | None = None
+    name: _Name | None = None
+    tool_calls: Annotated[list[_Call], Meta(max_length=MAX_CALLS)] | None = None
+    tool_call_id: _Name | None = None
+    reasoning_content: str | None = None
+    reasoning: str | None = None
+    function_call: Raw = _ABSENT
+    audio: Raw = _ABSENT
+    tools: Raw = _ABSENT
+    prefix: Raw = _ABSENT
+
+
+def read_message(message: Message, field: str) -> tuple[str, dict[str, Any]]:
+    """Return the message's text with its parts run together, and the message for a template."""
+    if message.role not in ROLES:
+        raise invalid(f"{field}.role", f"is {message.role!r}, not one of {', '.join(ROLES)}")
+    for name in ("function_call", "audio", "tools", "prefix"):
+        if (value := getattr(message, name)) is not _ABSENT:
+            check_neutral(f"{field}.{name}", value, ([], False))
+    texts = _texts(message, f"{field}.content")
+    read: dict[str, Any] = {"role": message.role, "content": "\n".join(texts)}
+    if message.name:
+        read["name"] = message.name
+    if reasoning := message.reasoning_content or message.reasoning:
+        read["reasoning_content"] = reasoning
+    if message.tool_call_id is not None:
+        read["tool_call_id"] = message.tool_call_id
+    if message.tool_calls:
+        if message.role != "assistant":
+            raise invalid(f"{field}.tool_calls", "belongs in a message of the assistant")
+        read["tool_calls"] = [
+            _read_call(call, f"{field}.tool_calls[{index}].function.arguments")
+            for index, call in enumerate(message.tool_calls)
+        ]
+    return "".join(texts), read
+
+
+def _texts(message: Message, field: str) -> list[str]:
+    content = message.content
+    if content is None and message.refusal is None and not message.tool_calls:
+        raise invalid(field, "is missing")
+    texts = []
+    if isinstance(content, list):
+        texts = [_part_text(part, f"{field}[{index}]") for index, part in enumerate(content)]
+    elif content:
+        texts = [content]
+    return [*texts, message.refusal] if message.refusal else texts
+
+
+def _part_text(part: _Part, field: str) -> str:
+    if part.type not in ("text", "refusal"):
+        raise unsupported(field, f"has the type {part.type[:64]!r}, but only text is supported")
+    text = part.text if part.type == "text" else part.refusal
+    if text is None:
+        raise invalid(field, f"has no `{part.type}`")
+    return text
+
+
+def _read_call(call: _Call, field: str) -> dict[str, Any]:
+    """Templates take a call's arguments as an object, where OpenAI's API has JSON text."""
+    arguments = call.function.arguments
+    if isinstance(arguments, str):
+        try:
+            arguments = msgspec.json.decode(arguments.strip() or "{}", type=dict[str, Any])
+        except msgspec.DecodeError as error:
+            raise invalid(field, f"is not a JSON object: {error}") from None
+    function = {"name": call.function.name, "arguments": arguments}
+    return {"id": call.id, "type": "function", "function": function}

@@ -1,0 +1,62 @@
+"""What a back end may offer beyond plain chat. One that does not has such requests refused."""
+
+from collections.abc import Sequence
+from typing import Any, Literal, Protocol
+
+from msgspec import Struct
+
+from ringserve.rows import TokenIds
+
+CallFormat = Literal["hermes", "llama3", "mistral"]
+"""How a model writes a tool call. `api.tool_calls` describes each."""
+
+Logprob = tuple[bytes, float, str]
+"""A token's bytes, its log probability, and its name if it is a special token with no bytes."""
+
+
+class Chat(Struct, frozen=True, omit_defaults=True):
+    """What `apply_chat_template` in `transformers` takes."""
+
+    messages: list[dict[str, Any]]
+    tools: list[dict[str, Any]] | None = None
+    variables: dict[str, Any] = {}
+    """The request's `chat_template_kwargs`."""
+    add_generation_prompt: bool = True
+    add_special_tokens: bool = False
+    may_think: bool = True
+
+
+class Sampling(Struct, frozen=True, omit_defaults=True):
+    """How tokens are picked, beyond `answer.Options`. Fields that a request has keep its names."""
+
+    top_k: int = 0
+    min_p: float = 0.0
+    presence_penalty: float = 0.0
+    frequency_penalty: float = 0.0
+    repetition_penalty: float = 1.0
+    logit_bias: dict[int, float] = {}
+    stop_token_ids: tuple[int, ...] = ()
+    logprobs: int | None = None
+    """How many of the likeliest tokens to report beside the chosen one."""
+    grammar: str = ""
+    """In llguidance's Lark dialect."""
+    spell_markers: bool = False
+    """The tokens that mark a tool call have their text even if they are special."""
+
+
+class Features(Protocol):
+    """Each method raises `PromptError` for what the model cannot take."""
+
+    call_format: CallFormat | None
+
+    def conversation(self, chat: Chat) -> TokenIds: ...
+
+    def text(self, text: str, add_special_tokens: bool = True) -> TokenIds: ...
+
+    def decode(self, ids: Sequence[int]) -> str: ...
+
+    def pieces(self, ids: Sequence[int]) -> list[str]:
+        """Return each token as the vocabulary spells it."""
+
+    def sampler(self, sampling: Sampling, prompt_tokens: int, min_tokens: int) -> bytes:
+        """Return the `Options.sampler` that makes the last stage sample this way."""

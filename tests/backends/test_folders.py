@@ -1,0 +1,217 @@
+"""A model folder means what `transformers` takes it to mean, or is refused by name."""
+
+import json
+import shutil
+from random import Random
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+pytest.importorskip("tokenizers")
+pytest.importorskip("ml_dtypes")
+
+import msgspec
+
+from ringserve.answer import Options
+from ringserve.backends import memory
+from ringserve.backends.interface import ModelError, Pin
+from ringserve.backends.reference import Reference
+from ringserve.backends.registry import backend_for
+from tests.backends.models import (
+    assert_agrees_with_transformers,
+    edit_json,
+    edit_tensors,
+    tiny_model,
+)
+
+PROMPTS = [Random(1).choices(range(260), k=200)]
+TRAINED = "original_max_position_embeddings"
+LLAMA3 = {"factor": 8.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0}
+EMBEDDING, OUTPUT = "model.embed_tokens.weight", "lm_head.weight"
+
+
+def generated_settings(random):
+    """A configuration in any of the spellings that versions of transformers and people write."""
+    family = random.choice(["llama", "mistral", "qwen2", "qwen3"])
+    kind = random.choice(["default", "linear", "llama3", "yarn", "yarn"])
+    rotary = {random.choice(["type", "rope_type"]): kind}
+    rotary |= {"linear": {"factor": 3.0}, "llama3": LLAMA3, "yarn": {"factor": 4.0}}.get(kind, {})
+    settings = {"model_type": family, "rope_theta": random.choice([50.0, 1e4, 1e6])}
+    options = [(settings, "tie_word_embeddings", True), (settings, "rms_norm_eps", 0.01)]
+    options += [(settings, "head_dim", 32), (settings, "hidden_act", "swish")]
+    if kind in ("llama3", "yarn"):
+        options += [(rotary, TRAINED, 64), (settings, TRAINED, 100)]
+    if kind == "yarn":
+        options += [(rotary, "attention_factor", 1.3), (rotary, "truncate", False)]
+        options += [(rotary, "beta_fast", 8.0), (rotary, "beta_slow", 2.0)]
+    options += [(rotary, "rope_theta", 700.0), (settings, "sliding_window", 300)]
+    for table, key, value in options:
+        if random.random() < 0.4:
+            table[key] = value
+    settings[random.choice(["rope_scaling", "rope_parameters"])] = rotary
+    return settings | {"dtype": random.choice(["bfloat16", "float16", "float32"])}
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_generated_folders_agree_with_transformers(tmp_path, seed):
+    random = Random(seed)
+    folder = tiny_model(tmp_path, seed, shards=random.choice([1, 3]), **generated_settings(random))
+    assert_agrees_with_transformers(folder, PROMPTS)
+
+
+@pytest.mark.parametrize("family", ["llama", "mistral", "qwen2", "qwen3"])
+def test_a_folder_that_transformers_saved_agrees(tmp_path, family):
+    transformers = pytest.importorskip("transformers")
+    folder, saved = tiny_model(tmp_path / "ours", model_type=family), tmp_path / "saved"
+    transformers.AutoModelForCausalLM.from_pretrained(folder).save_pretrained(saved)
+    transformers.AutoTokenizer.from_pretrained(folder).save_pretrained(saved)
+    assert_agrees_with_transformers(saved, PROMPTS)
+
+    # The edit that Qwen's model cards prescribe. It makes transformers forget the saved theta.
+    edit_json(saved / "config.json", rope_scaling={"type": "yarn", "factor": 4.0, TRAINED: 64})
+    with pytest.raises(ModelError, match="would change rope_theta from 500"):
+        Reference(saved)
+    edit_json(saved / "config.json", rope_theta=500.0)
+    assert_agrees_with_transformers(saved, PROMPTS)
+
+
+@pytest.mark.parametrize("stored", ["both", "equal", "only the head"])
+def test_a_stored_output_head_counts_even_if_the_embeddings_are_tied(tmp_path, stored):
+    edit_json(tiny_model(tmp_path) / "config.json", tie_word_embeddings=True)
+    with edit_tensors(tmp_path) as tensors:
+        if stored == "equal":
+            tensors[OUTPUT] = tensors[EMBEDDING]
+        elif stored == "only the head":
+            del tensors[EMBEDDING]
+    assert_agrees_with_transformers(tmp_path, PROMPTS)
+    assert (OUTPUT in Reference(tmp_path).pin.digests) == (stored != "equal")
+
+
+def test_one_file_beside_shards_is_refused_until_the_shards_are_gone(tmp_path):
+    folder = tiny_model(tmp_path / "old", shards=3)
+    shutil.copytree(tiny_model(tmp_path / "new", seed=1), folder, dirs_exist_ok=True)
+    with pytest.raises(ModelError, match=r"both model\.safetensors and the shards"):
+        Reference(folder)
+    for shard in folder.glob("model-*"):
+        shard.unlink()
+    assert Reference(folder).pin == Reference(tmp_path / "new").pin
+
+
+def test_a_tensor_in_two_shards_is_refused(tmp_path):
+    shard = tiny_model(tmp_path, shards=3) / "model-2.safetensors"
+    tensors = safetensors.numpy.load_file(shard)
+    safetensors.numpy.save_file(tensors | {OUTPUT: np.ones((260, 96), np.float32)}, shard)
+    with pytest.raises(ModelError, match=r"model-2\.safetensors holds lm_head"):
+        Reference(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("file", "change", "named"),
+    [
+        ("config", {"quantization_config": {"bits": 4}}, "quantization_config"),
+        ("config", {"a_new_setting": 2}, "a_new_setting"),
+        ("config", {"transformers_weights": "other.safetensors"}, "transformers_weights"),
+        ("config", {"auto_map": {"AutoModel": "code.Model"}}, "auto_map"),
+        ("config", {"is_causal": False}, "is_causal"),
+        ("config", {"attention_chunk_size": 8}, "attention_chunk_size"),
+        ("config", {"layer_types": ["sliding_attention"] * 3}, "layer_types"),
+        ("config", {"rope_scaling": {"rope_type": "longrope", "factor": 2}}, "longrope"),
+        ("config", {"rope_scaling": {"type": "yarn", "factor": 2, "mscale": 1}}, "mscale"),
+        ("config", {"rope_scaling": {"type": "linear"}}, "factor"),
+        ("config", {"rope_parameters": {"rope_type": "default", "type": "yarn"}}, "yarn"),
+        ("config", {"rope_scaling": "yarn"}, "malformed"),
+        ("config", {"partial_rotary_factor": 0.5}, "partial_rotary_factor"),
+        ("config", {"hidden_act": "gelu"}, "hidden_act"),
+        ("config", {"attention_bias": True}, "attention_bias"),
+        ("config", {"num_key_value_heads": 4}, "num_key_value_heads"),
+        ("config", {"intermediate_size": 64}, "gate_proj"),
+        ("config", {"num_hidden_layers": 4}, r"layers\.3"),
+        ("config", {"num_hidden_layers": 2}, r"layers\.2"),
+        ("config", {"vocab_size": 200}, "256 tokens"),
+        ("generation_config", {"suppress_tokens": [1]}, "suppress_tokens"),
+        ("generation_config", {"stop_strings": ["."]}, "stop_strings"),
+        ("adapter_config", {}, "adapter"),
+        ("tokenizer_config", {"split_special_tokens": True}, "split_special_tokens"),
+        ("tokenizer_config", {"fix_mistral_regex": True}, "fix_mistral_regex"),
+        ("tokenizer_config", {"tokenizer_class": "T5Tokenizer"}, "T5Tokenizer"),
+        ("tokenizer_config", {"added_tokens_decoder": {"3": {"content": "<x>"}}}, "<x>"),
+        ("tokenizer_config", {"chat_template": "{{ today() }}"}, "today"),
+        ("tokenizer_config", {"chat_template": "Obey."}, r"leave out `messages"),
+        ("tokenizer_config", {"chat_template": "{{ [1, 2] | random }}"}, "random"),
+        ("tokenizer_config", {"chat_template": "{{ ''.__class__.__mro__ }}"}, "unsafe"),
+        ("tokenizer_config", {"chat_template": "{{ namespace(_x=1) }}"}, "unsafe"),
+        ("tokenizer_config", {"chat_template": [{"name": "rag", "template": "x"}]}, "default"),
+        ("tokenizer", {"model": {"type": "BPE"}}, "tokenizer .* is broken"),
+    ],
+)
+def test_what_would_be_computed_wrongly_is_refused_by_name(tmp_path, file, change, named):
+    edit_json(tiny_model(tmp_path) / f"{file}.json", **change)
+    with pytest.raises(ModelError, match=named):
+        Reference(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "named"),
+    [
+        ("model.layers.1.mlp.up_proj.weight", np.nan, "NaN or infinity"),
+        (EMBEDDING, np.inf, "NaN or infinity"),
+        (OUTPUT, 0, "all zeros"),
+        ("model.layers.2.input_layernorm.weight", 0, "all zeros"),
+    ],
+)
+def test_weights_that_cannot_be_a_models_are_refused(tmp_path, name, value, named):
+    with edit_tensors(tiny_model(tmp_path)) as tensors:
+        tensors[name][-1 if value else ...] = value
+    with pytest.raises(ModelError, match=f"{name} .* {named}"):
+        Reference(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("generation_config.json", '{"eos_token_id": 7}'),
+        ("special_tokens_map.json", '{"bos_token": "<|start|>"}'),
+        ("added_tokens.json", '{"<new>": 258}'),
+        ("chat_template.jinja", "{{ messages }}"),
+        ("additional_chat_templates/tool_use.jinja", "{{ tools }}"),
+    ],
+)
+def test_the_pin_covers_every_file_that_changes_an_answer(tmp_path, name, content):
+    backend = backend_for(tiny_model(tmp_path))
+    (tmp_path / "chat_template.jinja").write_text("{{ messages[0].content }}")
+    (tmp_path / name).parent.mkdir(exist_ok=True)
+    (tmp_path / name).write_text(content)
+    pin = backend.pin(tmp_path, {})
+    (tmp_path / name).write_text(content + " ")
+    with pytest.raises(ModelError, match=f"{name} is not the pinned one"):
+        backend.tokenizer(tmp_path, pin)
+
+
+def test_a_pin_stored_by_0_4_0_opens_and_answers_as_it_did(tmp_path, monkeypatch, request):
+    """The file was written by that release, for this folder."""
+    pytest.importorskip("ringserve.backends.llama._kernel")
+    monkeypatch.setenv("RINGSERVE_LLAMA_ENGINE", "native")
+    stored = json.loads(request.path.with_name("pin-0.4.0.json").read_bytes())
+    pin = msgspec.convert(stored["pin"], Pin)
+    reference = Reference(tiny_model(tmp_path, rope_scaling=stored["rope_scaling"]))
+    assert reference.pin == pin
+    assert msgspec.to_builtins(reference.pin) == stored["pin"]
+    prompt = reference.tokenizer.chat([("user", "Hello")])
+    answer = reference.generate(prompt, Options(30, seed=5, top_p=0.9))
+    assert [token for token, _, _ in answer] == stored["answer"]
+
+
+def test_the_memory_that_a_slice_takes_is_known_beforehand(tmp_path):
+    backend = backend_for(tiny_model(tmp_path))
+    pin = backend.pin(tmp_path, {})
+    weights = sum(
+        tensor.nbytes
+        for tensor in safetensors.numpy.load_file(tmp_path / "model.safetensors").values()
+    )
+    assert backend.memory_bytes(tmp_path, pin, range(3), 10) == weights + 160 * 3 * 8 * 48
+
+
+def test_a_kernel_without_huge_pages_still_gives_memory(monkeypatch):
+    monkeypatch.setattr(memory.mmap, "MADV_NOHUGEPAGE", 12345)  # Which any kernel refuses.
+    assert memory.untouched_memory(4096)[:] == bytes(4096)

@@ -1,0 +1,81 @@
+"""Tool calls are found in an answer's text, however that text is divided."""
+
+import json
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from ringserve.api.tool_calls import CallParser
+
+ARGUMENTS = r'{"a": {"b": "}\" </tool_call> \\"}, "c": [1, {}]}'
+CALL = '{"name": "f", "arguments": ' + ARGUMENTS + "}"
+F = ("f", ARGUMENTS)
+
+
+def parsed(call_format, pieces, one_call=False):
+    parser, content, calls = CallParser(call_format, {"f", "g"}, one_call), "", []
+    for number, piece in enumerate(pieces, 1):
+        text, found = parser.feed(piece, number == len(pieces))
+        content += text
+        for each in found:
+            if each.name is not None:
+                calls.append((each.name, ""))
+            assert each.index == len(calls) - 1
+            calls[-1] = (calls[-1][0], calls[-1][1] + "".join(each.arguments))
+    return content, calls
+
+
+@pytest.mark.parametrize(
+    ("call_format", "text", "content", "calls"),
+    [
+        ("hermes", f"<tool_call>\n{CALL}\n</tool_call>", "", [F]),
+        ("hermes", f"a < b.\n\n<tool_call>{CALL}</tool_call>\n<tool_call>{CALL}", "a < b.", [F, F]),
+        ("hermes", f"<tool_call>{CALL}</tool_call>\nDone. ", "Done. ", [F]),
+        ("hermes", '<tool_call>{"arguments": {"x": 1}, "name": "g"}', "", [("g", '{"x": 1}')]),
+        ("hermes", '<tool_call>{"name": "g"}</tool_call>', "", [("g", "{}")]),
+        ("hermes", '<tool_call>{"name": "g", "arguments": "{}"}', "", [("g", "{}")]),
+        ("hermes", '<tool_call>{"name": "g", "arguments": {}\n</tool_call>', "", [("g", "{}")]),
+        ("hermes", '<tool_call>{"name": "g", "arguments": {"cut', "", [("g", '{"cut')]),
+        ("hermes", "Write <tool_call> first, or <tool_", None, []),
+        ("hermes", '<tool_call>{"no": "name"}</tool_call>', None, []),
+        ("hermes", '<tool_call>\n{"na', None, []),
+        ("hermes", CALL, None, []),
+        ("mistral", f'[TOOL_CALLS] [{CALL[:-1]}, "id": "abc"}}, {CALL}]', "", [F, F]),
+        ("mistral", "[1] and [TOOL] ", None, []),
+        ("llama3", " " + CALL.replace("arguments", "parameters"), "", [F]),
+        ("llama3", f"{CALL}; {CALL}", "", [F, F]),
+        ("llama3", '{"type": "function", "name": "g", "parameters": {}}', "", [("g", "{}")]),
+        ("llama3", '{"name": "Ann", "parameters": {}}', None, []),
+        ("llama3", f"Like this: {CALL}", None, []),
+    ],
+)
+def test_calls_are_told_from_content(call_format, text, content, calls):
+    expected = (text if content is None else content, calls)
+    assert parsed(call_format, [text]) == parsed(call_format, list(text)) == expected
+
+
+def test_arguments_are_released_as_they_come():
+    parser = CallParser("hermes", {"f"}, False)
+    _, [first] = parser.feed('<tool_call>{"name": "f", "arguments": {"a', False)
+    _, [second] = parser.feed('": 1', False)
+    assert (first.name, "".join(first.arguments + second.arguments)) == ("f", '{"a": 1')
+
+
+def test_only_the_first_call_is_kept_if_one_is_asked_for():
+    assert parsed("hermes", [f"<tool_call>{CALL}</tool_call>" * 2], one_call=True) == ("", [F])
+
+
+WORDS = ["<tool_call>", "</tool_call>", "[TOOL_CALLS]", CALL, json.dumps({"name": "g"})]
+WORDS += [*' \n<[]{}",\\x', "<tool", '{"name": "f", "arguments": ']
+
+
+@settings(max_examples=1000, deadline=None)
+@given(
+    st.sampled_from(["hermes", "mistral", "llama3"]), st.lists(st.sampled_from(WORDS), min_size=1)
+)
+def test_any_division_of_any_text_gives_the_same_result(call_format, words):
+    text = "".join(words)
+    content, calls = parsed(call_format, [text])
+    assert (content, calls) == parsed(call_format, words) == parsed(call_format, list(text))
+    assert calls or content == text
