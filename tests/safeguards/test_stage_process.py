@@ -69,7 +69,7 @@ class Slot:
         self.record = self.folder / f"{secrets.token_hex()}.record"
         record.create(self.record, b"")
         model, usage = str(self.folder), str(self.record)
-        job = Launch(self.cluster_id, RING, 0, model, self.pin, (0, 1), "", 8, {}, usage)
+        job = Launch(self.cluster_id, "h1", RING, 0, model, self.pin, (0, 1), "", 8, {}, usage)
         (self.folder / "job").write_bytes(msgspec.msgpack.encode(job))
         self.channel, theirs = socket.socketpair()
         self.stack.enter_context(self.channel).settimeout(WAIT_S)

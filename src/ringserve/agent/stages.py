@@ -110,6 +110,7 @@ class Stages:
             record = self._reporter.open(ring, order.ring, index)
             job = Launch(
                 self._identity.cluster.id,
+                self._identity.name,
                 ring,
                 index,
                 str(load.plan.model_folder(self._model_root)),

@@ -18,6 +18,7 @@ from ringserve.protocol.fence import RingId
 
 class Launch(Struct, frozen=True, tag=True):
     cluster_id: str
+    host: str
     ring: RingId
     index: int
     folder: str

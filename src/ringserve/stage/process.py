@@ -76,10 +76,11 @@ def _inspect(job: Inspect) -> Ready:
     backend = backend_named(job.pin.backend)
     folder = Path(job.folder)
     needs_bytes = 0
-    for first, last, device in Counter(job.slices):
+    for (first, last, device), copies in Counter(job.slices).items():
         layers = range(first, last + 1)
         backend.check_device(device)
         backend.verify(folder, job.pin, layers)
+        needs_bytes += copies * backend.memory_bytes(folder, job.pin, layers, job.blocks)
     return Ready(needs_bytes)
 
 
@@ -178,7 +179,7 @@ def _lock_slot(job: Launch) -> None:
 
     It is an abstract socket address and not a file, so wiping a state folder cannot free it.
     """
-    slot = f"{job.cluster_id}/{job.ring.generation}/{job.ring.ring}/{job.index}"
+    slot = f"{job.cluster_id}/{job.host}/{job.ring.generation}/{job.ring.ring}/{job.index}"
     lock = socket.socket(socket.AF_UNIX)
     deadline = clock.now() + LOCK_WAIT_S
     while True:
