@@ -31,12 +31,17 @@ def run_commands(cluster, name):
 
 
 def test_the_runbook_works_from_top_to_bottom(cluster):
-    east, west, v8 = ring("east", "h1 h2", 12), ring("west", "h3", 12), cluster.model(seed=8)
-    shutil.copy(cluster.plan(east, model=v8).path, cluster.family.home / "v8.toml")
-    shutil.copy(cluster.plan(east, west, model=v8).path, cluster.family.home / "more.toml")
+    east = msgspec.structs.replace(ring("east", "h1 h2", 12), standby=("h7",))
+    west = ring("west", "h3", 12)
+    v8 = cluster.model(seed=8)
+    home = cluster.family.home
+    shutil.copy(cluster.plan(east, model=v8).path, home / "v8.toml")
+    shutil.copy(cluster.plan(east, model=cluster.model(seed=9)).path, home / "v9.toml")
+    (home / "v9.json").write_text(cluster.run("plan", "manifest", home / "v9.toml").stdout)
+    shutil.copy(cluster.plan(east, west, model=v8).path, home / "more.toml")
     cluster.up(cluster.plan(east), "--spare-hosts", "h3")
     run_commands(cluster, "runbook.md")
-    assert [load["state"] for load in cluster.json("history")["loads"]] == ["retired"] * 4
+    assert [load["state"] for load in cluster.json("history")["loads"]] == ["retired"] * 6
     assert placed(cluster) == []
 
 
