@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from ringserve.loader import troubles
 from ringserve.protocol import operator as op
 from ringserve.protocol.fence import RingId
-from tests.loader.world import PIN, World, plan
+from tests.loader.world import PIN, World, plan, why
 
 ONE = {"east": "h1 h2 h2 h3"}
 HOSTS = "h1 h2 h3 h7 h8"
@@ -182,7 +182,7 @@ def test_a_standby_stands_in_for_one_host_in_all_its_rings():
 
 def test_a_standby_with_other_weights_fails_the_load_and_a_silent_one_is_named(world):
     world["h8"].bad_models.add("b")
-    assert "on standby h8: bad bytes" in world.load(plan("b", ONE, "h7 h8")).message
+    assert "on standby h8: bad bytes" in why(world.load(plan("b", ONE, "h7 h8")))
     assert world.routes() == {(1, "east")}
     lose(world, "h8", 4)
     notes = world.load(plan("b", ONE, "h7 h8")).notes
@@ -230,7 +230,7 @@ def test_replace_can_be_repeated_and_undone_and_the_standby_is_then_free_again(w
 )
 def test_a_replace_that_would_break_the_ring_is_called_off(world, node, fault, value, words):
     getattr(world[node], fault).add(value)
-    assert words in world.ask(op.Replace("h1", "h7")).message
+    assert words in why(world.ask(op.Replace("h1", "h7")))
     assert in_force(world) == (0, "h1 h2 h2 h3")
     assert not list(world["h7"].rings())
     assert words in moves(world)[0]
@@ -246,7 +246,7 @@ def test_a_replace_that_would_break_the_ring_is_called_off(world, node, fault, v
 )
 def test_a_mistaken_replace_writes_nothing(world, old, new, words):
     written = list(world.disk)
-    assert words in world.ask(op.Replace(old, new)).message
+    assert words in why(world.ask(op.Replace(old, new)))
     assert world.disk == written
 
 
@@ -265,8 +265,8 @@ def test_a_later_load_does_not_walk_back_onto_a_replaced_host_in_silence():
     lose(world, "h2")
     assert "not yet confirmed by h2" in world.ask(op.Replace("h2", "h7")).note
     words = "names host h2, which h7 has replaced, and which is still silent"
-    assert words in world.save(plan("b", ONE)).message
-    assert words in world.ask(op.Amend(plan("a", ONE), PIN)).message
+    assert words in why(world.save(plan("b", ONE)))
+    assert words in why(world.ask(op.Amend(plan("a", ONE), PIN)))
     assert words in world.ask(op.CheckHosts(plan("b", ONE), PIN)).refusal
     world["h2"].up = True
     world.run(1)
@@ -300,10 +300,14 @@ def test_a_host_that_is_lost_during_a_reload_moves_in_both_generations(world, st
     assert in_force(world, 2) == (1, "h1 h7 h7 h3")
 
 
-@pytest.mark.parametrize("strategy", ["overlap", "swap"])
-def test_a_ring_that_has_lost_a_host_for_good_is_not_drained(strategy):
+@pytest.mark.parametrize(
+    ("strategy", "ended"), [("overlap", True), ("swap", True), ("swap", False)]
+)
+def test_a_ring_that_has_lost_a_host_for_good_is_not_drained(strategy, ended):
     world = loaded("")
     world["g1"].busy = True
+    if ended:
+        world.hang_up("h2")
     lose(world, "h2")
     began = world.now
     settled = world.load(plan("a", {"east": "h1 h7 h7 h3"}, strategy=strategy))
@@ -311,13 +315,27 @@ def test_a_ring_that_has_lost_a_host_for_good_is_not_drained(strategy):
     assert world.now - began < 1
 
 
-def test_a_pause_of_a_host_that_the_new_ring_needs_too_does_not_end_a_drain():
+@pytest.mark.parametrize(("hosts", "ended"), [("h1 h2 h3", True), ("h1 h7 h3", False)])
+def test_a_drain_waits_for_a_host_that_the_new_ring_needs_or_that_may_be_paused(hosts, ended):
     world = loaded("")
     world["g1"].busy = True
-    world.save(plan("b", ONE))
+    world.save(plan("b", {"east": hosts}))
     world.run(2)
+    if ended:
+        world.hang_up("h2")
     lose(world, "h2", 30)
     assert world.states() == {1: "draining", 2: "serving"}
+
+
+def test_resets_of_a_hosts_link_to_the_loader_are_no_flaps():
+    world = loaded("h7", {"east": "h1"})
+    written = list(world.disk)
+    for _ in range(5):
+        world.hang_up("h1")
+        lose(world, "h1", 0.3)
+        world["h1"].up = True
+        world.run(2)
+    assert world.disk == written
 
 
 def test_a_replaced_host_and_a_cut_off_gateway_hold_a_load_back():
@@ -325,7 +343,7 @@ def test_a_replaced_host_and_a_cut_off_gateway_hold_a_load_back():
     world["g2"].up = False
     lose(world, "h1")
     failure = world.load(plan("b", {"east": "h7"}, drain_s=1))
-    assert failure.message.endswith("may still answer: it needs word from gateway g2")
+    assert why(failure).endswith("may still answer: it needs word from gateway g2")
 
 
 @pytest.mark.parametrize("lands", [False, True])

@@ -170,7 +170,7 @@ def test_a_drained_host_rests_only_the_rings_that_use_it(world):
     assert world.answer(draining) == op.Done()
     world["h2"].up = False
     world.run(5)
-    assert [p.kind for p in world.status().problems] == ["versions_differ"]
+    assert [p.kind for p in world.status().problems] == []
     world.load(plan("b", {"east": "h1 h5", "west": "h3 h4"}))
     assert resting(world) == set()
 

@@ -5,7 +5,7 @@ import pytest
 from ringserve.loader import troubles
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import RingState
-from tests.loader.world import PIN, Node, World, placement, plan
+from tests.loader.world import PIN, Node, World, placement, plan, why
 
 ONE = {"east": "h1 h2"}
 ELSEWHERE = {"east": "h3 h2"}
@@ -46,7 +46,7 @@ def problems(world):
 def test_a_load_that_one_node_cannot_use_takes_no_traffic(world, node, fault, value, words):
     getattr(world[node], fault).add(value)
     seen = routes_seen(world)
-    assert words in world.load(plan("b", ELSEWHERE)).message
+    assert words in why(world.load(plan("b", ELSEWHERE)))
     assert seen == {(1, "east")}
     assert world.placed() == placement(1, plan("a", ONE))
 
@@ -67,7 +67,7 @@ def test_check_and_a_swap_find_a_fault_before_anything_stops(world, node, fault,
     checked = world.ask(op.CheckHosts(new, PIN))
     faults = {name: error for name, error in (checked.errors | checked.gateways).items() if error}
     assert faults == {node: words}
-    assert words in world.load(new).message
+    assert words in why(world.load(new))
     assert world.routes() == {(1, "east")}
 
 
@@ -98,7 +98,7 @@ def test_a_ring_that_answers_is_not_replaced_while_every_gateway_is_silent(world
     world.run(4)
     new = plan("b", ONE, strategy=strategy)
     assert "no contact with gateways g1, g2" in world.ask(op.CheckHosts(new, PIN)).refusal
-    assert "no contact with gateways g1, g2" in world.load(new).message
+    assert "no contact with gateways g1, g2" in why(world.load(new))
     assert world.placed() == placement(1, plan("a", ONE))
 
 
@@ -113,7 +113,7 @@ def test_a_canary_stays_held_if_a_gateway_that_joined_later_cannot_use_it(world)
     assert world.load(plan("b", ELSEWHERE), share=0.1).held
     world.nodes["g3"] = Node("gateway", "g3", unreachable={"h3"})
     world.run(1)
-    assert "stays held: gateway g3 cannot reach host h3" in world.ask(op.Promote(2)).message
+    assert "stays held: gateway g3 cannot reach host h3" in why(world.ask(op.Promote(2)))
     assert world.status().loads[-1].share == 0.1
     world["g3"].unreachable.clear()
     world.ask(op.Promote(2))
@@ -130,7 +130,7 @@ def test_old_rings_stay_while_a_gateway_that_joins_a_rollout_cannot_use_the_new_
     assert world.answer(waiting, 5) is None
     world.nodes["g2"] = Node("gateway", "g2", unreachable={"h3"})
     world["h4"].slow_models.clear()
-    assert "gateway g2 cannot reach host h3" in world.answer(waiting).message
+    assert "gateway g2 cannot reach host h3" in why(world.answer(waiting))
     assert (1, "north") in world.routes()
 
 
@@ -142,7 +142,7 @@ def test_a_swap_that_has_stopped_the_old_ring_serves_the_gateways_that_can_use_t
     world["h1"].slow_models.clear()
     world.run(6)
     assert world.routes() == {(2, "east")}
-    assert "gateway g2 cannot reach host h1" in world.answer(waiting).message
+    assert "gateway g2 cannot reach host h1" in why(world.answer(waiting))
 
 
 def test_quick_reloads_leave_at_most_two_generations_on_a_host(world):

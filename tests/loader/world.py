@@ -134,6 +134,11 @@ class World:
         self.term, self.disk = 0, [msgspec.msgpack.encode(Entry(1, UNIX_TIME, JournalLost()))]
         self.restart()
 
+    def hang_up(self, name):
+        """Close a node's link from its side, as a reset or the end of its process does."""
+        self.core.disconnected(self.now, self[name].link)
+        self[name].link = None
+
     def hello(self, node):
         return Hello(
             WIRE_VERSION, __version__, "c", node.role, node.name, node.incarnation, "control"
@@ -313,6 +318,11 @@ class World:
         """Generation, ring and host, for whatever the live agents run."""
         agents = [node for node in self.nodes.values() if node.role == "agent" and node.up]
         return {(i.generation, i.ring, node.name) for node in agents for i in node.running()}
+
+
+def why(answer):
+    assert isinstance(answer, operator.Failure)
+    return answer.message
 
 
 def signed(known, **changes):

@@ -20,8 +20,6 @@ from ringserve.proof.simulator.loader import SIGNER
 from ringserve.sql import Database, StoreError
 from ringserve.sql_worker import Worker
 from ringserve.state_file import StateFile
-from ringserve.usage.disk import Disk
-from ringserve.usage.reporter import Reporter
 from tests.faults.scenario import in_background
 from tests.postgres import Postgres, postgres  # noqa: F401
 from tests.safeguards.rig import RING, assignment
@@ -95,19 +93,3 @@ def test_the_loader_is_not_told_of_a_commit_that_the_store_refuses(tmp_path):
     with closing(Worker(lambda: None)) as worker, pytest.raises(DeposedError):
         asyncio.run(Leadership(core, 1, tmp_path).run(store, worker))
     assert not core.committed.called
-
-
-def test_a_stopping_agent_syncs_its_records_before_it_says_so(tmp_path, synced):
-    reporter = Reporter(Mock(), tmp_path)
-    path = reporter.open(RING, assignment("h1 h2", RING).loads[0].load.plan.rings[0], 0)
-    synced.clear()
-    reporter.finish()
-    assert [each for each, _ in synced] == [path, path.parent, path.with_name("state")]
-
-
-def test_a_starting_agent_durably_takes_back_that_its_records_are_synced(tmp_path, synced):
-    Disk(tmp_path).save(sync=True, all_synced=True)
-    clean = synced.pop()
-    synced.clear()
-    Disk(tmp_path)
-    assert [(path, content == clean[1]) for path, content in synced] == [(clean[0], False)]

@@ -14,6 +14,7 @@ from ringserve.loader.records import Entry, NodeJoined
 from ringserve.loader.retirement import witnesses
 from ringserve.loader.state import State
 from ringserve.plan.schema import Limits
+from ringserve.proof.plans import ring
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Amend, Failure, Saved, Settled, Unload, Unloaded, Wait
@@ -120,7 +121,7 @@ def test_an_amendment_cannot_change_the(world, what):
     amendment = {
         "weights": Amend(plan("a"), replace(PIN, digests={"embed": "other"})),
         "context": Amend(replace(plan("a"), limits=Limits(context_tokens=5)), PIN),
-        "stages": Amend(plan("a", {"east": "h1 h2 h2", "west": "h3 h4"}), PIN),
+        "stages": Amend(replace(plan("a"), rings=(ring("east", "h1 h2", [5, 7]),)), PIN),
     }[what]
     refusal = world.ask(amendment)
     assert isinstance(refusal, Failure) and f"cannot change the {what}" in refusal.message

@@ -143,6 +143,8 @@ class Loader:
         self._requests.pop(link, None)
         if (node := self._nodes.pop(link, None)) and node.joined:
             del self.fleet.nodes[node.role][node.hello.name]
+            if node.role == "agent" and now - node.heard_at <= SILENT_S:
+                self.fleet.hung_up_at[node.name] = now
             self.fleet.rivals.pop((node.role, node.hello.name), None)
             self._news = True
 
@@ -231,6 +233,8 @@ class Loader:
             return self._close(now, node.link)
         if earlier and earlier is not node:
             self._close(now, earlier.link)
+        if node.role == "agent":
+            self.fleet.hung_up_at.pop(node.name, None)
         node.joined = True
         self._news = True
         self.fleet.nodes[node.role][node.hello.name] = node

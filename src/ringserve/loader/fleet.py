@@ -58,6 +58,7 @@ class Node:
     reports: dict[RingId, RingReport] = field(default_factory=dict)
     problem: str = ""
     drained: frozenset[RingId] = frozenset()
+    healthy: frozenset[RingId] = frozenset()
     unready: dict[int, str] = field(default_factory=dict)
     requests: int = 0
     traffic: tuple[Traffic, ...] = ()
@@ -98,6 +99,7 @@ class Node:
             self.problem = status.problem
         else:
             self.drained = frozenset(status.drained)
+            self.healthy = frozenset(status.healthy)
             self.unready = status.unready
             self.requests = status.requests
             self.traffic = status.traffic
@@ -124,6 +126,8 @@ class Fleet:
         """When a second process last asked for a name that is in use."""
         self.doubted: dict[tuple[NodeRole, str], float] = {}
         """When a node was lately turned away for news that no loader had signed."""
+        self.hung_up_at: dict[str, float] = {}
+        """Silent hosts that closed their link. A paused or cut-off host does not do that."""
         self.returns: dict[str, set[float]] = {}
         """When each host lately came back in time to call a move off."""
         self.store_weakness = ""

@@ -13,6 +13,8 @@ answers, `HandedOver` comes between the two, and lets the running answers finish
   that works.
 """
 
+import math
+
 from msgspec.structs import replace
 
 from ringserve.loader import preflight, records
@@ -24,6 +26,8 @@ from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Event
 
+REDIAL_S = 1.0
+"""A host whose link to the loader was only reset is back within this long."""
 FLAPS = 3
 FLAP_WINDOW_S = 600.0
 LOADED = ("ready", "suspended")
@@ -58,7 +62,12 @@ def missed_hosts(review: Review, ring: LiveRing) -> dict[str, str]:
     fleet = review.fleet
     if not _is_broken(fleet, ring) or review.state.rests(ring):
         return {}
-    silent = fleet.silent(ring.hosts)
+    silent = [
+        host
+        for host in fleet.silent(ring.hosts)
+        # Safeguard: a host has time to dial the loader again
+        if review.now - fleet.hung_up_at.get(host, -math.inf) >= REDIAL_S
+    ]
     if ring.state < RingState.SERVING:
         # A misspelt name, or a stage that has never started, fails the load instead.
         return {host: "no contact" for host in silent if host in review.state.agents}
@@ -66,7 +75,7 @@ def missed_hosts(review: Review, ring: LiveRing) -> dict[str, str]:
     for host, stage in zip(ring.ring.stage_hosts, fleet.stages(ring), strict=True):
         if stage and cannot_start(stage):
             missed[host] = f"stage {stage.index} cannot start: {stage.error}"
-    return missed or _cut_off(fleet, ring)
+    return missed if missed or fleet.silent(ring.hosts) else _cut_off(fleet, ring)
 
 
 def recovering(review: Review) -> tuple[RingId, ...]:
@@ -94,6 +103,8 @@ def _is_broken(fleet: Fleet, ring: LiveRing) -> bool:
     # Safeguard: a ring that answers loses no host
     if ring.ring.head in fleet.agents:
         return not fleet.healthy(ring)
+    if any(ring.id in gateway.healthy for gateway in fleet.gateways.values()):
+        return False
     # Another host's lease shows that the head still sends heartbeats round the whole ring.
     return not any(stage and stage.state == "ready" for stage in fleet.stages(ring))
 

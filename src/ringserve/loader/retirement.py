@@ -34,13 +34,20 @@ def end_drains(review: Review) -> None:
 
 
 def _cannot_come_back(review: Review, live: LiveLoad, ring: LiveRing) -> bool:
-    """Whether the ring has lost a host that no standby replaces, and no newer ring waits for."""
+    """Whether the ring has lost a host that no standby replaces, and no newer ring waits for.
+
+    A host that is only silent may wake with its caches. It is given up only for a swap's sake.
+    """
     missed = set() if ring.move else moves.missed_hosts(review, ring).keys()
     if not missed:
         return False
-    staying = (other for other in review.state.rings() if other.state <= RingState.SERVING)
+    staying = [other for other in review.state.rings() if other.state <= RingState.SERVING]
     # Safeguard: a pause does not end a drain
     given_up = missed - {host for other in staying for host in other.hosts}
+    waiting = {host for other in staying if not other.state.has_stages for host in other.hosts}
+    if waiting.isdisjoint(ring.hosts):
+        # Safeguard: nor does silence, while no ring waits for the room
+        given_up -= set(review.fleet.silent(given_up)) - review.fleet.hung_up_at.keys()
     return any(
         review.waited("missed", ring.id, host) >= live.load.plan.limits.lost_s for host in given_up
     )

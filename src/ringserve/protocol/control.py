@@ -197,6 +197,8 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     unreachable: tuple[Unreachable, ...] = ()
     """The heads whose last dial failed."""
     traffic: tuple[Traffic, ...] = ()
+    healthy: tuple[RingId, ...] = ()
+    """The rings that answer this gateway. The loader may have lost touch with their heads."""
 
 
 class Leave(Struct, frozen=True, tag=True):

@@ -69,9 +69,8 @@ def refusal(known: Assignment | None, ring: RingId) -> Refused:
     """What a node answers to a message about a ring that it does not hold."""
     # Safeguard: a refusal carries news of retirement (protocol signing)
     if not known or not known.tombstones.covers(ring):
-        # Safeguard: a refusal condemns no ring that is only unknown
-        return Refused(ring, retired=False)
-    return Refused(ring, True, next((each for each in known.notices if each.covers(ring)), None))
+        return Refused(ring)
+    return Refused(ring, notice=next((each for each in known.notices if each.covers(ring)), None))
 
 
 def convinced(known: Assignment, refused: Refused) -> Assignment | None:

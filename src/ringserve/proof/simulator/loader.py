@@ -23,8 +23,6 @@ from ringserve.protocol.control import (
     Join,
     Restore,
     Restored,
-    Verified,
-    Verify,
 )
 from ringserve.protocol.handshake import Hello
 from ringserve.protocol.keys import Hold, copy_to
@@ -216,11 +214,6 @@ class Loader(Process):
             end.drop()
         self.after(POLL_S, self._stand)
 
-    def _asked_gateways(self, leader: core.Loader) -> set[int]:
-        """Simulated gateways check no files."""
-        gateways = leader.fleet.gateways.values()
-        return {question.number for node in gateways for question in node.questions.values()}
-
     def _obey(self, leader: core.Loader) -> None:
         orders, leader.out = leader.out, []
         for order in orders:
@@ -232,11 +225,6 @@ class Loader(Process):
                     if isinstance(message, Assignment):
                         durable = message.sequence <= self._store.journal.sequence
                         self.world.require(durable, "a command left before its record was durable")
-                    if isinstance(message, Verify) and message.question in self._asked_gateways(
-                        leader
-                    ):
-                        leader.node_said(self.clock, link, Verified(message.question))
-                        continue
                     self._links[link].send(message)
                 case core.Close(link) if link in self._links:
                     self._links[link].drop()

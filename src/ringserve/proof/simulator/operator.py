@@ -87,7 +87,8 @@ class Operator(Process):
         random = self.world.random
         cuts = [0, *sorted(random.sample(range(1, LAYERS), random.randrange(LAYERS))), LAYERS]
         stages = (Stage(random.choice(self._hosts), a, b - 1) for a, b in pairwise(cuts))
-        return Ring(name, tuple(stages))
+        standby = random.sample(self._hosts, random.choice([0, 0, 1, min(2, len(self._hosts))]))
+        return Ring(name, tuple(stages), tuple(standby))
 
     def load(self, plan: Plan, *, hold: bool = False) -> None:
         world, began_at = self.world, self.world.now
