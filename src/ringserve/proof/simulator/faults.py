@@ -64,6 +64,9 @@ class Faults:
             "unload": cluster.operator.unload,
             "amend": cluster.operator.amend,
             "drain": self._drain,
+            "replace": self._replace_host,
+            "replace during a reload": self._replace_during_reload,
+            "ambush of a move": self._ambush_move,
             LOST_HOST: self._lose_host,
         }
         # What only the lost journal and the lost agents knew is gone, so a run loses just one kind.
