@@ -10,7 +10,6 @@ import os
 import random
 import shutil
 import signal
-import sqlite3
 import subprocess
 import sys
 import time
@@ -150,14 +149,6 @@ class Database:
     def ask(self, query):
         command = [self.bin / "psql", "-XAtc", query, self.url]
         return subprocess.run(command, capture_output=True, text=True).stdout.strip()
-
-    def save_ledger(self):
-        """The judge reads each request's attempts from a SQLite file."""
-        rows = self.ask("SELECT encode(details, 'hex') FROM usage_requests").split()
-        with sqlite3.connect("ledger.sqlite") as copy:
-            copy.execute("CREATE TABLE usage_requests (details)")
-            rows = ([bytes.fromhex(row)] for row in rows)
-            copy.executemany("INSERT INTO usage_requests VALUES (?)", rows)
 
 
 def store_of(loader):
@@ -489,7 +480,5 @@ with contextlib.ExitStack() as cleanup:
     expect("the last load and the usage report succeed", not spawn(*operate, 0, "usage").wait())
     later = run("usage", "--since", since)
     expect("a report of a later time is complete", later and later["complete"], report=later)
-    if database:
-        database.save_ledger()
 calm = ["--calm"] * args.calm
 sys.exit(subprocess.run([sys.executable, HERE / "judge.py", ".", *calm]).returncode)

@@ -2,7 +2,7 @@
 
 judge.py FOLDER [--calm | --blackout UNIX_TIME]
 With --calm no fault ran, so a request that was sent once must show its exact rows.
-So must one with a single attempt, if FOLDER has the loader's ledger.sqlite.
+So must one with a single attempt. A whole answer must be billed with the tokens that it stated.
 At a blackout every host lost power. An incomplete report may then lack the last 10 s of answers.
 A request that a lost ledger may have booked may lack rows, if its generation's report says so.
 """
@@ -13,13 +13,11 @@ import json
 import multiprocessing
 import os
 import re
-import sqlite3
 import sys
 import zlib
 from collections import Counter, defaultdict
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import xxhash
 
@@ -27,7 +25,6 @@ LAYERS = 12
 SYLLABLES = [c + v for c in "bdfghjklmnprstvz" for v in "aeio"]
 VECTORS = Path(__file__).parents[1] / "backends/stand-in-vectors.json"
 REFUSALS = {410, 422, 429, 503}
-JOURNAL_LOSSES = ["old", "all", "journal", "journal keys"]
 
 
 @functools.cache
@@ -210,17 +207,6 @@ def by_layer(report):
     return rows
 
 
-def ledger_attempts():
-    """No command shows how many attempts a request had."""
-    attempts = {}
-    for file in folder.rglob("ledger.sqlite"):
-        for (details,) in sqlite3.connect(file).execute("SELECT details FROM usage_requests"):
-            _, _, _, tries, outcome, *_ = msgspec.msgpack.decode(details)
-            if outcome:
-                attempts[outcome[1], outcome[8]] = len(tries)
-    return attempts
-
-
 def judge_gaps(report, blackout):
     """Each gap needs a loss of its own kind. At the end every host is up, and must report."""
     seen = Counter((event["node"], event["what"]) for event in events)
@@ -229,19 +215,32 @@ def judge_gaps(report, blackout):
             # Only one that lost power or was replaced starts again with no record of an exit.
             lost = blackout or seen[host[1], "start"] > seen[host[1], "exit"] + 1
             lost = lost or seen[host[1], "lost folder"]
-        elif load := re.search(r"usage of generation (\d+) .* the journal does not place", gap):
-            lost = since_load(load[1], *(f"store: {each}" for each in JOURNAL_LOSSES))
         elif load := re.match(r"neither the journal nor the ledger knows generation (\d+)", gap):
             lost = since_load(load[1], "lost ledger")
         else:
-            lost = re.search("ledger (was|has since) lost", gap) and seen["store", "lost ledger"]
+            lost = (
+                re.search("ledger (was lost|is a restored|lacks)", gap)
+                and seen["store", "lost ledger"]
+            )
         require(lost, "5: a gap with no loss", gap)
     require(report["complete"] != bool(report["gaps"]), "5: gaps and complete disagree")
 
 
+def judge_tokens(report, admitted):
+    billed = {(line["generation"], line["id"]): line for line in report["requests"]}
+    vouched = all(gap["rows"] is not None for gap in report["gap_details"])
+    for seen in answered if vouched else ():
+        if seen.get("done") and not admitted[seen["generation"]]:
+            counts["bills that were checked"] += 1
+            line = billed.get((seen["generation"], seen["id"]), {})
+            got = [line.get(each) for each in ("prompt_tokens", "completion_tokens", "tenant")]
+            require(got == [*seen["reference"][2:], seen["tenant"]], "5: a wrong bill", line, seen)
+            require(line.get("result") == "completed", "5: an answer is not billed as one", line)
+
+
 def judge_usage(usage):
     least, most, sends, floor = Counter(), {}, Counter(), Counter()
-    owed, inexact, attempts = Counter(), set(), ledger_attempts()
+    owed, inexact, attempts = Counter(), set(), {}
     blackout = float(sys.argv[-1]) if "--blackout" in sys.argv else 0
     admitted = forgotten(usage, blackout)
     for seen in answered:
@@ -273,6 +272,7 @@ def judge_usage(usage):
     for line in lines:
         if (name := (line["generation"], line["id"])) in most:
             counts["requests whose rows were checked"] += 1
+            attempts[name] = line["attempts"]
             require(least[name] <= line["rows"] <= most[name], "5: bounds", line, least[name])
             if sends[name] == 1 and "--calm" in sys.argv:
                 require(line["rows"] == least[name], "5: not exact", line, least[name])
@@ -283,6 +283,7 @@ def judge_usage(usage):
                 require(exact, "5: one attempt, not exact", line, least[name])
             elif sends[name] == 1 and line["rows"] > owed[name] and name not in attempts:
                 print("Sound only if an earlier attempt ran rows that were then cached:", line)
+    judge_tokens(usage["requests"], admitted)
     for (generation, _), rows in least.items():
         floor[generation] += rows
     totals = by_layer(usage["stages"])

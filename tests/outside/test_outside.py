@@ -46,4 +46,5 @@ def test_the_promises_hold_through_random_faults_and_changes(tmp_path):
     assert verdict.returncode == 0, f"seed {seed}\n{verdict.stdout}{verdict.stderr}"
     counts = json.loads(verdict.stdout.partition(" requests ")[2].splitlines()[0])
     assert counts["complete answers"] > 0
+    assert counts["bills that were checked"] > 0
     assert counts["requests whose rows were checked"] > 0
