@@ -21,6 +21,7 @@ from ringserve.proof.oracle import Oracle
 from ringserve.proof.watch import usage
 
 KINDS = ("reset", "kill-stage", "kill-agent", "kill-host", "lose-host", "replace")
+REPLACE_LIMIT_S = 900
 RESTART_S = 1
 """The deployment guide's `RestartSec`."""
 
@@ -76,7 +77,7 @@ def strike(cluster: LocalCluster, fault: Fault) -> dict[str, Any]:
 
 def _replace(cluster: LocalCluster, victim: str) -> dict[str, Any]:
     before = set(cluster.stages())
-    command = cluster.replace(victim, SPARE)
+    command = cluster.replace(victim, SPARE, within_s=REPLACE_LIMIT_S)
     if command.error:
         raise RingserveError(f"`replace` failed: {command.error}")
     untouched = [stage for stage in cluster.stages() if stage in before and stage.host != victim]

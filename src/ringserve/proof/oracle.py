@@ -48,16 +48,21 @@ class Oracle:
             self._references[model] = self._open(model)
         return self._references[model]
 
+    def _is_real(self, model: str) -> bool:
+        return self._reference(model).tokenizer.features is not None
+
     def prompt(self, model: str, body: Body) -> TokenIds:
         tokenizer = self._reference(model).tokenizer
         if "messages" in body:
-            return tokenizer.chat([(m["role"], _joined(m["content"])) for m in body["messages"]])
+            between = "\n" if self._is_real(model) else ""
+            messages = [(m["role"], _joined(m["content"], between)) for m in body["messages"]]
+            return tokenizer.chat(messages)
         prompt = body["prompt"]
         return tokenizer.text(prompt) if isinstance(prompt, str) else tokenizer.ids(prompt)
 
     def answer(self, model: str, body: Body, characters: int) -> Expected:
         """The answer, or at least enough of it to judge a reply of that many characters."""
-        options = _options(body)
+        options = _options(body, real=self._is_real(model))
         enough = characters + sum(map(len, options.stop))
         text = bytearray()
         tokens = self._reference(model).generate(self.prompt(model, body), options)
@@ -95,15 +100,18 @@ class Oracle:
         return ""
 
 
-def _joined(content: str | list[dict[str, str]]) -> str:
-    return content if isinstance(content, str) else "".join(part["text"] for part in content)
+def _joined(content: str | list[dict[str, str]], between: str) -> str:
+    return content if isinstance(content, str) else between.join(part["text"] for part in content)
 
 
-def _options(body: Body) -> Options:
+def _options(body: Body, *, real: bool) -> Options:
+    least = body.get("min_tokens") or 0
+    if real and least:
+        least += 1  # A real model's end token has no text, and comes after `min_tokens` others.
     stop = body.get("stop") or []
     return Options(
         max_tokens=max_tokens(body),
-        min_tokens=body.get("min_tokens") or 0,
+        min_tokens=least,
         ignore_eos=bool(body.get("ignore_eos")),
         stop=tuple(each.encode() for each in ([stop] if isinstance(stop, str) else stop)),
         seed=(body.get("seed") or 0) % 2**64,
