@@ -1,12 +1,14 @@
 """`ringserve check`: validate a plan, and say what loading it would do. It changes nothing."""
 
 import argparse
+from collections import Counter
 from pathlib import Path
 
 from msgspec import Struct
 from msgspec.structs import asdict
 
 from ringserve.backends.interface import Pin
+from ringserve.backends.registry import backend_named
 from ringserve.cli import changes, options
 from ringserve.cli.client import Client, NoLoaderError
 from ringserve.cli.terminal import count, listed, show_result, table
@@ -14,7 +16,8 @@ from ringserve.cluster import SETTINGS_FILE
 from ringserve.errors import RingserveError
 from ringserve.plan import diff
 from ringserve.plan.schema import Plan
-from ringserve.protocol.operator import CheckHosts, Fetched, GetLoad, HostsChecked
+from ringserve.protocol.operator import CheckHosts, Fetched, GetLoad, HostMemory, HostsChecked
+from ringserve.rows import BLOCK_ROWS
 
 MAX_ROWS = 24
 SWITCH_S = 2.0
@@ -75,11 +78,15 @@ def run(args: argparse.Namespace) -> None:
         cause = comparison.outage_cause
         lines.append(f"Loading it means an OUTAGE: {cause}." if cause else "No outage is expected.")
     lines += comparison.advice
+    memory = checked.memory if checked else {}
+    if not checked and not args.manifest:
+        memory = _estimate_memory(plan, pin)
+    result |= {"memory": memory}
+    lines += _memory(memory, plan, comparison, args.all)
     error = ""
     if checked:
         result |= {"hosts": checked.errors, "gateways": checked.gateways, "notes": checked.notes}
-        result |= {"memory": checked.memory}
-        lines += ["", *_memory(checked, plan, comparison, args.all), *_verdicts(checked, args.all)]
+        lines += ["", *_verdicts(checked, args.all)]
         error = _obstacles(checked)
     show_result(args.json, result | ({"error": error} if error else {}), *lines)
     if error:
@@ -103,31 +110,52 @@ def _obstacles(checked: HostsChecked) -> str:
     return "; ".join(filter(None, (*obstacles, checked.refusal)))
 
 
+def _estimate_memory(plan: Plan, pin: Pin) -> dict[str, HostMemory]:
+    backend = backend_named(pin.backend)
+    blocks = plan.limits.cache_rows // BLOCK_ROWS
+    stages = [stage for ring in plan.rings for stage in ring.stages]
+    sizes = {
+        layers: backend.memory_bytes(Path(plan.model), pin, layers, blocks)
+        for layers in {stage.layers for stage in stages}
+    }
+    needs: Counter[str] = Counter()
+    for stage in stages:
+        needs[stage.host] += sizes[stage.layers]
+    return {host: HostMemory(size, 0) for host, size in needs.items()}
+
+
 def _memory(
-    checked: HostsChecked, plan: Plan, comparison: Comparison, everything: bool
+    memory: dict[str, HostMemory], plan: Plan, comparison: Comparison, everything: bool
 ) -> list[str]:
-    """What is available now is what an overlap can use, since the running stages keep theirs."""
-    known = {h: m for h, m in checked.memory.items() if m.needs_bytes and m.available_bytes}
-    if not known:
-        return []
-    rows = (
-        (host, gibibytes(memory.needs_bytes), gibibytes(memory.available_bytes))
-        for host, memory in known.items()
-    )
-    lines = _cut(table(("HOST", "NEEDS", "AVAILABLE NOW"), rows), everything)
-    short = [host for host, memory in known.items() if memory.needs_bytes > memory.available_bytes]
     swap = plan.reload.strategy == "swap"
-    if short and not (swap and comparison.running_generation):
-        lines.append(
-            f"Full caches would not fit on {listed(short)}: lower cache_rows, or use swap."
+    rows = [
+        (
+            host,
+            _size(at.needs_bytes),
+            _size(at.needs_bytes * (1 if swap else 2)),
+            _size(at.available_bytes),
         )
-    elif not short and comparison.outage_s and len(known) == len(checked.memory):
+        for host, at in memory.items()
+        if at.needs_bytes
+    ]
+    if not rows:
+        return []
+    header = ("HOST", "MEMORY", "DURING A RELOAD", "AVAILABLE NOW")
+    lines = ["", *_cut(table(header, rows), everything)]
+    # The running stages keep their memory, so what is available now is what an overlap can use.
+    short = [host for host, at in memory.items() if at.needs_bytes > at.available_bytes > 0]
+    all_fit = all(0 < at.needs_bytes <= at.available_bytes for at in memory.values())
+    if short and not (swap and comparison.running_generation):
+        lines.append(f"Full caches would not fit on {listed(short)}: lower cache_rows, or swap.")
+    elif all_fit and comparison.outage_s:
         lines.append('Every host has the memory for strategy = "overlap", which has no outage.')
     return lines
 
 
-def gibibytes(size: int) -> str:
-    return f"{size / 2**30:,.2f} GiB"
+def _size(size: int) -> str:
+    if size >= 2**30:
+        return f"{size / 2**30:,.1f} GiB"
+    return f"{size / 2**20:.1f} MiB" if size else ""
 
 
 def _compare(folder: Path, plan: Plan, pin: Pin) -> Comparison:

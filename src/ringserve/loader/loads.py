@@ -77,9 +77,7 @@ def _repeats(state: State, request: operator.Save, plan: Plan, newest: LiveLoad)
     # Safeguard: a repeated rollback goes no further
     if request.rolls_back and request.rolls_back == newest.load.rolls_back:
         return True
-    return (
-        not request.force and newest.load.plan == plan and same_model(newest.load.pin, request.pin)
-    )
+    return not request.force and newest.load.plan == plan and newest.load.pin == request.pin
 
 
 def _join(review: Review, request: operator.Save, newest: LiveLoad) -> None:

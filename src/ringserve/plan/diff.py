@@ -11,7 +11,8 @@ from ringserve.plan.values import PlanError
 
 
 def same_model(one: Pin, other: Pin) -> bool:
-    return one == other
+    """Whether the pins differ at most in the date that a chat template takes for today."""
+    return replace(one, date=other.date) == other
 
 
 def differences(old: Plan, old_pin: Pin, new: Plan, new_pin: Pin) -> Iterator[str]:
@@ -81,6 +82,7 @@ def _model(plan: Plan, pin: Pin) -> dict[str, object]:
         "back end": pin.backend,
         "arithmetic": pin.arithmetic,
         "layers": pin.layers,
+        "the chat template's date": pin.date or "not set",
     }
 
 

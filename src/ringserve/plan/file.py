@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import UTC, datetime
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -61,6 +62,8 @@ def _read_manifest(path: Path, written: Plan) -> Manifest:
     table = backend_named(found.pin.backend).settings_table
     if own_settings(written.settings, table) != found.settings:
         raise PlanError(f"its [{table}] table has changed since {path} was made; make that again")
+    if found.pin.date:
+        return replace(found, pin=replace(found.pin, date=datetime.now(UTC).date().isoformat()))
     return found
 
 
