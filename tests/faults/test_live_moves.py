@@ -30,19 +30,20 @@ def test_a_live_host_is_replaced_and_no_row_runs_twice(cluster, start, victim):
 @pytest.mark.parametrize("fault", ["old host", "new host", "shared stage"])
 def test_a_loss_while_both_placements_serve_costs_no_answer(cluster, start, fault):
     run = serving(cluster, start)
-    run.send(completion(answer=500))
+    long_answer = run.send(completion(answer=500))
     replacing = in_background(cluster.replace, "h2", "h9")
     wait_for(lambda: run.stages(host="h9"), "the new host's stage")
     began_at = now()
     run.answers(100)
     assert run.stages(host="h2"), "the old placement has drained too soon for this test"
     if fault == "old host":
-        cluster.kill("h2")
+        cluster.restart("h2")
     elif fault == "new host":
         cluster.restart("h9")
     else:
         cluster.signal_stage(run.stages(host="h3")[0])
     replacing.result()
+    assert long_answer.result().outcome == "complete"
     run.answers(50)
     run.judge()
     assert run.across(began_at)

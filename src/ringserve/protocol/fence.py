@@ -131,6 +131,5 @@ class Refused(Struct, frozen=True, tag=True):
     """The answer to any message about a ring that the receiver does not hold."""
 
     ring: RingId
-    retired: bool = False
     notice: Notice | None = None
     """Proof that the ring or its placement is retired. Without it, a refusal stops nothing."""
