@@ -7,6 +7,7 @@ peer as `NAME:BUDGET:IN_FLIGHT[:SPREAD[:CONGESTION]]`. Other options go to them 
 import argparse
 import json
 import os
+import secrets
 import statistics
 import subprocess
 import sys
@@ -20,7 +21,7 @@ TUNED_PEERS = {
 }
 PEER_SETTINGS = ("budget", "in-flight", "spread", "congestion")
 COLUMNS = ("tokens_per_s", "rows_per_s", "cpu_us_per_row", "gap_p50_ms", "good_share", "failed")
-COLUMNS += ("offered_tokens_per_s", "steal")
+COLUMNS += ("offered_tokens_per_s", "fault_gap_p99_ms", "trouble_s", "steal")
 
 Figures = dict[str, Any]
 
@@ -52,7 +53,10 @@ def columns(figures: Figures) -> Figures:
     figures = figures | figures["machine"]
     if "peer" in figures:
         return figures
+    fault = figures.get("fault", {})
     return figures | {
+        "fault_gap_p99_ms": (fault.get("longest_gap_ms") or {}).get("p99"),
+        "trouble_s": fault.get("trouble_s"),
         "cpu_us_per_row": figures.get("cpu_us_per_row", {}).get("total"),
         "gap_p50_ms": (figures["gap_ms"] or {}).get("p50"),
         "good_share": figures["good_share"] if figures["traffic"]["rate"] else None,
@@ -83,8 +87,9 @@ def main() -> None:
     pinned = ["taskset", "-c", args.cores] if args.cores else []
     results: dict[str, list[Figures]] = {contender: [] for contender in contenders}
     for _ in range(args.runs):
+        seeded = ["--seed", str(secrets.randbelow(10**9)), *options]
         for contender, runs in results.items():
-            if figures := run(pinned + command(contender, args.workload, options)):
+            if figures := run(pinned + command(contender, args.workload, seeded)):
                 runs.append(columns(figures))
                 print(f"  {contender} {medians(runs[-1:])}", file=sys.stderr, flush=True)
                 if args.out:

@@ -4,6 +4,7 @@ import multiprocessing
 import os
 import uuid
 from collections import deque
+from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
 from typing import Any
@@ -15,7 +16,7 @@ from hosts import Hosts
 from stand_in import HEAD, Lanes, Plan, Stage, new_buffer
 
 os.environ.update(TORCH_GLOO_LAZY_INIT="1")
-BUFFERS = 3  # one arriving, one being computed, one leaving
+BUFFERS = 4  # two arriving, one being computed, one leaving
 
 
 class Link:
@@ -39,14 +40,16 @@ def serve(plan: Plan, index: int, store: Path) -> None:
     torch.set_num_threads(1)
     stage, link = Stage(plan, index), Link(store, index, plan.stages + 1)
     arriving = deque(link.receive(new_buffer(plan.budget)) for _ in range(BUFFERS))
-    leaving: deque[tuple[Lanes, dist.Work]] = deque()
+    leaving: deque[tuple[Lanes, Future[dist.Work]]] = deque()
+    # gloo copies into the socket in the calling thread, which would hold up the next batch.
+    sender = ThreadPoolExecutor(1)
     while True:
         buffer, arrival = arriving.popleft()
         arrival.wait()
-        leaving.append((buffer, link.send(stage.run(buffer))))
+        leaving.append((buffer, sender.submit(link.send, stage.run(buffer))))
         if len(leaving) > 1:
             buffer, departure = leaving.popleft()
-            departure.wait()
+            departure.result().wait()
             arriving.append(link.receive(buffer))
 
 

@@ -16,6 +16,7 @@ import xxhash
 
 from ringserve.backends.stand_in._kernel import run_layers
 from ringserve.backends.stand_in.weights import Lanes, read_tensors, tensor_names
+from ringserve.stage.linux import wake_on_time
 
 LANES = 4096
 HEAD = 3
@@ -68,6 +69,7 @@ class Stage:
 
     def __init__(self, plan: Plan, index: int) -> None:
         owned = range(index * plan.layers // plan.stages, (index + 1) * plan.layers // plan.stages)
+        wake_on_time()
         copies = [read_tensors(plan.model(copy), tensor_names(owned)) for copy in range(2)]
         self.is_first = index == 0
         self.copies = [(each[0] if index == 0 else None, each[-len(owned) :]) for each in copies]
