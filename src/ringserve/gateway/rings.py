@@ -84,8 +84,6 @@ class RingView:
     heard_at: float = 0
     redial_until: float = 0
     """The link to its head has just closed. Until this time its requests wait for a new link."""
-    first_turns: float = 0
-    """How many new conversations this gateway has lately sent here."""
     sessions: dict[int, "Request"] = field(default_factory=dict)
     most_tokens_left: tuple[float, int] = (float("-inf"), 0)
     """When the answers here were last counted, and how many more tokens the longest might have."""

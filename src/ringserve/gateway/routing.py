@@ -3,8 +3,8 @@
 - A conversation's home is the ring that holds its KV cache. Heads tell every gateway which
   conversations they hold, so a later turn finds its cache from any gateway.
 - A new conversation's home is the winner of a rendezvous hash of its opening, so that a shared
-  system prompt stays cached. Each gateway sends a busy home little more than an equal share.
-  Otherwise all of them would pile one popular prompt on it before its next report.
+  system prompt stays cached. Between two reports a gateway sends it few more than other rings, or
+  many gateways together would pile one popular prompt on it.
 - The home is compared with one rival, taken in turn, and loses only if it is clearly worse. So a
   choice costs the same with any number of rings.
 - A replay returns to its ring if only the link to the head broke. Otherwise it has no cache to
@@ -31,8 +31,8 @@ SPARE_SESSIONS = 8
 """A home is crowded once it has the slack times its rival's sessions, and this many more."""
 WAIT_SHARE = 0.25
 """The share of the first token's aim that may be spent on waiting, for a cache or for a move."""
-FIRST_TURNS_WINDOW = 64
-"""Counts of new conversations are halved once a pool has had this many for each ring."""
+UNREPORTED_LEAD = 1
+"""Between two reports, a home may be sent this many more sessions than its rival."""
 BUSY_SHARE = 0.7
 """A ring whose gap between tokens is this near its aim has no time to spare for moves."""
 RECOUNT_S = 0.2
@@ -69,19 +69,6 @@ class Pool:
         self.members = {ring.id: ring for ring in rings}
         self._homes: dict[int, RingView] = {}
         self._turn = turn
-        self._first_turns = sum(ring.first_turns for ring in rings)
-
-    def has_had_its_share(self, ring: RingView) -> bool:
-        share = FIRST_TURN_SLACK * self._first_turns / len(self.rings)
-        return ring.population > SPARE_SESSIONS and ring.first_turns > share + 2 * share**0.5
-
-    def count_first_turn(self, ring: RingView) -> None:
-        ring.first_turns += 1
-        self._first_turns += 1
-        if self._first_turns >= FIRST_TURNS_WINDOW * len(self.rings):
-            self._first_turns /= 2
-            for each in self.rings:
-                each.first_turns /= 2
 
     def home(self, prefix: int) -> RingView:
         slot = prefix % SLOTS
@@ -247,17 +234,12 @@ class Router:
     def _pick(self, request: Request, pool: Pool) -> RingView:
         conversation = request.conversation
         known = self.homes.find(conversation.key)
-        home = pool.members.get(known[0]) if known else None
-        if home and conversation.earlier_rows:
-            rival = pool.rival(home)
-            return rival if _is_worse(home, rival, conversation.earlier_rows) else home
-        home = home or pool.home(conversation.prefix)
-        if pool.has_had_its_share(home):
-            home = pool.rival(home)
+        cached_on = pool.members.get(known[0]) if known else None
+        home = cached_on or pool.home(conversation.prefix)
         rival = pool.rival(home)
-        ring = rival if _is_worse(home, rival, 0) else home
-        pool.count_first_turn(ring)
-        return ring
+        return (
+            rival if _is_worse(home, rival, conversation.earlier_rows if cached_on else 0) else home
+        )
 
     def _draining_home(self, now: float, request: Request, new: RingView) -> RingView | None:
         """The draining ring that holds this conversation, if it should stay there for now."""
@@ -358,6 +340,8 @@ def _is_worse(home: RingView, rival: RingView, cached_rows: int) -> bool:
         return not cached_rows or home.report.lap_s > 2 * rival.report.lap_s
     slack = LATER_TURN_SLACK if cached_rows else FIRST_TURN_SLACK
     crowded = home.population > slack * rival.population + SPARE_SESSIONS
+    if not cached_rows and home.unreported_sessions > rival.unreported_sessions + UNREPORTED_LEAD:
+        crowded = True
     return crowded and rival.report.lap_s <= max(limits.token_gap_ms / 1000, home.report.lap_s)
 
 
