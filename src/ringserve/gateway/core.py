@@ -289,6 +289,7 @@ class Gateway:
             len(self.answers.requests),
             tuple(self.trials.verdicts.values()),
             tuple(self._unreachable.values()),
+            healthy=tuple(view.id for view in self.rings.views.values() if view.healthy),
         )
         if not (only_news and last and _news(last) == _news(status)):
             self._status = status
