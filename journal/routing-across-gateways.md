@@ -21,7 +21,9 @@ of later turns that went to a ring without their cache, steady and then in the 1
 
 | | 200 short system prompts | One of 5 KB |
 |---|---|---|
-TABLE
+| **As built** | 0.2%; 3.2% | 0.0%; 3.1% |
+| Heads report no conversations | 4.3%; 47% | 92%; 94% |
+| A gateway gives a draining ring up as soon as it has no session there | 0.2%; 4.7% | 0.0%; 4.8% |
 
 What is left in a reload are turns whose `max_tokens` might outlast the drain. They must move.
 
