@@ -137,7 +137,30 @@ def test_lasting_overload_is_refused_at_once_and_the_rest_is_on_time():
     assert len(accepted) * 101 > 0.85 * 20 * backlogged_rows_per_s
     assert sum(request.on_time for request in accepted) > 0.95 * len(accepted)
     assert all(request.good for request in after)
+    ring.run(5)
     assert not refused([ring.ask(100, 2) for _ in range(60)]), "a burst may wait again"
+
+
+def test_a_queue_that_keeps_growing_is_cut_short_before_it_overflows():
+    ring = small()
+    ring.run(30)
+    rows_per_s = ring.head.report(True, ring.now).rows_per_s
+    requests = ring.offer(1.3 * rows_per_s / 100, 80, 100, 1)
+    ring.run(90)
+    accepted = [request for request in requests if not request.ended]
+    assert at_once(requests)
+    assert sum(request.on_time for request in accepted) > 0.8 * len(accepted)
+
+
+def test_a_fixed_set_of_clients_waits_and_is_not_refused():
+    ring = small()
+    ring.run(30)
+    clients = [ring.ask(100, 2) for _ in range(70)]
+    for _ in range(600):
+        ring.run(0.1)
+        clients = [ring.ask(100, 2) if each.finished else each for each in clients]
+    assert not refused(ring.requests.values())
+    assert not [each for each in ring.requests.values() if each.finished][-1].on_time
 
 
 def test_warming_takes_only_idle_time_and_a_trial_is_never_refused():

@@ -2,20 +2,24 @@
 
 - A prompt is refused if it would wait too long for prefill or for room in the cache. The wait is
   that of its own tenant, so one tenant's flood gets no other tenant refused.
-- A burst waits, for most of `queue_s`, and so does the backlog of a reload. But a queue that keeps
-  overflowing would make every prompt late. Its tenant is then *overloaded*, and gets only the
-  prompts that can be on time, until hardly any are refused.
+- A burst waits, for most of `queue_s`. So do the backlog of a reload, and a fixed set of clients
+  that each wait for their answers.
+- A queue that keeps growing or overflowing would make every prompt late. Its tenant is then
+  *overloaded*, and may wait only about as long as leaves its prompts on time.
 - A full ring keeps some sessions in reserve for tenants that are below their share of them.
 - What was accepted before is not refused for load, since its client may be in mid-answer.
+
+journal/overload.md has the measurements.
 """
 
 import math
+from collections import deque
 from dataclasses import dataclass
+from itertools import pairwise
 
 from ringserve.head.session import Session
 from ringserve.head.work import Work
 from ringserve.plan.schema import Limits
-from ringserve.protocol.ring import Lane
 from ringserve.rows import MAX_SESSIONS
 
 ACCEPTED_QUEUE = 0.8
@@ -24,39 +28,53 @@ that few prompts are accepted only to be refused when `queue_s` is up."""
 LATE_QUEUE = 0.75
 """A prompt that will be late anyway lets others pass until this share of `queue_s` has gone. The
 longer that is, the fewer of them a burst makes late."""
+GROWING_QUEUE = 0.2
+"""A wait past this share of `queue_s` is overload, after `GROWTHS` rises of the queue in a row."""
+GROWTHS = 4
+WARMING_S = 30.0
+"""For this long a new cache is cold, so a growing queue says little about the load."""
 BUSY_QUEUE = 0.15
 """A wait of this share of `first_token_s` is always accepted, so that the ring never runs dry."""
 RESERVED_SESSIONS = 0.25
 """Of `sessions`, on top of it."""
 MEMORY_S = 2.0
-"""How long the queue's speed, and a tenant's refusals, are remembered. Refusals must also go on
-for this long before they count as overload."""
+"""The time over which the queue's speed and growth are judged, and that refusals must last."""
 LEAST_ACHIEVED = 0.1
-CALM_REFUSALS = 0.02
-"""Overload ends when no more than this share of a tenant's recent prompts was refused."""
+LATE_FACTOR = 0.85
+ACCEPTED_FACTOR = 1.003
+"""What a late and an accepted prompt do to an overloaded tenant's wait. They balance at 2% late."""
+CALM_S = 5.0
+"""While nothing is refused, that wait grows e-fold in this time."""
 
 
 @dataclass(slots=True)
-class _Overflow:
-    """A tenant's prompts since its queue first overflowed, with the older ones fading."""
+class _Pressure:
+    """A tenant whose prompts have lately been refused. Times are by the clock of time served."""
 
     since: float
-    offered: float = 0
-    refused: float = 0
-    overloaded: bool = False
+    refused_at: float
+    longest_wait_s: float = math.inf
+    """Finite while it is overloaded."""
 
 
 class Admission:
     def __init__(self, work: Work) -> None:
         self._work = work
+        self._age_s = 0.0
         self._achieved = 1.0
         """The share of the planner's rate at which a standing queue has lately moved. The planner
         knows nothing of a full cache."""
         self._rows_served = 0
-        self._overflows: dict[str, _Overflow] = {}
+        self._backlogs = deque([0], maxlen=GROWTHS + 1)
+        """The waiting rows, every `MEMORY_S`."""
+        self._pressures: dict[str, _Pressure] = {}
 
     def tick(self, limits: Limits, served_s: float) -> None:
         waiting = self._work.waiting
+        if (self._age_s + served_s) // MEMORY_S > self._age_s // MEMORY_S:
+            self._backlogs.append(waiting.rows - waiting.replay_rows)
+        self._age_s += served_s
+
         rows_per_s = self._work.capacity.prefill_rows_per_s
         moved_s = (waiting.rows_served - self._rows_served) / rows_per_s
         self._rows_served = waiting.rows_served
@@ -64,24 +82,23 @@ class Admission:
             moved_s = served_s
         achieved = self._achieved + (moved_s - self._achieved * served_s) / MEMORY_S
         self._achieved = min(max(achieved, LEAST_ACHIEVED), 1)
-        kept = math.exp(-served_s / MEMORY_S)
-        for tenant, overflow in list(self._overflows.items()):
-            overflow.offered *= kept
-            overflow.refused *= kept
-            if overflow.refused < CALM_REFUSALS * max(overflow.offered, 1):
-                del self._overflows[tenant]
+
+        for tenant, pressure in list(self._pressures.items()):
+            if self._age_s > pressure.refused_at + MEMORY_S:
+                pressure.longest_wait_s *= math.exp(served_s / CALM_S)
+                if pressure.longest_wait_s >= ACCEPTED_QUEUE * limits.queue_s:
+                    del self._pressures[tenant]
 
     def set_deadlines(self, session: Session, limits: Limits, now: float) -> None:
         allowed_s = limits.first_token_s + len(session.tokens) * limits.first_token_row_ms / 1000
         session.token_due = now - session.request.waited_s + allowed_s
-        prefill_s = session.unsent_rows / self._work.capacity.prefill_rows_per_s
         # Ranks below 0 are for sessions that were interrupted.
-        session.rank = max(session.token_due - prefill_s, 0)
+        session.rank = max(session.token_due, 0)
         session.late_rank = now + LATE_QUEUE * limits.queue_s
         if session.request.purpose == "warm":
             session.rank = session.late_rank
 
-    def refusal(self, session: Session, limits: Limits, now: float) -> float | None:
+    def refusal(self, session: Session, limits: Limits, trip_s: float) -> float | None:
         """Return None to accept the session, or else how long its client should stay away."""
         work = self._work
         if len(work.sessions) >= MAX_SESSIONS:
@@ -97,13 +114,17 @@ class Admission:
             return 1
         wait_s = work.waiting.rows_ahead(session.tenant) / rows_per_s
         wait_s = max(wait_s, session.opened_at - work.waiting.waits_since(session.tenant))
-        longest_s = self._longest_wait_s(session, limits, now)
+        longest_s = self._longest_wait_s(session.tenant.name, wait_s, limits)
         # Safeguard: a long wait is refused at once
         accepted = wait_s <= longest_s
         # Safeguard: a prompt that would find no room is refused at once
-        accepted &= work.will_have_room(session, longest_s / work.capacity.inter_token_s)
-        self._count(session, accepted)
+        accepted = accepted and work.will_have_room(session, longest_s / max(trip_s, 1e-6))
+        self._count(session.tenant.name, accepted, limits)
         return None if accepted else max(1, wait_s / 2)
+
+    def was_late(self, session: Session) -> None:
+        if pressure := self._pressures.get(session.tenant.name):
+            pressure.longest_wait_s *= LATE_FACTOR
 
     def _has_seat(self, session: Session, limits: Limits) -> bool:
         tenant = session.tenant
@@ -116,22 +137,29 @@ class Admission:
             most += int(RESERVED_SESSIONS * limits.sessions)
         return len(self._work.sessions) < most
 
-    def _longest_wait_s(self, session: Session, limits: Limits, now: float) -> float:
-        longest_s = ACCEPTED_QUEUE * limits.queue_s
-        overflow = self._overflows.get(session.tenant.name)
-        if overflow and overflow.overloaded:
-            slack_s = session.rank - now - self._work.capacity.transit_s[Lane.PREFILL]
-            # Half is kept for error. While prompts outrun the ring, a short queue keeps it busy.
-            return min(longest_s, max(slack_s / 2, BUSY_QUEUE * limits.first_token_s))
-        return longest_s
+    def _longest_wait_s(self, tenant: str, wait_s: float, limits: Limits) -> float:
+        least_s = BUSY_QUEUE * limits.first_token_s
+        if wait_s > GROWING_QUEUE * limits.queue_s and self._keeps_growing():
+            self._pressures[tenant] = _Pressure(self._age_s, self._age_s, least_s)
+        pressure = self._pressures.get(tenant)
+        if pressure is None:
+            return ACCEPTED_QUEUE * limits.queue_s
+        pressure.longest_wait_s = max(pressure.longest_wait_s, least_s)
+        return min(pressure.longest_wait_s, ACCEPTED_QUEUE * limits.queue_s)
 
-    def _count(self, session: Session, accepted: bool) -> None:
-        overflow = self._overflows.get(session.tenant.name)
-        if overflow is None:
-            if accepted:
-                return
-            overflow = self._overflows[session.tenant.name] = _Overflow(session.opened_at)
-        overflow.offered += 1
-        if not accepted:
-            overflow.refused += 1
-            overflow.overloaded |= session.opened_at > overflow.since + MEMORY_S
+    def _keeps_growing(self) -> bool:
+        if self._work.shares_slot or self._age_s < WARMING_S:
+            return False
+        return all(earlier < later for earlier, later in pairwise(self._backlogs))
+
+    def _count(self, tenant: str, accepted: bool, limits: Limits) -> None:
+        pressure = self._pressures.get(tenant)
+        if accepted:
+            if pressure:
+                pressure.longest_wait_s *= ACCEPTED_FACTOR
+        elif pressure is None:
+            self._pressures[tenant] = _Pressure(self._age_s, self._age_s)
+        else:
+            pressure.refused_at = self._age_s
+            if self._age_s > pressure.since + MEMORY_S and pressure.longest_wait_s == math.inf:
+                pressure.longest_wait_s = BUSY_QUEUE * limits.first_token_s

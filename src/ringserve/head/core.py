@@ -92,7 +92,7 @@ class Head:
         self.wants_heartbeat = False
         """Progress waits for a heartbeat, so the next tick is too late."""
         self._layers = [len(stage.layers) for stage in ring.stages]
-        self._relayed = ring.notary not in (None, ring.head)
+        self._relayed = ring.second_recorder not in (None, ring.head)
         self._incarnation = incarnation
         self._residence: _Residence | None = None
         self._handed_over = False
@@ -330,7 +330,7 @@ class Head:
             self.out.append((gateway, Ended(self.id, session.id, "too_large")))
             return
         admission.set_deadlines(session, self.limits, now)
-        if retry_after_s := admission.refusal(session, self.limits, now):
+        if retry_after_s := admission.refusal(session, self.limits, self._trip_s):
             self._refuse(session, retry_after_s)
         else:
             work.add(session)
@@ -472,6 +472,8 @@ class Head:
             message.cached[session.id] = session.cached
             session.first_token_at = now
             session.first_token_late = now > session.token_due
+            if session.first_token_late and self._residence:
+                self._residence.admission.was_late(session)
             if not finish and session.request.outcome and session.request.outcome.streamed:
                 self.outcomes += session.outcome("unknown")
         session.token_due = now

@@ -47,6 +47,8 @@ class Scheduler:
                 return head.epoch.send_probe(now)
         epochs = _carrying_sessions(heads)
         for epoch in epochs:
+            epoch.work.shares_slot = len(heads) > 1
+        for epoch in epochs:
             if step := _recovery_step(epoch, now):
                 return epoch.send(step, now)
         step = self._planner.next_turn(epochs, now) if epochs else None

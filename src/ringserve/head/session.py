@@ -97,7 +97,7 @@ class Session:
         self.passed_over_s = 0.0
         """How long its newest token has waited for a decode step, as far as ticks have seen."""
         self.rank = 0.0
-        """Its place among waiting prompts: `token_due`, less the time that its rows take."""
+        """Its place among waiting prompts: at first `token_due`."""
         self.late_rank = 0.0
         """Where it steps back to, once it cannot meet `token_due`."""
         self.stepped_back = False

@@ -2,7 +2,7 @@
 
 - Replays go first, shortest first, because their clients are in the middle of an answer.
 - Then the tenant that has had the fewest rows for its weight, so a flood delays only its sender.
-- A tenant's own prompts go by the time at which they must start, which favours no length.
+- A tenant's own prompts go by their first-token deadlines, which grow with their lengths.
 """
 
 import bisect
@@ -109,13 +109,16 @@ class Waiting:
 
     def rows_ahead(self, tenant: Tenant) -> float:
         """About how many rows would run before a new prompt of this tenant."""
-        own = self._queues[tenant].rows / tenant.share.weight if tenant in self._queues else 0
-        others = (
-            min(own * other.share.weight, queue.rows)
-            for other, queue in self._queues.items()
-            if other
-        )
-        return self.replay_rows + (sum(others) if own else 0)
+        if tenant not in self._queues:
+            return self.replay_rows
+        own = self._queues[tenant]
+        # A long prompt that is under way but late takes only half of the room from the others.
+        late = sum(s.unsent_rows for s in own.sessions if s.stepped_back and s.started)
+        rows = own.rows - late + min(late, own.rows - late)
+        turns = rows / tenant.share.weight
+        queues = self._queues.items()
+        others = (min(turns * t.share.weight, q.rows) for t, q in queues if t and t is not tenant)
+        return self.replay_rows + rows + sum(others)
 
     def _queue_of(self, session: Session) -> _Queue:
         return self._queues[self._entries[session][0]]

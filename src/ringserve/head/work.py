@@ -70,6 +70,8 @@ class Work:
         self.resumed = 0
         """How many sessions are `resumed`."""
         self.preemptions = 0
+        self.shares_slot = False
+        """Another generation or placement runs on the same first device slot."""
         self.attachment_room = MAX_ATTACHMENT_BYTES
         """What is left for the step that is being made."""
         self.forecast = Forecast()
@@ -225,15 +227,18 @@ class Work:
         while rows > 0 and (session := self.waiting.first(suits)):
             if self._must_step_back(session, lane, now):
                 session.stepped_back = True
-                self.waiting.step_back(session, max(0, session.late_rank - session.rank))
+                # When its turn comes it must still wait for the others that have stepped back.
+                backlog_s = self.waiting.rows / self.capacity.prefill_rows_per_s
+                self.waiting.step_back(
+                    session, max(0, session.late_rank - backlog_s - session.rank)
+                )
             elif session.started or self._start(session):
                 spans.append(self._take(session, rows, lane))
                 taken = session.sent - spans[-1][1]
                 rows -= taken
-                if session.unsent_rows and session.rank > 0:
-                    share = LATE_SHARE if session.stepped_back else 1
+                if session.unsent_rows and session.stepped_back and session.rank > 0:
                     took_s = taken / self.capacity.prefill_rows_per_s
-                    self.waiting.step_back(session, took_s / share)
+                    self.waiting.step_back(session, took_s / LATE_SHARE)
                 self.waiting.served(session, taken)
             else:
                 blocked_at = _weighted_blocks(session.tenant)
