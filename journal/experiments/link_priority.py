@@ -33,7 +33,7 @@ SECONDS = 3
 def vary(variant):
     name, _, value = variant.partition("=")
     if name in ("bbr", "cubic", "reno"):
-        tcp.CONGESTION_CONTROL = name.encode()
+        tcp.CONGESTION_CONTROLS = [name.encode()]
     elif name == "no-window":
         meter.QUEUE_S = 10
     elif name == "no-hold":

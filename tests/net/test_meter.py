@@ -28,15 +28,15 @@ def test_neither_bursts_nor_rests_nor_a_few_pauses_change_the_measure(rate):
     wire.carry(BUCKET_BYTES, rate, 100)
     assert wire.meter.byte_s == 0 and wire.meter.wants_padding(wire.now)
     for _ in range(3):
-        wire.carry(1 << 20, rate, 12)
-        wire.carry(1 << 20, rate, pause_s=0.015)
+        wire.carry(3 << 20, rate, 6)
+        wire.carry(3 << 20, rate, pause_s=0.015)
     assert wire.meter.byte_s == pytest.approx(1 / rate)
 
 
 def test_the_measure_and_the_window_follow_a_change_of_speed():
     wire = Wire(round_trip_s=0.0005)
     for rate in 1200e6, 100e6, 1200e6:
-        wire.carry(4 << 20, rate, 50)
+        wire.carry(4 << 20, rate, 60)
         assert wire.meter.byte_s == pytest.approx(1 / rate)
         window = max(rate * (0.001 + QUEUE_S), MIN_WINDOW_BYTES)
         assert wire.meter.window_bytes == pytest.approx(window, 0.01)
@@ -44,6 +44,6 @@ def test_the_measure_and_the_window_follow_a_change_of_speed():
 
 def test_padding_is_wanted_only_while_there_is_no_fresh_sample():
     wire = Wire()
-    wire.carry(4 << 20, 100e6)
+    wire.carry(8 << 20, 100e6)
     assert not wire.meter.wants_padding(wire.now)
     assert wire.meter.wants_padding(wire.now + FRESH_S + 0.1)

@@ -3,6 +3,8 @@
 - Only time in which the link had work counts, and both lanes' bytes count alike. So neither a light
   load nor a wait behind the other lane makes the link look slow.
 - The start of each busy period is left out, since a traffic shaper lets a burst pass at any speed.
+- A pause of either end, or a window that is too small, only ever slows a sample. So the measure is
+  the upper quartile.
 - Only recent samples count, so a change of speed shows within seconds. When the traffic is too
   light to give any, the meter asks for padding.
 - Prefill may have only a window's worth of bytes unacknowledged. So its queue stands in the sender,
@@ -14,11 +16,12 @@ from collections import deque
 from ringserve.net.records import MAX_RECORD_BYTES
 
 BURST_BYTES = 384 << 10
-SAMPLE_BYTES = 512 << 10
-SAMPLE_S = 0.002
-"""A sample is at least this large and this long."""
+SAMPLE_BYTES = 2 << 20
+"""Acknowledgements come in steps of up to 64 KiB, which is 3% of this."""
+SAMPLE_S = 0.1
+"""On a slow link, a sample ends after this long."""
 MIN_SAMPLES = 3
-MAX_SAMPLES = 41
+MAX_SAMPLES = 100
 FRESH_S = 2.0
 """With no sample for this long, padding makes one. Samples count for twice as long."""
 QUEUE_S = 0.001
@@ -35,7 +38,7 @@ class Meter:
     def __init__(self, round_trip_s: float) -> None:
         self.round_trip_s = round_trip_s
         self.byte_s = 0.0
-        """The median sample, or 0 while there are too few."""
+        """What a byte costs, or 0 while there are too few samples."""
         self._samples: deque[tuple[float, float]] = deque(maxlen=MAX_SAMPLES)
         """When each was taken, and its bytes a second."""
         self._looked_at = 0.0
@@ -52,7 +55,7 @@ class Meter:
         elif self._acknowledged >= self._burst_ends:
             self._bytes += acknowledged - self._acknowledged
             self._seconds += now - self._looked_at
-            if self._bytes >= SAMPLE_BYTES and self._seconds >= SAMPLE_S:
+            if self._bytes >= SAMPLE_BYTES or (self._seconds >= SAMPLE_S and self._bytes):
                 self._take_sample(now)
         self._acknowledged = acknowledged
         self._looked_at = now
@@ -68,9 +71,8 @@ class Meter:
             self._samples.popleft()
         if len(self._samples) >= MIN_SAMPLES:
             rates = sorted(rate for _, rate in self._samples)
-            self.byte_s = 1 / rates[len(rates) // 2]
-            # A window that is too small slows the samples, so it follows the faster ones.
-            self._size(rates[len(rates) * 7 // 8])
+            self._size(rates[len(rates) * 3 // 4])
+            self.byte_s = 1 / self.rate
 
     def _size(self, rate: float) -> None:
         self.rate = rate

@@ -48,7 +48,7 @@ class Flags(Protocol):
 
 
 class Buffers(Protocol):
-    def take(self, rows: int) -> int: ...
+    def take(self, rows: int, lane: Lane) -> int: ...
     def free(self, index: int) -> None: ...
     def frame(self, index: int, rows: int, attachment_bytes: int, /) -> memoryview: ...
 
@@ -207,7 +207,7 @@ class Inbox(Generic[P]):
         if pool is None:
             self._listener.refused(batch.ring)
             return
-        index = pool.take(batch.rows)
+        index = pool.take(batch.rows, batch.lane)
         frame = pool.frame(index, batch.rows, batch.attachment_bytes)
         self._open[record.ticket] = Arrival(batch, pool, index, frame)
 

@@ -25,9 +25,10 @@ RETRANSMIT_S = 2
 and four times after one more lost packet. Linux gives up after 15 unanswered probes of a closed
 window, so a shorter one would break links in short cuts."""
 TCP_RTO_MAX_MS = 44
-CONGESTION_CONTROL = b"reno"
-"""For rows. Every kernel has it and lets any user choose it. It does not pace, so a decode batch
-leaves at the wire's speed, and the link's own window keeps queues short (journal/links.md)."""
+CONGESTION_CONTROLS = b"reno", b"cubic"
+"""For rows, the last of these that the system allows. Any user may choose Reno. Neither paces, so
+a decode batch leaves at the wire's speed, and the link's own window keeps queues short. BBR fills
+only 77% of a 10 Gbit/s wire (journal/links.md)."""
 _INFO = struct.Struct("148xI")
 """`struct tcp_info`, as far as `tcpi_min_rtt`."""
 _CAUSES = {
@@ -117,8 +118,9 @@ async def open_socket(
 ) -> socket.socket:
     sock = socket.socket(family)
     try:
-        if for_rows:  # Not later, since a socket that began under BBR goes on pacing.
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, CONGESTION_CONTROL)
+        for name in CONGESTION_CONTROLS if for_rows else ():
+            with suppress(OSError):
+                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
         sock.setblocking(False)
         await asyncio.get_running_loop().sock_connect(sock, target)
     except BaseException:

@@ -32,7 +32,7 @@ class SimPool:
         self._row_bytes = row_bytes
         self._numbers = itertools.count()
 
-    def take(self, rows: int) -> int:
+    def take(self, rows: int, lane: Lane = Lane.DECODE) -> int:
         agent = self._agent
         agent.world.require(len(self.held) < BUFFERS, f"{agent.machine} has no free buffer")
         index = next(self._numbers)
