@@ -31,6 +31,8 @@ longer that is, the fewer of them a burst makes late."""
 GROWING_QUEUE = 0.2
 """A wait past this share of `queue_s` is overload, after `GROWTHS` rises of the queue in a row."""
 GROWTHS = 4
+LEAST_GROWTH = 1.3
+"""Over all those rises. A queue that only stands also rises now and then, by chance."""
 WARMING_S = 30.0
 """For this long a new cache is cold, so a growing queue says little about the load."""
 BUSY_QUEUE = 0.15
@@ -150,7 +152,8 @@ class Admission:
     def _keeps_growing(self) -> bool:
         if self._work.shares_slot or self._age_s < WARMING_S:
             return False
-        return all(earlier < later for earlier, later in pairwise(self._backlogs))
+        rising = all(earlier < later for earlier, later in pairwise(self._backlogs))
+        return rising and self._backlogs[-1] > LEAST_GROWTH * self._backlogs[0]
 
     def _count(self, tenant: str, accepted: bool, limits: Limits) -> None:
         pressure = self._pressures.get(tenant)
