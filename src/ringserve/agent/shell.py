@@ -179,7 +179,7 @@ class Shell:
                 self.data_plane.carry_out(order)
             case do.Fill(ring, buffer, table):
                 pool = self.stages.pools[ring]
-                buffer.index = pool.take(buffer.batch.rows)
+                buffer.index = pool.take(buffer.batch.rows, buffer.batch.lane)
                 pool.write_table(buffer.index, buffer.batch.rows, table)
             case do.ToGateway():
                 self._gateways[order.gateway].send(order.message)
