@@ -27,6 +27,9 @@ class Stage:
         self.ran += batches
         return [[] for _ in batches]
 
+    def say(self, message):
+        raise AssertionError(f"a step ran without a lease, and the stage said {message}")
+
     async def wait_for_device(self, started, rows, slowdown):
         pass
 

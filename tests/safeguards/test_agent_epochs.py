@@ -27,10 +27,11 @@ def test_a_loss_closes_the_epoch(loss):
     agent = Follower("h1 h2")
     before = agent.heartbeat()
     LOSSES[loss](agent)
-    assert agent.take(Alarm)[0] == Alarm(RING, EPOCH, cache_lost=loss == "stage")
+    assert agent.take(Alarm)[:1] == [Alarm(RING, EPOCH, cache_lost=loss == "stage")]
     after = agent.heartbeat()
     assert after.flight_fingerprint != before.flight_fingerprint
     assert (after.cache_fingerprint != before.cache_fingerprint) == (loss == "stage")
+    agent.arrive(0)
     agent.arrive(1)
     assert not agent.take(do.RunStep)
 
