@@ -1,4 +1,4 @@
-"""A live host is replaced under load: the old placement drains beside the new one."""
+"""A host is replaced under load. If it is alive, the old placement drains beside the new one."""
 
 import pytest
 
@@ -47,4 +47,21 @@ def test_a_loss_while_both_placements_serve_costs_no_answer(cluster, start, faul
     run.answers(50)
     run.judge()
     assert run.across(began_at)
+    run.assert_exact_usage()
+
+
+@pytest.mark.parametrize("victim", ["h1", "h2"], ids=["head", "middle"])
+def test_a_replaced_host_that_wakes_stops_its_stages_with_no_loader(cluster, start, victim):
+    run = serving(cluster, start)
+    cluster.pause(victim)
+    assert not cluster.replace(victim, "h9").error
+    run.answers(20)
+    current = [stage for stage in cluster.stages() if stage.host != victim]
+    cluster.kill("loader")
+    cluster.resume(victim)
+    wait_for(lambda: not run.stages(host=victim), "the replaced host's stages to stop")
+    run.answers(20)
+    cluster.restart("loader")
+    run.judge()
+    assert cluster.stages() == current
     run.assert_exact_usage()

@@ -12,7 +12,7 @@ from ringserve.protocol.fence import Move, Refused, RingId, Tombstones
 from ringserve.protocol.ring import Heartbeat
 from ringserve.protocol.signing import refusal
 from ringserve.stage.messages import NearlyDone, Ready
-from tests.safeguards.rig import EPOCH, MOVED, RING, Agent, Follower, assignment
+from tests.safeguards.rig import EPOCH, LAPSE_S, MOVED, RING, Agent, Follower, assignment
 
 
 def changed(known, tombstones=Tombstones(), **fields):  # noqa: B008
@@ -136,6 +136,16 @@ def test_the_new_head_hears_what_the_draining_one_keeps(agent):
     assert taken((0, b"")) == b""
     agent.arrive(1)
     assert not agent.take(do.RunStep), "its blocks have been given away"
+
+
+def test_a_draining_placement_whose_head_is_gone_keeps_nothing(agent):
+    draining(agent)
+    agent.arrive(0, ring=MOVED, probe=True)
+    agent.finish()
+    agent.now += LAPSE_S
+    agent.tick()
+    agent.hear(Heartbeat(MOVED, (1, 3), None))
+    assert [each.taken for each in agent.take(Heartbeat)] == [b""]
 
 
 def test_a_generation_waits_for_the_other_to_leave_the_device(agent):

@@ -96,6 +96,11 @@ class HostedRing:
             if hang := stage.tick(elapsed_s, self._leased(index, now)):
                 self.stage_said(index, Failed(hang), now)
             stage.start_if_due(now)
+        for placement, pipeline in self.pipelines.items():
+            # Its head may be gone, and would then keep its blocks from the new one for ever.
+            # Safeguard: a draining placement ends with its lease
+            if placement < self.newest_served and not pipeline.member.lease.holds(now):
+                pipeline.lose("its lease lapsed while it drained", now)
 
     def stage_said(self, index: int, message: Ready | Held | Failed, now: float) -> None:
         stage = self.stages[index]
