@@ -62,7 +62,8 @@ class Cluster:
         path = self.folder / SETTINGS_FILE
         try:
             data = path.read_bytes().removeprefix(BOM_UTF8)
-            self._settings, self._complaint = msgspec.json.decode(data, type=Settings), ""
+            self._settings = msgspec.json.decode(data, type=Settings)
+            self._complaint = ""
         except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
             if self._settings is None:
                 raise RingserveError(
@@ -84,7 +85,8 @@ class Cluster:
             raise RingserveError(f"cannot use the {role} credential {own}: {error}") from error
 
     def standing(self, role: Role) -> Standing:
-        trusted, standing = self.folder / "credentials" / "trusted.pem", Standing()
+        trusted = self.folder / "credentials" / "trusted.pem"
+        standing = Standing()
         with suppress(OSError):
             standing.authorities = _authorities(trusted, stamp(trusted))
         with suppress(RingserveError):

@@ -7,7 +7,7 @@ import pytest
 from ringserve.protocol import operator as op
 from tests.loader.world import PIN, World, placement, plan
 
-HOSTS = ["h1", "h2", "h3", "h4", "h5"]
+HOSTS = ["h1", "h2", "h3", "h4", "h5", "h6"]
 
 
 def any_plan(random):
@@ -18,6 +18,7 @@ def any_plan(random):
     return plan(
         random.choice("aab"),
         {name: shapes[name] for name in names},
+        standby=random.choice(["", "h6", "h5 h6"]),
         strategy=random.choice(["overlap", "swap"]),
         rings_at_a_time=random.randrange(3),
         dead_rings=random.randrange(2),
@@ -32,6 +33,7 @@ def any_request(random, newest):
         [
             *[op.Save(random.getrandbits(62), any_plan(random), PIN, share=share)] * 4,
             *[op.Amend(any_plan(random), PIN)] * 2,
+            *[op.Replace(*random.sample(HOSTS, 2))] * 2,
             op.Promote(newest),
             op.Abort(newest),
             op.Share(newest, random.random()),
@@ -49,7 +51,7 @@ def any_request(random, newest):
 
 def disturb(random, world, copies):
     node = random.choice(list(world.nodes.values()))
-    match random.randrange(9):
+    match random.randrange(10):
         case 0 | 1:
             node.up = not node.up
         case 2:
@@ -69,6 +71,8 @@ def disturb(random, world, copies):
             world.restart()
         case 8 if random.random() < 0.2:
             world.lose_journal()
+        case 9:
+            node.unreachable ^= {random.choice(HOSTS)}
 
 
 @pytest.mark.parametrize("seed", range(30))
@@ -82,6 +86,7 @@ def test_a_last_load_converges_and_every_request_is_answered(seed):
         world.run(random.choice([0.02, 0.06, 0.3, 1, 4]))
     for node in world.nodes.values():
         node.up, node.busy, node.bad_models = True, False, set()
+        node.unreachable.clear()
     assert [world.requests[link] for link in links if not world.answer(link, 60)] == []
     for host in world.core.state.resting_hosts:
         world.ask(op.Undrain(hosts=(host,)))

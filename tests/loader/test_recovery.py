@@ -1,19 +1,26 @@
 """Crashes, and journals that are old or lost, on the core alone."""
 
+import shutil
+import sqlite3
+from contextlib import closing
 from itertools import count
+from pathlib import Path
 
 import msgspec
 import pytest
 
 from ringserve.loader.core import SNAPSHOT_ENTRIES
 from ringserve.loader.state import KEPT_PLANS, State
+from ringserve.loader.store import Store
 from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.operator import (
     Amend,
+    Done,
     Drain,
     GetHistory,
     GetLoad,
     Promote,
+    Replace,
     Save,
     Saved,
     Settled,
@@ -22,6 +29,7 @@ from ringserve.protocol.operator import (
     Unloaded,
     Wait,
 )
+from ringserve.state_file import StateFile
 from tests.loader.world import PIN, UNIX_TIME, Node, World, placement, plan, signed
 
 
@@ -96,6 +104,31 @@ def test_numbers_go_on_after_a_restart_but_jump_if_a_node_is_missing(world):
     assert world.load(plan("c")) == Settled(1002)
     assert world.load(plan("d")) == Settled(1003)
     assert world.load(plan("e"), at_least=5000) == Settled(5000)
+
+
+@pytest.mark.parametrize("journal", ["kept", "lost"])
+def test_what_release_0_4_0_stored_opens_whole_and_can_move(tmp_path, journal):
+    stored = Path(__file__).with_name("release-0.4.0")
+    world = World("h1 h2 h3 h4 h5")
+    for name, node in world.nodes.items():
+        node.known = StateFile(stored / name, "c").read()
+    placed = world.placed()
+    assert placed == placement(2, plan("b"))
+    if journal == "lost":
+        world.lose_journal()
+    else:
+        shutil.copy(stored / "journal.sqlite", tmp_path)
+        with closing(Store(tmp_path, "c")) as store:
+            world.term = store.claim(store.lead(), "l") - 1
+            state, _ = store.replay()
+        with closing(sqlite3.connect(tmp_path / "journal.sqlite")) as database:
+            world.disk = [entry for (entry,) in database.execute("SELECT entry FROM journal")]
+        assert world.replayed() == state
+        world.restart()
+        assert world.states() == {1: "retired", 2: "serving"}
+    assert world.save(plan("b")).joined
+    assert world.placed() == placed
+    assert world.ask(Replace("h2", "h5")) == Done()
 
 
 def test_a_number_that_was_unloaded_before_its_time_is_skipped(world):

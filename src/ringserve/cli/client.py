@@ -69,7 +69,8 @@ class Client:
         self.cluster = Cluster(folder)
         self.cluster.tls("operator", server=False)
         self._identity = Identity(self.cluster, "operator", whoami())
-        self._patient, self._told = patient, ""
+        self._patient = patient
+        self._told = ""
         self._tell_at = clock.now() + quiet_s
         self._highest = self.cluster.folder / "highest-generation"
 
@@ -131,7 +132,8 @@ class Client:
 
     def _report(self, text: str) -> None:
         if text and text != self._told and clock.now() >= self._tell_at:
-            self._told, self._tell_at = text, clock.now() + PROGRESS_GAP_S
+            self._told = text
+            self._tell_at = clock.now() + PROGRESS_GAP_S
             say(text)
 
     def _note(self, generation: int) -> None:

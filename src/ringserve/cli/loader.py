@@ -54,7 +54,8 @@ def run(args: argparse.Namespace) -> None:
     identity = Identity(Cluster(args.cluster), "loader", args.name)
     identity.cluster.tls("loader", server=True)  # Without its credential it must not take the lead.
     node = LoaderNode(identity, location(args))
-    listener, page = bind(args.listen), bind(args.monitor)
+    listener = bind(args.listen)
+    page = bind(args.monitor)
     state_dir = options.state_dir(args, "loader")
 
     async def status() -> Status | None:

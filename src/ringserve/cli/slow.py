@@ -1,4 +1,4 @@
-"""`ringserve slow`: set the stand-in's slowdown at one place."""
+"""`ringserve slow`: set the stand-in's slowdown at one stage."""
 
 import argparse
 

@@ -26,5 +26,6 @@ class Standby:
 
     def should_claim(self, now: float, lead: Lead) -> bool:
         if lead != self._seen:
-            self._seen, self._since = lead, now
+            self._seen = lead
+            self._since = now
         return not lead.holder or now - self._since >= TAKEOVER_S

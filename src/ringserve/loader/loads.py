@@ -47,7 +47,7 @@ def save(review: Review, request: operator.Save) -> Saved | Progress:
         _join(review, request, newest)
         return Saved(newest.generation, joined=True)
     state.guard(request)
-    check_room(state, plan, request.share)
+    _check_room(state, plan, request.share)
     names = _names(request.plan)
     unheard = [name for role, name in state.nodes() if (role, name) not in review.fleet.heard]
     if unheard and review.now - review.started_at < LATECOMERS_S:
@@ -82,15 +82,26 @@ def _repeats(state: State, request: operator.Save, plan: Plan, newest: LiveLoad)
 
 def _join(review: Review, request: operator.Save, newest: LiveLoad) -> None:
     if newest.held and request.share is None:
-        raise RingserveError(
-            f"this plan is held as generation {newest.generation}; promote or abort it"
-        )
+        raise _held_already(newest)
     if newest.held and request.share != newest.load.share:
         _revise(review, newest, replace(newest.load, share=_checked(request.share)))
     review.try_again(newest.generation)
 
 
-def check_room(state: State, plan: Plan, share: float | None) -> None:
+def check_save(state: State, plan: Plan, pin: Pin) -> None:
+    """Raise what a plain `Save` of the plan would, and change nothing."""
+    request = operator.Save(0, plan, pin)
+    if not state.newest or not _repeats(state, request, plan, state.newest):
+        _check_room(state, plan, None)
+    elif state.newest.held:
+        raise _held_already(state.newest)
+
+
+def _held_already(live: LiveLoad) -> RingserveError:
+    return RingserveError(f"this plan is held as generation {live.generation}; promote or abort it")
+
+
+def _check_room(state: State, plan: Plan, share: float | None) -> None:
     """Refuse a new load that could not run beside the live ones."""
     if _checked(share) is not None:
         if plan.reload.strategy == "swap":
@@ -179,7 +190,8 @@ def amend(review: Review, request: operator.Amend, begun: bool) -> Saved | Progr
         for ring, hosts in moving:
             placements.begin(review, request, ring, hosts)
         review.try_again(live.generation)
-    if request.wait and (progress := placements.follow(review, [ring for ring, _ in moving])):
+    follows_moves = request.wait and (moving or begun)
+    if follows_moves and (progress := placements.follow(review, [ring for ring, _ in moving])):
         return progress
     return Saved(live.generation, joined=not (changed or begun), notes=notes)
 

@@ -6,7 +6,7 @@ from typing import Literal
 from ringserve.errors import RingserveError
 from ringserve.loader import placements, preflight, records, trials
 from ringserve.loader.assignments import slot_host
-from ringserve.loader.loads import check_room, note
+from ringserve.loader.loads import check_save, note
 from ringserve.loader.review import Review, cannot_reach, listed, placement_s
 from ringserve.loader.state import MAX_NOTE_CHARACTERS, LiveRing
 from ringserve.protocol import operator
@@ -27,7 +27,8 @@ def _check_names(review: Review, request: operator.Drain | operator.Undrain) -> 
     for noun, names, known in (("host", request.hosts, hosts), ("ring", request.rings, rings)):
         if unknown := [name for name in names if name not in known]:
             raise RingserveError(f"the cluster has no {listed(noun, unknown)}")
-        named += [listed(noun, names)] * bool(names)
+        if names:
+            named.append(listed(noun, names))
     if not named:
         raise RingserveError("name a host or a ring")
     return " and ".join(named)
@@ -164,7 +165,7 @@ def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> Host
     refusal = trials.nobody_to_try(review)
     try:
         plan, notes = placements.reconcile(review, plan)
-        check_room(review.state, plan, None)
+        check_save(review.state, plan, request.pin)
     except RingserveError as error:
         refusal = str(error)
     resting = review.state.rests

@@ -79,7 +79,8 @@ class Review:
         question = node.questions.get(purpose)
         if question is None:
             self._questions += 1
-            question = node.questions[purpose] = Question(self._questions)
+            question = Question(self._questions)
+            node.questions[purpose] = question
         elif question.failed_at is None or self.now - question.failed_at < VERIFY_AGAIN_S:
             return question.answer
         question.failed_at = None
@@ -121,7 +122,8 @@ def placement_s(plan: Plan, pin: Pin) -> float:
 def listed(noun: str, names: Sequence[str]) -> str:
     """Such as "host h1", or "hosts h1, h2, h3, h4, h5 and 9 more"."""
     more = f" and {len(names) - NAMES_SHOWN} more" if len(names) > NAMES_SHOWN else ""
-    return f"{noun}{'s' * (len(names) > 1)} {', '.join(names[:NAMES_SHOWN])}{more}"
+    plural = "s" if len(names) > 1 else ""
+    return f"{noun}{plural} {', '.join(names[:NAMES_SHOWN])}{more}"
 
 
 def place(ring: LiveRing, index: int) -> str:

@@ -61,7 +61,7 @@ class Standbys:
     def _verify(self, agent: Node) -> None:
         review = self._review
         load = self._live.load
-        purpose = ("standby", load.generation, load.revision)
+        purpose = ("standby", load.generation)
         answer = preflight.ask_standby(review, purpose, load.plan, load.pin, agent, dial=False)
         failure = agent.standby_failures.get(load.generation)
         if failure and review.now - failure.at < RETRY_FAILED_S:

@@ -93,16 +93,16 @@ def _changed(prefix: str, old: Mapping[str, Any], new: Mapping[str, Any]) -> Ite
 
 
 def _moved(old: Ring, new: Ring) -> Iterator[str]:
-    def place(ring: Ring, index: int) -> str:
-        return _place(ring.stages[index]) if index < len(ring.stages) else "none"
+    def slot(ring: Ring, index: int) -> str:
+        return _described(ring.stages[index]) if index < len(ring.stages) else "none"
 
     if old.standby != new.standby:
         before = ", ".join(old.standby) or "none"
         yield f"ring {new.name}, standby: {before} -> {', '.join(new.standby) or 'none'}"
     for index in range(max(len(old.stages), len(new.stages))):
-        if place(old, index) != place(new, index):
-            yield f"ring {new.name}, stage {index}: {place(old, index)} -> {place(new, index)}"
+        if slot(old, index) != slot(new, index):
+            yield f"ring {new.name}, stage {index}: {slot(old, index)} -> {slot(new, index)}"
 
 
-def _place(stage: Stage) -> str:
+def _described(stage: Stage) -> str:
     return f"layers {stage.layers_text} on {stage.host} {stage.device}".rstrip()

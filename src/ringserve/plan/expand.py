@@ -14,7 +14,7 @@ from ringserve.plan.values import MAX_LAYER, PlanError, read_name, read_number, 
 COLUMNS = ("ring", "host", "stages", "device")
 DELIMITERS = ",;\t"
 
-Place = tuple[str, str]
+Slot = tuple[str, str]
 """A host and a device."""
 
 
@@ -36,9 +36,9 @@ def read_split(text: str) -> list[int]:
     return sizes
 
 
-def read_hosts(text: str) -> dict[str, list[Place]]:
-    """Return each ring's places, in the order of the table's rows."""
-    rings: dict[str, list[Place]] = {}
+def read_hosts(text: str) -> dict[str, list[Slot]]:
+    """Return each ring's device slots, in the order of the table's rows."""
+    rings: dict[str, list[Slot]] = {}
     total = 0
     for where, row in _rows(text):
         ring = read_name(row.get("ring", ""), f"{where}, ring")
@@ -54,19 +54,19 @@ def read_hosts(text: str) -> dict[str, list[Place]]:
     return rings
 
 
-def expand(hosts: dict[str, list[Place]], splits: Sequence[list[int]]) -> Iterator[Ring]:
+def expand(hosts: dict[str, list[Slot]], splits: Sequence[list[int]]) -> Iterator[Ring]:
     """Give each ring the split that has as many stages as the ring."""
     by_stages = {len(split): split for split in splits}
     if any(split != by_stages[len(split)] for split in splits):
         raise PlanError("two splits have the same number of stages, so neither can be chosen")
-    for name, places in hosts.items():
-        if len(places) not in by_stages:
+    for name, slots in hosts.items():
+        if len(slots) not in by_stages:
             raise PlanError(
-                f"ring {name} has {len(places)} stages in the table, but --split describes "
+                f"ring {name} has {len(slots)} stages in the table, but --split describes "
                 f"{' or '.join(map(str, by_stages))}"
             )
         stages: list[Stage] = []
-        for (host, device), size in zip(places, by_stages[len(places)], strict=True):
+        for (host, device), size in zip(slots, by_stages[len(slots)], strict=True):
             first = stages[-1].last_layer + 1 if stages else 0
             stages.append(Stage(host, first, first + size - 1, device))
         yield Ring(name, tuple(stages))
@@ -78,7 +78,8 @@ def ring_toml(ring: Ring) -> str:
         lines.append(f"standby = {json.dumps(ring.standby)}")
     lines.append("stages = [")
     for stage in ring.stages:
-        device = f", device = {json.dumps(stage.device, ensure_ascii=False)}" * bool(stage.device)
+        quoted = json.dumps(stage.device, ensure_ascii=False)
+        device = f", device = {quoted}" if stage.device else ""
         lines.append(f'  {{ host = "{stage.host}", layers = "{stage.layers_text}"{device} }},')
     return "\n".join([*lines, "]"])
 
@@ -92,7 +93,8 @@ def _rows(text: str) -> Iterator[tuple[str, dict[str, str]]]:
         header: list[str] = []
         try:
             for row in reader:
-                cells, where = [cell.strip() for cell in row], f"line {reader.line_num}"
+                cells = [cell.strip() for cell in row]
+                where = f"line {reader.line_num}"
                 names = [cell.lower() for cell in cells]
                 if {"ring", "host"} <= set(names):
                     header = _checked(names, where)

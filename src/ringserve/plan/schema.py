@@ -90,10 +90,10 @@ class Limits(Struct, frozen=True):
     stall_s: float = 60
     """A request that gets no token for this long ends in an error."""
     first_token_s: float = 2
-    """The scheduler's aim for the first token, plus `first_token_row_ms` a prompt token."""
+    """The scheduler's target for the first token, plus `first_token_row_ms` a prompt token."""
     first_token_row_ms: float = 0.25
     token_gap_ms: float = 200
-    """The scheduler's aim for the mean gap between tokens."""
+    """The scheduler's target for the mean gap between tokens."""
     lease_s: float = 2
     hung_s: float = 30
     """A stage whose batch stays overdue for this long is restarted."""

@@ -99,7 +99,8 @@ def read_layers(value: object, where: str) -> tuple[int, int]:
             f"{where}: cannot read {shown(value)} as layers; write a range that includes both "
             'ends, such as "0-7", or one layer, such as "7"'
         )
-    first, last = int(match[1]), int(match[2] or match[1])
+    first = int(match[1])
+    last = int(match[2] or match[1])
     if last < first:
         raise PlanError(f"{where}: the range {first}-{last} is empty; put its first layer first")
     if last > MAX_LAYER:

@@ -118,7 +118,7 @@ class Assignment(Struct, frozen=True, tag=True):
     addresses: dict[str, str]
     """Where the agents listen: those of the node's rings, or for a gateway, the heads."""
     slowdowns: tuple[tuple[str, int, float], ...] = ()
-    """Ring name, stage index and factor, for an agent's places."""
+    """Ring name, stage index and factor, for an agent's device slots."""
     rest_orders: tuple[RestOrder, ...] = ()
     """Only to be remembered for a loader with an old journal. An agent gets its own host's."""
     signers: tuple[bytes, ...] = ()

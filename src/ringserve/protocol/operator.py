@@ -149,7 +149,7 @@ class AcceptGap(Change, frozen=True):
 
 
 class Slow(Struct, frozen=True, tag=True):
-    """Set a place's slowdown: `Done`."""
+    """Set a device slot's slowdown: `Done`."""
 
     ring: str
     stage: int

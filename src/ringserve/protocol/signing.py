@@ -22,7 +22,8 @@ from ringserve.protocol.control import Assignment, Seal
 from ringserve.protocol.fence import Move, Notice, Refused, RingId
 
 # The key also signs TLS handshakes, whose texts begin with 64 spaces.
-SEAL, NOTICE = b"ringserve assignment\0", b"ringserve tombstone\0"
+SEAL = b"ringserve assignment\0"
+NOTICE = b"ringserve tombstone\0"
 NOTICES_CACHED = 4096
 _SEALED = msgspec.msgpack.Decoder(Assignment)
 
@@ -50,7 +51,8 @@ class Signer:
 
     def believed(self, known: Assignment) -> Assignment | None:
         """As much of a node's memory as a loader has signed."""
-        signers, seal = self.signers, known.seal
+        signers = self.signers
+        seal = known.seal
         # Safeguard: a seal is checked
         if not seal or not _signed(signers, seal.signature, SEAL + seal.body):
             return None

@@ -6,7 +6,8 @@ from pathlib import Path
 from ringserve.backends.stand_in import write_model
 from ringserve.files import write_durably
 
-LAYERS, SEED = 96, 7
+LAYERS = 96
+SEED = 7
 
 
 def write_example(cluster_folder: Path) -> Path:

@@ -101,7 +101,8 @@ def _reserve_all(
 
 
 def _node(folder: Path, role: str, name: str, host: str, memory: Memory) -> Node:
-    address, state_dir = f"{host}:{memory.ports[role][name]}", str(folder / f"{role}-{name}")
+    address = f"{host}:{memory.ports[role][name]}"
+    state_dir = str(folder / f"{role}-{name}")
     # -P keeps the working directory off the import path, so that the command works from any.
     argv = [sys.executable, "-P", "-m", "ringserve", role, "--name", name, "--listen", address]
     argv += ["--cluster", str(folder), "--state-dir", state_dir]

@@ -89,7 +89,7 @@ class Processes:
         self._ended = ended
         self._running: dict[int, Node] = {}
         self._stopping = False
-        adopt_orphans()  # The nodes from the nursery, and the stages of an agent that is killed.
+        adopt_orphans()  # The forked nodes, and the stages of an agent that is killed.
         asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._reap)
 
     def start(self, nodes: Sequence[Node]) -> None:
@@ -97,17 +97,17 @@ class Processes:
             node.log.parent.mkdir(mode=0o700, exist_ok=True)
         # A process's title can only be as long as its first command line.
         room = " " * max(len(os.fsencode(node.title)) for node in nodes)
-        nursery = subprocess.run(
-            [sys.executable, "-P", "-m", "ringserve.cli.local.nursery", room],
+        fork_server = subprocess.run(
+            [sys.executable, "-P", "-m", "ringserve.cli.local.fork_server", room],
             input=json.dumps([(node.argv, str(node.log)) for node in nodes]).encode(),
             stdout=subprocess.PIPE,
             env={**os.environ, "SPT_NOENV": "1"},  # Titles then spare /proc/PID/environ.
             process_group=0,
             preexec_fn=partial(die_with, os.getpid()),
         )
-        if nursery.returncode:
+        if fork_server.returncode:
             raise RingserveError("could not start the nodes")
-        for node, pid in zip(nodes, nursery.stdout.split(), strict=True):
+        for node, pid in zip(nodes, fork_server.stdout.split(), strict=True):
             node.pid = int(pid)
             self._running[node.pid] = node
 

@@ -97,7 +97,8 @@ class Loader(Process):
     def __init__(self, site: Site, name: str, store: Store) -> None:
         super().__init__(site.world, name)
         self.core: core.Loader | None = None
-        self._site, self._store = site, store
+        self._site = site
+        self._store = store
         self._standby = Standby()
         self._links: dict[int, End] = {}
         self._keepers: dict[str, int] = {}
@@ -140,7 +141,8 @@ class Loader(Process):
         for entry in journal.entries:
             state.apply(_ENTRY.decode(entry))
         self._hold = Hold(lambda: state.gateways, lost=state.lost)
-        term, unix_time = journal.lead.term, EPOCH_S + self.world.now
+        term = journal.lead.term
+        unix_time = EPOCH_S + self.world.now
         self.core = core.Loader(self.machine, SIGNER, term, state, self.clock, unix_time)
 
     def _accept(self, end: End, hello: Hello) -> bool:
@@ -209,13 +211,15 @@ class Loader(Process):
             self._obey(leader)
             return
         self.world.reached["loader deposed"] += 1
-        self.core, self._standby = None, Standby()
+        self.core = None
+        self._standby = Standby()
         for end in list(self._links.values()):
             end.drop()
         self.after(POLL_S, self._stand)
 
     def _obey(self, leader: core.Loader) -> None:
-        orders, leader.out = leader.out, []
+        orders = leader.out
+        leader.out = []
         for order in orders:
             match order:
                 case core.Commit():

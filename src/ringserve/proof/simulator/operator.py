@@ -33,7 +33,8 @@ class Operator(Process):
         self.open: dict[Dialler, say.OperatorToLoader] = {}
         self.generations: dict[int, Plan] = {}
         self.amended: set[int] = set()
-        self._site, self._hosts = site, hosts
+        self._site = site
+        self._hosts = hosts
         self.every(1, self._tick)
 
     def _tick(self) -> None:
@@ -91,7 +92,8 @@ class Operator(Process):
         return Ring(name, tuple(stages), tuple(standby))
 
     def load(self, plan: Plan, *, hold: bool = False) -> None:
-        world, began_at = self.world, self.world.now
+        world = self.world
+        began_at = self.world.now
 
         def ended(generation: int | None, answer: say.Answer) -> None:
             error = answer.message if isinstance(answer, say.Failure) else ""
@@ -117,12 +119,15 @@ class Operator(Process):
             else:
                 self.ask(say.Abort(generation))
 
-        load_id, pin = world.random.randrange(1, 2**63), _pin(Path(plan.model))
-        share, at_least = 0.5 if hold else None, max(self.generations, default=0) + 1
+        load_id = world.random.randrange(1, 2**63)
+        pin = _pin(Path(plan.model))
+        share = 0.5 if hold else None
+        at_least = max(self.generations, default=0) + 1
         self.ask(say.Save(load_id, plan, pin, force=True, share=share, at_least=at_least), saved)
 
     def unload(self) -> None:
-        world, began_at = self.world, self.world.now
+        world = self.world
+        began_at = self.world.now
         generation = world.random.choice(list(self.generations)[-2:])
 
         def ended(answer: say.Answer) -> None:
@@ -140,7 +145,9 @@ class Operator(Process):
 
     def undrain(self, hosts: tuple[str, ...]) -> None:
         """A loader whose journal was lost refuses until it has heard of the host."""
-        world, limits, asked_at = self.world, self._site.limits, self.world.now
+        world = self.world
+        limits = self._site.limits
+        asked_at = self.world.now
 
         def ended(answer: say.Answer) -> None:
             if isinstance(answer, say.Failure):
@@ -155,7 +162,8 @@ class Operator(Process):
     def amend(self) -> None:
         """Swap the newest load's last ring for a new one, and change its cache's size."""
         generation = max(self.generations)
-        plan, random = self.generations[generation], self.world.random
+        plan = self.generations[generation]
+        random = self.world.random
         ring = self._ring(f"added-{next(self._site.numbers)}")
         limits = replace(plan.limits, cache_rows=random.choice([400, 4000]))
         plan = replace(plan, rings=(*plan.rings[: random.randint(1, 2)], ring), limits=limits)

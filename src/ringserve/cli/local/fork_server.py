@@ -23,7 +23,8 @@ ADOPTION_POLL_S = 0.02
 
 
 def main() -> None:
-    launcher, nursery = os.getppid(), os.getpid()
+    launcher = os.getppid()
+    fork_server = os.getpid()
     nodes: list[tuple[list[str], str]] = json.load(sys.stdin)
     importlib.import_module("ringserve.cli.agent")
     preload()
@@ -37,7 +38,7 @@ def main() -> None:
         _redirect(os.devnull, os.O_RDONLY, 0)
         _redirect(log, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 1, 2)
         setproctitle(" ".join(argv))
-        while os.getppid() == nursery:
+        while os.getppid() == fork_server:
             time.sleep(ADOPTION_POLL_S)
         die_with(launcher)
         sys.argv = argv[argv.index("-m") + 1 :]
