@@ -57,10 +57,6 @@ class Ring(Struct, frozen=True):
         return same_count and self.placed_on(other.stage_hosts).stages == other.stages
 
     @property
-    def notary(self) -> str | None:
-        return self.second_recorder
-
-    @property
     def second_recorder(self) -> str | None:
         """The host that results pass first, which keeps a second record of the last stage's rows.
 
