@@ -38,29 +38,25 @@ def _current_stages_stay(facts: Facts, verdict: Verdict) -> None:
     So a move must leave the ring's other stages alone.
     """
     complete_at = {load.generation: load.ended_at for load in facts.loads[::-1] if load.complete}
-    last: dict[tuple[int, str, int, str], tuple[StageProcess, Processes]] = {}
+    last: dict[tuple[int, str, int], dict[str, tuple[StageProcess, Processes]]] = {}
     for listing in facts.lists:
         for stage in listing.stages:
-            if listing.at < complete_at.get(stage.generation, listing.at + 1):
-                continue
-            place = stage.generation, stage.ring, stage.index, stage.host
-            earlier, then = last.get(place, (stage, listing))
-            if earlier.pid == stage.pid:
-                last[place] = stage, listing
-                continue
-            # A move may be called off, and begin again.
-            moved_in = stage.host in facts.spare_hosts(stage.generation, stage.ring, listing.at)
             # A stage whose agent has just died may have no host.
-            if (
-                stage.host
-                and not moved_in
-                and not any(
-                    fault.name == stage.host and fault.kind != "slow"
-                    for fault in facts.faults_during(then.at - facts.slack.stop_s, listing.at)
-                )
-            ):
+            if listing.at < complete_at.get(stage.generation, listing.at + 1) or not stage.host:
+                continue
+            by_host = last.setdefault((stage.generation, stage.ring, stage.index), {})
+            earlier, then = by_host.get(stage.host, (stage, listing))
+            by_host[stage.host] = stage, listing
+            if earlier.pid == stage.pid:
+                continue
+            others = (seen for host, (_, seen) in by_host.items() if host != stage.host)
+            was_elsewhere = any(seen.at >= then.at for seen in others)
+            had_fault = any(
+                fault.name == stage.host and fault.kind != "slow"
+                for fault in facts.faults_during(then.at - facts.slack.stop_s, listing.at)
+            )
+            if not (was_elsewhere or had_fault):
                 why = f"{earlier} was replaced by pid {stage.pid}, with no fault on its host"
                 verdict.convict(2, "healthy stage disturbed", why, then, listing)
-            last[place] = stage, listing
     if last:
         verdict.evidence[2]["current stages"] = len(last)

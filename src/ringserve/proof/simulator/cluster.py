@@ -13,7 +13,9 @@ from ringserve.proof.simulator.network import Network
 from ringserve.proof.simulator.operator import Operator
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.usage import Usage
-from ringserve.proof.simulator.world import World
+from ringserve.proof.simulator.world import Process, World
+from ringserve.protocol.control import Assignment
+from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.operator import Status
 
 
@@ -68,7 +70,7 @@ class Cluster:
         self.site.limits.keep_undrains(self.store.records(), filter(None, memories))
         copies = [known.tombstones for known in memories if known]
         copies += [each.tombstones for each in self.store.records() if isinstance(each, Retired)]
-        self.site.limits.keep_fences(copies)
+        self.site.limits.keep_fences(self._copies_in_reach())
         self.lost_unloads.update(
             event
             for event in self.world.history
@@ -77,6 +79,20 @@ class Cluster:
             and not event.error
             and not any(copy.covers_generation(event.generation) for copy in copies)
         )
+
+    def _copies_in_reach(self) -> list[Tombstones]:
+        """Those of the journal, and of the nodes that could give theirs back to a loader now."""
+        cut = {machine for pair in +self.site.network.cuts for machine in pair}
+        nodes: list[tuple[Process, Assignment | None]] = [
+            *((agent, agent.core.known) for agent in self.agents.values()),
+            *((gateway, gateway.core.rings.known) for gateway in self.gateways.values()),
+        ]
+        copies = [each.tombstones for each in self.store.records() if isinstance(each, Retired)]
+        return copies + [
+            known.tombstones
+            for node, known in nodes
+            if known and node.alive and not node.pauses and node.machine not in cut
+        ]
 
     def unsettled(self) -> str:
         """Say what has yet to come to rest, if anything."""

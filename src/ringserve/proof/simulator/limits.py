@@ -120,7 +120,7 @@ class Limits:
                 del self._closed_by[ring]
 
     def keep_fences(self, copies: list[Tombstones]) -> None:
-        """An agent that dies before it has stored a fence may have been the last to know of it."""
+        """An agent that dies before it has stored a fence may have been the last one in reach."""
         for ring in list(self._fenced_at) if self.journal_forgot else ():
             if not any(copy.covers(ring) for copy in copies):
                 del self._fenced_at[ring]
