@@ -327,6 +327,21 @@ def test_a_drain_waits_for_a_host_that_the_new_ring_needs_or_that_may_be_paused(
     assert world.states() == {1: "draining", 2: "serving"}
 
 
+def test_an_edited_plan_says_how_to_save_the_answers_that_wait_and_that_works():
+    world = loaded("")
+    world["g1"].busy = True
+    world["h7"].slow_models.add("b")
+    world.hang_up("h2")
+    lose(world, "h2")
+    [warning] = world.save(plan("b", {"east": "h1 h7 h7 h3"})).warnings
+    assert "`ringserve replace h2 --with HOST`" in warning
+    world.ask(op.Replace("h2", "h7"))
+    world["h7"].slow_models.clear()
+    world.run(10)
+    assert world.states() == {1: "draining", 2: "serving"}
+    assert in_force(world, 1) == (1, "h1 h7 h7 h3")
+
+
 def test_resets_of_a_hosts_link_to_the_loader_are_no_flaps():
     world = loaded("h7", {"east": "h1"})
     written = list(world.disk)

@@ -167,6 +167,8 @@ def see_through(client: Client, args: argparse.Namespace, saved: Saved, done: st
     result: dict[str, object] = {"generation": saved.generation}
     name = f"generation {saved.generation}"
     args.known_so_far["generation"] = saved.generation
+    for warning in saved.warnings:
+        say(warning)
     if saved.notes:
         result["notes"] = saved.notes
     if args.no_wait:

@@ -67,7 +67,7 @@ def save(review: Review, request: operator.Save) -> Saved | Progress:
     )  # fmt: skip
     review.journal.write(records.LoadSaved(load, names))
     note(review, request, "load", generation, "; ".join((plan.model, *notes)))
-    return Saved(generation, notes=notes)
+    return Saved(generation, notes=notes, warnings=placements.stranded_answers(review, plan))
 
 
 def _repeats(state: State, request: operator.Save, plan: Plan, newest: LiveLoad) -> bool:

@@ -40,6 +40,26 @@ def reconcile(review: Review, plan: Plan) -> tuple[Plan, tuple[str, ...]]:
     return replace(plan, rings=tuple(rings)), tuple(notes.values())
 
 
+def stranded_answers(review: Review, plan: Plan) -> tuple[str, ...]:
+    """A new generation cannot finish the answers of a ring that has lost a host. A move can."""
+    planned = {host for ring in plan.rings for host in ring.hosts}
+    serving = [ring for ring in review.state.rings() if ring.state == RingState.SERVING]
+    broken = {ring.id.generation for ring in serving} - {
+        ring.id.generation for ring in serving if ring.move or review.fleet.healthy(ring)
+    }
+    lost = {
+        host
+        for ring in serving
+        if ring.id.generation in broken
+        for host in moves.missed_hosts(review, ring)
+    }
+    return tuple(
+        f"answers that wait for host {host} will fail, unless `ringserve replace {host} "
+        "--with HOST` moves its stages too"
+        for host in sorted(lost - planned)
+    )
+
+
 def check_new_hosts(review: Review, ring: LiveRing, hosts: tuple[str, ...]) -> None:
     for host in ring.ring.substitutions(hosts).values():
         if host not in review.fleet.agents:

@@ -66,7 +66,9 @@ class Saved(Struct, frozen=True, tag=True):
     joined: bool = False
     """No new load was made, because the newest live one was the same."""
     notes: tuple[str, ...] = ()
-    """Anything that the operator should be told."""
+    """How the load differs from what its plan suggests."""
+    warnings: tuple[str, ...] = ()
+    """What the operator could still prevent while the load is being placed."""
 
 
 class Wait(Struct, frozen=True, tag=True):
