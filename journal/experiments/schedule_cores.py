@@ -1,9 +1,9 @@
 """Run the product's own schedule on the benchmark's traffic, in simulated time.
 
     python schedule_cores.py SEEDS CASE ...
-    python schedule_cores.py 4 rate=4800 rate=4000,reload=180 rate=3500,equal=1 convoy.EASY=1
+    python schedule_cores.py 4 rate=4800 rate=4000,reload=180 schedule.planner.LEAST_MARGIN=0
 
-A case lists fields of `Case` or of the model's `Shape`, or constants of modules in `head`.
+A case lists fields of `Case` or of the model's `Shape`, or constants of modules.
 """
 
 import dataclasses
@@ -20,8 +20,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[2]))
 from ringserve.bench.traffic import LONG_PROMPT_TOKENS, MEAN_TURNS, MIXES, ChatTraffic
-from ringserve.gateway import routing
-from ringserve.head import schedule
 from ringserve.protocol.ring import Lane
 from tests.schedule.model_ring import ModelRing, Shape
 
@@ -30,9 +28,8 @@ from tests.schedule.model_ring import ModelRing, Shape
 class Case:
     rate: float = 4800
     mix: str = "chat"
-    equal: float = 0  # never form a convoy
     reload: float = 0  # seconds that the old generation may take to drain
-    slack: float = routing.GAP_SLACK
+    slack: float = 1.3
     stall_ms: float = 0  # the mean stall of some stage, which comes about every two seconds
     series: float = 0  # print a line for every ten seconds
     sessions: float = 0  # closed loops, in place of conversations
@@ -43,7 +40,7 @@ class Case:
     slow: float = 1
     warm: float = 90
     window: float = 120
-    tail: float = 15
+    tail: float = 20
 
 
 def conversations(ring, case, seed):
@@ -95,23 +92,20 @@ def stall(ring, case):
 
 def build(words, seed):
     case = Case()
-    shape = Shape(hop_ms=0.7, wire_us=5, jitter_ms=0.18, shared_wire=False, check_order=False)
+    shape = Shape(hop_ms=0.4, wire_us=13.7, jitter_ms=0.15, check_order=False)
     for name, text in (word.split("=") for word in words.split(",")):
         module, _, name = name.rpartition(".")
         owner = case if hasattr(case, name) else shape
-        package = "agent" if module == "place" else "head"
-        owner = importlib.import_module(f"ringserve.{package}.{module}") if module else owner
+        owner = importlib.import_module(f"ringserve.{module}") if module else owner
         setattr(
             owner,
             name,
             type(getattr(owner, name))(text) if module or name == "mix" else float(text),
         )
-    if case.equal:
-        schedule.CONVOY_GAIN = 1e9
     shape.layers = (max(1, 96 // int(case.stages)),) * int(case.stages)
     if case.uneven:
         shape.layers = (4, 12, 8, 6, 10, 8, 12, 4, 8, 10, 6, 8)
-    shape.stages_per_host = {2: 1, 1000: 10}.get(case.stages, 2)
+    shape.stages_per_host = {1: 1, 2: 1, 1000: 10}.get(case.stages, 2)
     ring = ModelRing(shape, seed)
     ring.slowdown[len(shape.layers) // 2] = case.slow
     closed_loops(ring, case) if case.sessions else conversations(ring, case, seed)
@@ -120,29 +114,33 @@ def build(words, seed):
     return ring, case
 
 
-def print_series(ring, since, turns, rows):
+def print_series(ring, since, steps, rows):
     heads = [ring.head(generation) for generation in ring.loads]
-    pace, works = heads[-1].pace or heads[0].pace, [h.epoch.work for h in heads if h.epoch]
+    works = [head.work for head in heads if head.work]
+    plan = ring.plan
     asked = [r for r in ring.requests.values() if since - 10 <= r.arrived < since]
     print(
         f"{ring.now:4.0f} s streams {[work.decoding for work in works]}"
-        f" waiting {[work.waiting.rows for work in works]} cars {pace.cars} of {pace.rows}"
-        f" hops {pace._hops_s * 1000:.1f} slip {pace._slip_s * 1000:.1f}"
-        f" cache {heads[0].epoch.work.cache.used:.2f} gap {pace.gap_s * 1000:.0f}"
-        f" transit {pace.likely_transit_s(Lane.BULK):.2f}"
-        f" turns/s {[(ring.turns[lane] - turns[lane]) / 10 for lane in Lane]}"
+        f" waiting {[work.waiting.rows for work in works]} rows {plan.round.microbatch_rows}"
+        f" period {plan.round.period_s * 1000:.0f} of {plan.fullest.period_s * 1000:.0f}"
+        f" overhead {plan.conditions.overhead_s * 1000:.1f}"
+        f" jitter {plan.conditions.jitter_s * 1000:.1f}"
+        f" room {plan.fullest.prefill_rows_per_s:.0f} "
+        f"used {ring.report(1).capacity_used:.2f}"
+        f" transit {works[0].capacity.transit_s[Lane.PREFILL]:.2f}"
+        f" steps/s {[(ring.steps[lane] - steps[lane]) / 10 for lane in Lane]}"
         f" rows/s {(ring.rows_run - rows) / 10:.0f}"
-        f" busy {(ring.rows_run - rows) * 4e-6 + (ring.turns.total() - turns.total()) * 8e-4:.2f}"
+        f" busy {(ring.rows_run - rows) * 4e-6 + (ring.steps.total() - steps.total()) * 8e-4:.2f}"
         f" late {sum(r.late for r in asked)} slow {sum(r.gap > 0.2 for r in asked)}"
         f" of {len(asked)}"
     )
-    ring.after(10, print_series, ring, ring.now, ring.turns.copy(), ring.rows_run)
+    ring.after(10, print_series, ring, ring.now, ring.steps.copy(), ring.rows_run)
 
 
 def run(job):
     ring, case = build(*job)
     if case.series:
-        ring.after(10, print_series, ring, ring.now, ring.turns.copy(), ring.rows_run)
+        ring.after(10, print_series, ring, ring.now, ring.steps.copy(), ring.rows_run)
     ring.run(case.warm)
     began, rows, tokens = ring.now, ring.rows_run, sum(r.count for r in ring.requests.values())
     ring.run(case.window)
@@ -171,7 +169,9 @@ def run(job):
 
 if __name__ == "__main__":
     seeds = range(*map(int, sys.argv[1].split("-")))
-    with ProcessPoolExecutor(len(os.sched_getaffinity(0)), max_tasks_per_child=1) as pool:
+    with ProcessPoolExecutor(
+        int(os.environ.get("J", len(os.sched_getaffinity(0)))), max_tasks_per_child=1
+    ) as pool:
         results = pool.map(run, itertools.product(sys.argv[2:], seeds))
         for words in sys.argv[2:]:
             runs = list(itertools.islice(results, len(seeds)))

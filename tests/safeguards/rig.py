@@ -144,7 +144,7 @@ class Leader(Agent):
         for _ in range(20):
             self.heartbeat()
             self.finish()
-            if self.head.epoch and self.head.epoch.pace:
+            if self.head.epoch and self.head.epoch.costs:
                 return self.out.clear()
         raise RuntimeError("the head never became healthy")
 

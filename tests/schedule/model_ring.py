@@ -3,29 +3,35 @@
 Stages compute nothing, but they check that every session's rows reach them in order.
 """
 
+import bisect
 import heapq
 import itertools
 import math
 import random
 from array import array
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
 
 from ringserve.agent import instructions as do
+from ringserve.agent.buffer import Buffer
 from ringserve.agent.core import TICK_S, AgentCore
-from ringserve.agent.link_cost import LinkCost
+from ringserve.agent.link import Transmit
 from ringserve.answer import Options
 from ringserve.backends.interface import Pin
 from ringserve.plan.schema import Limits, Plan, Ring, Stage
 from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
 from ringserve.protocol.fence import Tombstones
-from ringserve.protocol.ring import LEAD_S, Route
+from ringserve.protocol.ring import LEAD_S, Lane
 from ringserve.protocol.sessions import Ended, Open, Tokens
 from ringserve.rows import ENTRY, PROBE, SAMPLE
 from ringserve.stage.messages import Done, NearlyDone, Ready
+
+ROW_BYTES = 16384
+PIECE_ROWS = 8
+"""Of prefill, which a decode batch may find on the wire."""
 
 
 @dataclass
@@ -36,14 +42,16 @@ class Shape:
     row_us: float = 5
     hop_ms: float = 0.2
     wire_us: float = 4
+    slow_wire_us: float = 0
+    """Of the link in the middle, if it differs."""
     wire_spread: float = 0
     """The sigma of a frame's log-normal time."""
     wire_stall_ms: float = 0
     """One frame in a hundred stalls for up to this long."""
     handover_ms: float = 0.25
-    gate_ms: float = 0.15
-    shared_wire: bool = True
-    """The two lanes wait for each other, as on a network and not as inside one kernel."""
+    flag_ms: float = 0.1
+    pause_ms: float = 0
+    """Each host is stopped for this long, twice a second on average."""
     jitter_ms: float = 0.1
     limits: Limits = field(default_factory=Limits)
     check_order: bool = True
@@ -80,14 +88,15 @@ class ModelRing:
         self.shape, self.now, self.rng = shape, 0.0, random.Random(seed)
         self.slowdown = [1.0] * len(shape.layers)
         self.stalls = {}
-        """Seconds by which a stage's next turn is held up."""
+        """Seconds by which a stage's next step is held up."""
         self.requests, self.loads, self.rows_run = {}, {}, 0
-        self.turns = Counter()
-        """How many turns each lane has had at the last stage."""
+        self.steps = Counter()
+        """How many steps each lane has had at the last stage."""
         self._events, self._order, self._tables = [], itertools.count(), {}
         self._link_free, self._position = defaultdict(float), {}
         self._stage_free, self._heard, self._opens = defaultdict(float), defaultdict(float), {0: 0}
-        self._links = defaultdict(LinkCost)
+        self._prefill, self._prefill_ends = defaultdict(deque), {}
+        self._pauses = {}
         ends = list(itertools.accumulate(shape.layers))
         stages = tuple(
             Stage(f"h{index // shape.stages_per_host}", end - count, end - 1)
@@ -101,23 +110,31 @@ class ModelRing:
             self._tick(host)
             for peer in self.cores:
                 core.peer_changed(peer, True, 0)
+                core.links.opened(peer)
+                for outgoing in (False, True):
+                    core.row_link_changed(peer, outgoing, True, 0)
         self.cores["h0"].gateway_joined(0, self._skew["h0"])
-        while not self.head(1).pace:
+        while not self.head(1).serving:
             self.run(TICK_S)
 
     def head(self, generation):
-        return self.cores["h0"].members[generation, "ring"].head
+        return next(m.head for m in self.cores["h0"].members if m.id.generation == generation)
+
+    def report(self, generation):
+        return self.head(generation).report(True, self.now + self._skew["h0"])
+
+    @property
+    def plan(self):
+        return self.cores["h0"]._host.slots["ring", 0]._scheduler._timetable._round.plan
 
     def load(self, generation):
         plan = Plan("model", "/model", (self.ring,), limits=self.shape.limits)
-        self.loads[generation] = Load(generation, generation, plan, Pin("", "", 1, 1, {}))
+        self.loads[generation] = Load(generation, generation, plan, Pin("", "", 1, ROW_BYTES, {}))
         loads = tuple(AssignedLoad(x, {"ring": RingState.SERVING}) for x in self.loads.values())
-        for host, core in self.cores.items():
+        for host in self.cores:
             self._call(
                 host, "assign", Assignment(1, generation, generation, loads, Tombstones(), {})
             )
-            for route in sorted(core.members[generation, "ring"].routes, key=repr):
-                self._call(host, "route_changed", route, True)
 
     def ask(self, tokens, answer, *, generation=1, tenant="", generated=0, then=None):
         """`tokens` is a prompt, or the length of a new one. Every token of the answer is 0."""
@@ -146,100 +163,156 @@ class ModelRing:
 
     def _tick(self, host):
         self._call(host, "current", self.now + self._skew[host])
+        for peer in self.cores:
+            byte_s = self._row_s(peer) / (ROW_BYTES + ENTRY.itemsize)
+            self.cores[host].links.measured(peer, 0, byte_s * self._spread(1 / 3))
         self._call(host, "tick")
         self.after(TICK_S, self._tick, host)
 
-    def _carry(self, link, wire_s, ready_at):
-        """Links keep their order, and carry one thing at a time. Return when it has arrived."""
-        start = max(self._link_free[link], ready_at + self.shape.hop_ms / 1000 + self._jitter_s())
-        self._link_free[link] = start + wire_s + 1e-7
-        return self._link_free[link]
+    def _awake(self, host, time):
+        """The first time from then at which the host is not stopped."""
+        if not self.shape.pause_ms:
+            return time
+        starts = self._pauses.setdefault(host, [-1])
+        while starts[-1] < time:
+            starts.append(starts[-1] + self.rng.expovariate(2))
+        return max(time, starts[bisect.bisect(starts, time) - 1] + self.shape.pause_ms / 1000)
 
-    def _forward(self, batch):
-        route, host = Route(batch.ring, batch.stage, batch.lane), self.ring.stages[batch.stage].host
-        wire_s = batch.rows * self.shape.wire_us / 1e6
-        if self.shape.wire_spread:
-            wire_s *= self.rng.lognormvariate(0, self.shape.wire_spread)
+    def _row_s(self, to):
+        slow = to == f"h{len(self.cores) // 2}" and self.shape.slow_wire_us
+        return (slow or self.shape.wire_us) / 1e6
+
+    def _spread(self, share=1):
+        sigma = self.shape.wire_spread * share
+        return self.rng.lognormvariate(0, sigma) if sigma else 1
+
+    def _wire_s(self, order):
+        wire_s = order.batch.rows * self._row_s(order.host) * self._spread()
         if self.shape.wire_stall_ms and self.rng.random() < 0.01:
             wire_s += self.rng.uniform(0, self.shape.wire_stall_ms / 1000)
-        cost = self._links[batch.ring, batch.stage]
-        batch.link_row_s = cost.row_s
-        cost.observe(batch.rows, batch.rows * 16384, wire_s + self._wake_s())
-        link = batch.stage if self.shape.shared_wire else route
-        whole_at = told_at = self._carry(link, wire_s, max(self.now, self._opens[batch.gate]))
-        if batch.gate:
-            batch.gate = self._gate(whole_at)
-            told_at = max(self.now + self.shape.hop_ms / 1000, whole_at - LEAD_S)
-        self._call_at(told_at + self._wake_s(), route, host, "batch_arrived", route, batch)
-        if batch.gate:
-            self._call_at(whole_at + self._wake_s(), route, host, "rows_arrived", batch, batch.gate)
+        return wire_s
+
+    def _transmit(self, host, order):
+        """A decode batch interrupts prefill, after the piece that is on the wire."""
+        to = order.host
+        if order.batch.lane is Lane.PREFILL:
+            self._prefill[to].append(order)
+            self._send_prefill(host, to)
+            return
+        start, wire_s = max(self.now, self._opens[order.flag]), self._wire_s(order)
+        if to in self._prefill_ends:
+            start += self.rng.uniform(0, PIECE_ROWS * self._row_s(to))
+            self._prefill_ends[to] += wire_s
+        self._link_free[to] = max(self._link_free[to], start) + wire_s
+        self._cross(host, order, self._link_free[to])
+
+    def _send_prefill(self, host, to):
+        if self._prefill[to] and to not in self._prefill_ends:
+            start = max(self.now, self._link_free[to])
+            self._prefill_ends[to] = start + self._wire_s(self._prefill[to][0])
+            self._prefill_sent(host, to)
+
+    def _prefill_sent(self, host, to):
+        if self.now < self._prefill_ends[to] - 1e-9:
+            self.after(self._prefill_ends[to] - self.now, self._prefill_sent, host, to)
+        else:
+            del self._prefill_ends[to]
+            self._cross(host, self._prefill[to].popleft(), self.now)
+            self._send_prefill(host, to)
+
+    def _cross(self, host, order, sent_at):
+        to, hop_s = order.host, self.shape.hop_ms / 1000
+        sent_at = self._awake(host, sent_at)
+        self.after(sent_at - self.now, self._sent, host, order)
+        whole_at = told_at = self._awake(to, sent_at + hop_s + self._jitter_s())
+        buffer, channel = Buffer(order.batch, 0), (to, order.batch.lane)
+        if order.batch.lane is Lane.DECODE:
+            buffer.flag = self._flag(whole_at)
+            told_at = max(self.now + hop_s, whole_at - LEAD_S)
+        self._call_at(told_at + self._wake_s(), channel, to, "batch_arrived", host, buffer)
+        if buffer.flag:
+            filled = "rows_arrived", buffer, buffer.flag
+            self._call_at(whole_at + self._wake_s(), channel, to, *filled)
+
+    def _sent(self, host, order):
+        self.cores[host].links.sent(order.host, order.ticket)
+        self._carry_out(host)
 
     def _call(self, host, event, *args):
+        getattr(self.cores[host], event)(*args, self.now + self._skew[host])
+        self._carry_out(host)
+
+    def _carry_out(self, host):
         core = self.cores[host]
-        getattr(core, event)(*args, self.now + self._skew[host])
         orders = core.out[:]
         core.out.clear()
         for order in orders:
             match order:
-                case do.Forward(batch):
-                    self._forward(msgspec.structs.replace(batch))
-                case do.RunTurn():
-                    self._run_turn(host, order)
-                case do.Fill(batch, table):
+                case do.Free():
+                    pass
+                case Transmit():
+                    self._transmit(host, order)
+                case do.RunStep():
+                    self._run_step(host, order)
+                case do.Fill(_, buffer, table):
+                    batch = buffer.batch
                     self._tables[batch.ring, batch.lane, batch.number] = np.frombuffer(table, ENTRY)
                 case do.ToGateway(_, message):
                     self._deliver(message)
                 case do.WakeAt(time):
                     wait_s = time - self._skew[host] - self.now + self.rng.uniform(-5e-4, 1e-3)
-                    self.after(max(wait_s, 1e-5), self._call, host, "wake")
+                    self._call_at(self.now + max(wait_s, 1e-5), None, host, "wake")
                 case do.ToPeer(to, message):
-                    at = self._carry((host, to), 0, self.now)
+                    at = self.now + self.shape.hop_ms / 1000 + self._jitter_s()
                     self._call_at(at, (host, to), to, "from_peer", host, message)
-                case do.StartStage(load, _, index):
-                    self.after(
-                        0, self._call, host, "stage_said", load.ring_id("ring"), index, Ready()
-                    )
+                case do.StartStage():
+                    ring = order.load.ring_id("ring").unplaced
+                    self.after(0, self._call, host, "stage_said", ring, order.index, Ready())
 
-    def _run_turn(self, host, order):
+    def _run_step(self, host, order):
         shape, index, tokens = self.shape, order.index, []
-        rows, last = sum(batch.rows for batch in order.batches), index == len(shape.layers) - 1
-        for batch in order.batches:
-            take = self._tables.pop if last else self._tables.get
-            table = take((batch.ring, batch.lane, batch.number))
-            if shape.check_order and last and not table["flags"][0] & PROBE:
-                for session, position in table[["session", "position"]].tolist():
-                    assert self._position.get(session, position) == position, "a row overtook"
-                    self._position[session] = position + 1
-            samples = np.count_nonzero(table["flags"] & SAMPLE) if last else 0
+        batches = [buffer.batch for buffer in order.buffers]
+        rows, last = sum(batch.rows for batch in batches), index == len(shape.layers) - 1
+        for batch in batches:
+            samples = 0
+            if last:
+                table = self._tables.pop((batch.ring, batch.lane, batch.number))
+                samples = np.count_nonzero(table["flags"] & SAMPLE)
+                if shape.check_order and not table["flags"][0] & PROBE:
+                    for session, position in table[["session", "position"]].tolist():
+                        assert self._position.get(session, position) == position, "a row overtook"
+                        self._position[session] = position + 1
             tokens.append([(0, b"", False)] * samples)
         if last:
             self.rows_run += rows
-            self.turns[order.batches[0].lane] += 1
+            self.steps[batches[0].lane] += 1
         layer_s = shape.batch_ms / 1000 + rows * shape.row_us / 1e6
         seconds = shape.layers[index] * layer_s * self.slowdown[index] + self._jitter_s() / 2
         seconds += self.stalls.pop(index, 0)
-        stage, gate_s = (order.ring, index), min(shape.gate_ms, shape.handover_ms) / 1000
-        waits = self._stage_free[stage], *(self._opens[gate] for gate in order.after)
-        start = max(self.now + self._wake_s(), max(waits) + gate_s)
+        stage, flag_s = (order.ring, index), min(shape.flag_ms, shape.handover_ms) / 1000
+        waits = self._stage_free[stage], *(self._opens[flag] for flag in order.after)
+        start = self._awake(host, max(self.now + self._wake_s(), max(waits) + flag_s))
         assert start >= self._stage_free[index], "two generations ran at once"
-        self._stage_free[stage] = self._stage_free[index] = end = start + seconds
+        end = self._stage_free[stage] = self._stage_free[index] = self._awake(host, start + seconds)
         said = stage, host, "stage_said", *stage
         if 0 < order.notice_s < seconds:
-            notice = NearlyDone(self._gate(end))
+            notice = NearlyDone(self._flag(end))
             self._call_at(start + order.notice_s + self._wake_s(), *said, notice)
-        self._call_at(end + self._wake_s(), *said, Done(seconds, tokens))
+        self._call_at(end + self._wake_s(), *said, Done(end - start, tokens))
 
-    def _gate(self, opens_at):
-        self._opens[gate := len(self._opens) + 1] = opens_at
-        return gate
+    def _flag(self, set_at):
+        self._opens[flag := len(self._opens) + 1] = set_at
+        return flag
 
     def _wake_s(self):
         return self.shape.handover_ms / 2000 + self._jitter_s() / 2
 
-    def _call_at(self, time, channel, *call):
+    def _call_at(self, time, channel, host, *call):
         """What comes over one channel stays in order."""
-        self._heard[channel] = time = max(time, self._heard[channel] + 1e-9)
-        self.after(time - self.now, self._call, *call)
+        time = self._awake(host, time)
+        if channel:
+            self._heard[channel] = time = max(time, self._heard[channel] + 1e-9)
+        self.after(time - self.now, self._call, host, *call)
 
     def _deliver(self, message):
         if isinstance(message, Ended):
@@ -247,7 +320,7 @@ class ModelRing:
             self.requests[message.session].refused = self.now
         elif isinstance(message, Tokens):
             now = self.now
-            for session, _, _, _, finish in message.tokens:
+            for session, _, _, _, finish, *_ in message.tokens:
                 request = self.requests[session]
                 if not request.count:
                     request.first = now

@@ -6,11 +6,14 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from ringserve.head.costs import Cost, RingCosts
-from ringserve.head.pace import MAX_TURN_ROWS, Pace
+from ringserve.head.work import Capacity
 from ringserve.plan.schema import Limits
-from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Lane
+from ringserve.protocol.ring import Lane, StageCost
 from ringserve.rows import MAX_BATCH_ROWS
+from ringserve.schedule.capacity import use
+from ringserve.schedule.costs import RingCosts
+from ringserve.schedule.planner import Planner
+from ringserve.schedule.rounds import MAX_STEP_ROWS
 from tests.schedule.model_ring import ModelRing, Shape
 
 
@@ -31,17 +34,23 @@ def test_a_lone_stream_is_never_held_back():
     assert request.first - request.arrived == pytest.approx(12 * 0.00864, abs=1e-5)
 
 
-def test_a_light_load_gets_quick_first_tokens_and_no_convoy():
+def test_a_light_load_gets_quick_tokens():
     ring = ModelRing(Shape())
-    probes = ring.turns[Lane.BULK]
     requests = offer(ring, 4, 8, 400, 30)
     ring.run(14)
-    assert ring.turns[Lane.BULK] == probes
     assert all(r.good and r.first - r.arrived < 0.35 and r.gap < 0.14 for r in requests)
 
 
+def test_a_prompt_does_not_wait_for_the_round_of_a_stream_that_has_ended():
+    ring = ModelRing(Shape())
+    requests = []
+    ring.ask(16, 5, then=lambda _: requests.append(ring.ask(16, 2)))
+    ring.run(2)
+    assert requests[0].first - requests[0].arrived < 0.12
+
+
 @pytest.mark.parametrize("stages", [12, 24])
-def test_a_convoy_meets_the_aims_at_a_load_that_equal_batches_cannot(stages):
+def test_the_targets_are_met_at_a_load_that_equal_batches_cannot(stages):
     """14,400 rows a second, where a ring full of equal batches has room for 12,000."""
     ring = ModelRing(Shape(layers=(96 // stages,) * stages, hop_ms=0.05, handover_ms=0.05))
     requests = offer(ring, 32, 16, 400, 50)
@@ -49,12 +58,12 @@ def test_a_convoy_meets_the_aims_at_a_load_that_equal_batches_cannot(stages):
     assert all(request.good for request in requests)
 
 
-def test_the_convoy_breaks_up_when_the_load_has_passed():
+def test_the_ring_is_quick_again_when_the_load_has_passed():
     ring = ModelRing(Shape())
     stream = ring.ask(10, 1000)
     offer(ring, 30, 4, 500, 10)
     ring.run(15)
-    assert ring.turns[Lane.BULK] > 20
+    assert ring.steps[Lane.PREFILL] > 20
     count, request = stream.count, ring.ask(100, 2)
     ring.run(2)
     assert request.first - request.arrived < 0.2
@@ -73,7 +82,7 @@ def test_two_generations_share_one_timetable():
     assert all(request.good for request in ring.requests.values())
 
 
-def test_a_huge_prompt_and_the_chat_beside_it_both_meet_their_aims():
+def test_a_huge_prompt_and_the_chat_beside_it_both_meet_their_targets():
     ring = ModelRing(Shape())
     chat = offer(ring, 15, 10, 400, 40)
     ring.run(2)
@@ -113,7 +122,7 @@ def test_replays_go_before_new_prompts_and_are_never_refused():
     assert all(replay.count == 2 and replay.first < new.first for replay in replays)
 
 
-def test_a_slow_stage_is_kept_busy_under_overload_and_the_aims_return_after_it():
+def test_a_slow_stage_is_kept_busy_under_overload_and_the_targets_return_after_it():
     ring = ModelRing(Shape())
     ring.slowdown[5] = 5
     offer(ring, 30, 50, 500, 10)
@@ -128,7 +137,7 @@ def test_a_slow_stage_is_kept_busy_under_overload_and_the_aims_return_after_it()
     assert all(request.good for request in later)
 
 
-def test_a_convoy_recovers_from_a_stage_that_stalls():
+def test_the_timetable_recovers_from_a_stage_that_stalls():
     ring = ModelRing(Shape())
     requests = offer(ring, 28, 20, 400, 30)
     ring.run(5)
@@ -147,21 +156,28 @@ link_times = st.just(0) | st.floats(1e-9, 1)
 
 
 @given(
-    st.lists(st.tuples(seconds, seconds), min_size=1, max_size=600), times, times, times, link_times
+    st.lists(st.tuples(seconds, seconds, link_times), min_size=1, max_size=600),
+    st.lists(st.integers(0, 10_000), max_size=3),
+    times,
+    times,
+    st.floats(-10, 10),
 )
-def test_any_costs_and_aims_give_a_pace_that_makes_progress(lines, first_s, gap_ms, wait_s, link_s):
-    packed = b"".join(Cost(fixed, row / 100).pack(n) for n, (fixed, row) in enumerate(lines))
-    limits, costs = (
-        Limits(first_token_s=first_s, token_gap_ms=gap_ms),
-        RingCosts(packed, [1] * len(lines), (link_s, 5 * link_s)),
-    )
-    pace = Pace(limits, costs)
-    pace.observe_load(wait_s, 1e9, 100)
-    pace.update(limits, costs)
-    assert 1 <= pace.rows <= MAX_TURN_ROWS
-    assert 1 <= pace.cars * -(-pace.rows // MAX_BATCH_ROWS) <= MAX_BATCHES_IN_FLIGHT
-    assert pace.bulk_turns >= 1
-    assert pace.prompt_rows_per_s(10_000) > 0
+def test_any_costs_and_targets_give_a_plan_that_makes_progress(
+    lines, streams, first_s, gap_ms, hops_s
+):
+    stages = [StageCost(n, a, b / 100, 0, 0, link) for n, (a, b, link) in enumerate(lines)]
+    limits = Limits(first_token_s=first_s, token_gap_ms=gap_ms)
+    planner = Planner()
+    planner.observe(hops_s, hops_s)
+    planner.observe(hops_s, hops_s)
+    plan = planner.plan(RingCosts(stages, [1] * len(lines)), limits, streams, 1000, 0, [hops_s], 0)
+    assert 1 <= plan.round.microbatch_rows <= MAX_STEP_ROWS
+    assert 1 <= plan.batch_rows <= MAX_BATCH_ROWS
+    assert plan.conditions.costs.slowest_stage.rows_within(plan.step_s(1000)) >= plan.batch_rows
+    capacity = Capacity.of(plan, 1000)
+    assert capacity.prefill_rows_per_s > 0
+    assert all(0 < each < math.inf for each in capacity.transit_s.values())
+    assert use(plan.conditions, 100, 100).share > 0
 
 
 def test_a_ring_learns_that_its_links_are_the_limit():
@@ -171,12 +187,11 @@ def test_a_ring_learns_that_its_links_are_the_limit():
     ring.run(40)
     late = offer(ring, 10, 5, 500, 10)
     ring.run(40)
-    assert 2000 < ring.head(1).report(True, 0).rows_per_s < 5000
+    assert 2000 < ring.report(1).rows_per_s < 5000
     assert all(r.refused == r.arrived or (r.count == 10 and r.gap < 1.2) for r in late)
 
 
-def test_an_overloaded_ring_stretches_only_as_far_as_its_cache_allows():
-    """Any further, and streams would fill the cache, and accepted prompts be refused late."""
+def test_an_overloaded_ring_stays_busy_and_refuses_at_once():
     ring = ModelRing(Shape(limits=Limits(cache_rows=300_000), check_order=False))
     requests = offer(ring, 100, 70, 400, 60)
     ring.run(30)
@@ -188,39 +203,37 @@ def test_an_overloaded_ring_stretches_only_as_far_as_its_cache_allows():
     assert all(request.refused == request.arrived for request in refused)
 
 
-def end_a_stretch(ring, then_s):
-    """A second generation ends a stretch, which leaves more streams than the cars have room for."""
-    ring.run(55)
-    ring.load(2)
-    ring.run(5)
-    offer(ring, 5, 30, 400, 100, generation=2)
-    ring.run(then_s)
-    work, pace = ring.head(1).epoch.work, ring.head(1).pace
-    assert work.decoding > pace.cars * pace.rows
+def crowd(ring, answer):
+    """More streams than a round has room for, as after the loss of another ring."""
+    streams = [ring.ask(50, answer, generated=5) for _ in range(2500)]
+    ring.run(15)
+    assert ring.plan.crowded
+    return streams
 
 
-def test_a_prompt_that_has_started_goes_on_while_streams_fill_every_car():
+def test_a_prompt_that_has_started_goes_on_while_streams_fill_every_round():
     """`queue_s` no longer protects such a prompt, or a replay."""
     ring = ModelRing(Shape(limits=Limits(cache_rows=8_000_000), check_order=False))
-    requests = offer(ring, 70, 60, 400, 300)
-    long = offer(ring, 0.2, 60, 8000, 10)
-    end_a_stretch(ring, then_s=15)
-    assert ring.head(1).pace.rows > 160, "smaller cars would only lengthen the streams' wait"
+    long = ring.ask(30_000, 10)
+    ring.run(0.5)
+    requests = offer(ring, 5, 30, 400, 100)
+    crowd(ring, 300)
+    assert ring.plan.round.microbatch_rows > 160, "smaller ones would only lengthen the wait"
     replay = ring.ask(1000, 10, generated=5)
-    ring.run(15)
+    ring.run(35)
     assert replay.first - replay.arrived < 5
-    assert all(min(r.first, r.refused) - r.arrived < 20 for r in requests + long)
+    assert all(min(r.first, r.refused) - r.arrived < 20 for r in requests)
+    assert long.count == 10
 
 
 def test_no_stream_falls_silent_while_streams_outnumber_the_room():
-    """The end of a stretch leaves old streams far behind their aims, and newer ones less so."""
     ring = ModelRing(Shape(limits=Limits(cache_rows=8_000_000), check_order=False))
-    requests = offer(ring, 70, 60, 400, 600)
-    end_a_stretch(ring, then_s=20)
+    streams = crowd(ring, 600)
+    ring.run(20)
     replay = ring.ask(100, 50, generated=5)
     ring.run(15)
     assert replay.count > 5
-    streams = [each for each in (*requests, replay) if each.count]
+    streams.append(replay)
     silences = (ring.now - each.last for each in streams if each.count < each.answer)
     assert max(*silences, *(each.longest_gap for each in streams)) < 3
 
@@ -230,24 +243,24 @@ def test_a_ring_recovers_from_a_slow_spell_on_its_links(wire_us):
     ring = ModelRing(Shape(wire_us=wire_us))
     offer(ring, 0.2, 60, 400, 20)
     ring.run(60)
-    assert ring.head(1).pace.rows < 8
+    assert ring.plan.conditions.costs.slowest_link_row_s > 0.002
     ring.shape.wire_us = 4
     later = offer(ring, 0.2, 60, 400, 20)
     ring.run(70)
     assert later[-1].first - later[-1].arrived < 0.3
 
 
-def test_two_busy_generations_share_their_bulk_turns():
-    """With two turns a period for each, a tenth of these requests would be late."""
+def test_two_busy_generations_share_their_prefill_steps():
+    """With two steps a period for each, a tenth of these requests would be late."""
     ring = ModelRing(Shape(check_order=False))
     ring.load(2)
     ring.run(2)
     for generation in (1, 2):
         offer(ring, 20, 16, 400, 60, generation=generation)
     ring.run(8)
-    turns = ring.turns[Lane.BULK]
+    steps = ring.steps[Lane.PREFILL]
     ring.run(8)
-    assert 2 < (ring.turns[Lane.BULK] - turns) / (8 / 0.2) < 3.6
+    assert 2 < (ring.steps[Lane.PREFILL] - steps) / (8 / 0.2) < 3.6
     ring.run(20)
     assert sum(request.good for request in ring.requests.values()) > 0.98 * 640
 
@@ -265,14 +278,14 @@ def test_a_passing_overload_makes_few_prompts_late_and_starves_none():
 SLOW_LINKS = {"wire_us": 60, "hop_ms": 1.4, "jitter_ms": 0.4, "check_order": False}
 
 
-def test_links_of_uneven_speed_do_not_fill_the_ring_with_tiny_cars():
+def test_links_of_uneven_speed_do_not_fill_the_ring_with_tiny_microbatches():
     uneven = {"wire_spread": 0.25, "wire_stall_ms": 50, "limits": Limits(queue_s=1)}
     ring = ModelRing(Shape(**SLOW_LINKS, **uneven))
     offer(ring, 40, 40, 128, 64)
     ring.run(20)
-    rows, cars = ring.rows_run, ring.turns[Lane.EXPRESS]
+    rows, steps = ring.rows_run, ring.steps.total()
     ring.run(20)
-    assert (ring.rows_run - rows) / (ring.turns[Lane.EXPRESS] - cars) > 60
+    assert (ring.rows_run - rows) / (ring.steps.total() - steps) > 60
     assert (ring.rows_run - rows) / 20 > 4700
 
 
@@ -287,9 +300,7 @@ def test_links_about_as_quick_as_the_stages_do_not_make_the_ring_waver(wire_us):
 
 
 @pytest.mark.parametrize("wire_us", [35, 60, 100])
-def test_a_full_spread_ring_keeps_its_streams_within_the_aim(wire_us):
-    """Streams also wait at the head, most of all for a car of their own generation. The first
-    seconds go on learning that."""
+def test_two_generations_on_slow_links_keep_their_streams_on_target(wire_us):
     ring = ModelRing(Shape(**SLOW_LINKS | {"wire_us": wire_us}))
     ring.load(2)
     ring.run(2)
@@ -297,34 +308,80 @@ def test_a_full_spread_ring_keeps_its_streams_within_the_aim(wire_us):
     old, new = (offer(ring, per_s, 30, 400, 60, generation=number) for number in (1, 2))
     ring.run(50)
     gaps = [request.gap for request in old + new if request.arrived > 15]
-    assert max(gaps) > 0.185
+    assert all(request.good for request in old + new if request.arrived > 15)
     assert sum(gap > 0.2 for gap in gaps) < 0.01 * len(gaps)
 
 
 @pytest.mark.parametrize(("seconds", "slow"), [(0.005, ()), (0.02, (2,))])
 def test_a_quick_stage_is_not_called_slow_for_the_loss_of_a_time_slice(seconds, slow):
     times = enumerate([0.001, 0.001, seconds, 0.001])
-    packed = b"".join(Cost(fixed_s, 1e-7).pack(stage) for stage, fixed_s in times)
-    assert RingCosts(packed, [1] * 4).slow_stages == slow
+    stages = [StageCost(stage, fixed_s, 1e-7, 0) for stage, fixed_s in times]
+    assert RingCosts(stages, [1] * 4).slow_stages == slow
 
 
-def test_a_ring_takes_up_its_aim_again_after_a_spell_of_stalls():
+def test_a_ring_takes_up_its_target_again_after_a_spell_of_stalls():
     ring = ModelRing(Shape(**SLOW_LINKS, wire_stall_ms=400))
     offer(ring, 30, 10, 128, 30)
     ring.run(10)
-    assert ring.head(1).pace.held_up
+    assert ring.plan.conditions.overhead_s > 0.01
     ring.shape.wire_stall_ms = 0
     offer(ring, 10, 20, 20, 60)
     ring.run(20)
     later = offer(ring, 12, 10, 400, 60)
-    assert ring.head(1).pace.rows < 128
+    assert ring.plan.round.microbatch_rows < 128
     ring.run(25)
     assert all(request.good for request in later)
 
 
-def test_a_deep_ring_leaves_its_brief_turns_room_to_vary():
+def test_a_deep_ring_of_brief_steps_meets_the_targets():
     ring = ModelRing(Shape(layers=(2,) * 48, hop_ms=0.7, jitter_ms=0.22, check_order=False))
     requests = offer(ring, 20, 18, 400, 40)
     ring.run(27)
-    assert ring.head(1).pace.cars < 48
     assert sum(request.good for request in requests) > 0.95 * len(requests)
+
+
+@pytest.mark.parametrize(("wire_us", "per_s"), [(55, 24), (137, 12)])
+def test_decode_and_prefill_share_a_link_that_is_slower_than_the_stages(wire_us, per_s):
+    """At 2.5 and 1 Gbit/s. The second load fills four fifths of the wire."""
+    ring = ModelRing(Shape(wire_us=wire_us, check_order=False))
+    requests = offer(ring, per_s, 40, 330, 155)
+    ring.run(75)
+    assert all(request.good for request in requests)
+
+
+def test_hosts_that_keep_pausing_cost_few_requests():
+    ring = ModelRing(Shape(wire_us=14, pause_ms=15, check_order=False))
+    requests = offer(ring, 26, 40, 330, 155)
+    ring.run(75)
+    assert sum(request.good for request in requests) > 0.99 * len(requests)
+
+
+@pytest.mark.parametrize(("stages", "per_s"), [(1, 1), (2, 2.5)])
+def test_a_shallow_ring_makes_room_for_prefill(stages, per_s):
+    ring = ModelRing(Shape(layers=(96 // stages,) * stages, stages_per_host=1))
+    requests = offer(ring, per_s, 30, 200, 100)
+    ring.run(55)
+    assert all(request.good for request in requests)
+
+
+def test_a_ring_too_deep_for_its_target_still_carries_its_load():
+    ring = ModelRing(Shape(layers=(8,) * 40, check_order=False))
+    requests = offer(ring, 10, 20, 400, 20)
+    ring.run(40)
+    assert all(request.count == 20 and request.gap < 0.7 for request in requests)
+
+
+@pytest.mark.parametrize(
+    ("shape", "bottleneck"),
+    [(Shape(layers=(8, 8, 8, 12, 8, 8)), ("stage", 3)), (Shape(slow_wire_us=250), ("link", 5))],
+)
+def test_the_reported_use_follows_the_load_and_names_the_bottleneck(shape, bottleneck):
+    ring = ModelRing(shape)
+    reports = []
+    for per_s in (2, 4):
+        offer(ring, per_s, 30, 300, 60)
+        ring.run(30)
+        reports.append(ring.report(1))
+    assert 1.5 < reports[1].capacity_used / reports[0].capacity_used < 2.2
+    assert reports[1].tokens_per_s == pytest.approx(240, rel=0.1)
+    assert reports[1].bottleneck == bottleneck

@@ -54,7 +54,9 @@ class Membership:
         self.ring = ring
         self.lease = Lease()
         self.head = (
-            Head(self.id, ring, load.plan.limits, incarnation) if ring.head == host else None
+            Head(self.id, ring, load.plan.limits, incarnation, load.pin.row_bytes)
+            if ring.head == host
+            else None
         )
         self.health: tuple[bool, bool] | None = None
         """Whether the head had a lease, and could serve, when gateways were last told."""

@@ -130,7 +130,8 @@ class Pipeline:
             queue.expected[batch.lane] += 1
             queue.lanes[batch.lane].append(buffer)
             buffer.queued_at = now
-            if not batch.follows:
+            # The rest of a step from another host may be long in coming.
+            if not batch.follows or batch.stage - 1 not in self.queues:
                 queue.slot.dispatch(now)
         else:
             self._buffers.release(buffer)
@@ -206,8 +207,7 @@ class Pipeline:
         follows = len(step.buffers)
         for buffer in step.buffers:
             follows -= 1
-            hint = step.queue.slot.policy.next_hint(step.queue, buffer.batch, now)
-            buffer.batch = replace(buffer.batch, stage=index, follows=follows, hint=hint)
+            buffer.batch = replace(buffer.batch, stage=index, follows=follows)
             if index in self.queues:
                 self.enqueue(buffer, now)
             else:

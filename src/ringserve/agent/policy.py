@@ -1,11 +1,13 @@
 """Which step a device slot runs next, in every stage but a ring's first.
 
 - Decode steps go first, as their sender cut them, since each holds up a token of many streams.
-- A step cannot be interrupted, so a prefill step starts only if it will end before the next decode
-  step is due. It joins as many prefill batches as fit.
-- Hosts share no clock, so each decode batch says how long after its own arrival the next is due.
-- When that forecast is missing or long overdue, prefill runs in short steps, and prefill that has
-  waited too long runs whatever is due. So a wrong forecast costs time, and starves nothing.
+- A step cannot be interrupted, so a prefill step starts only if it will end before the next round's
+  first decode step is due. It joins as many prefill batches as have arrived and fit.
+- Hosts share no clock. A round's last decode batch says how long the round is, and the slot counts
+  that from when it saw the first.
+- When a round is long overdue, prefill runs in short steps. Long ones would hold that round up at
+  every stage, and so make the next one overdue too.
+- Prefill that has waited too long runs whatever is due. So a wrong forecast starves nothing.
 """
 
 from __future__ import annotations
@@ -15,97 +17,102 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from ringserve.agent.buffer import Buffer
-from ringserve.agent.supervisor import Step
-from ringserve.head.costs import Cost
-from ringserve.protocol.ring import Batch, Hint, Lane
+from ringserve.protocol.ring import Batch, Lane
+from ringserve.schedule.rounds import step_rows
 
 if TYPE_CHECKING:
     from ringserve.agent.slot import StageQueue
 
-STARVED_PERIODS = 3
+STARVED_TARGETS = 3
+"""How many inter-token targets prefill may wait, and an overdue round is still thought of."""
+WORTH_STARTING = 0.75
+"""While a link is still bringing a prefill step, it starts only if it would be this full."""
 
 
 @dataclass(slots=True)
 class Forecast:
     """What the policy remembers of one stage."""
 
-    decode_due_at: float = math.inf
-    expected_until: float = 0
-    """The slot keeps itself free for the ring's next decode step until then."""
-    prefill_ran_at: float = 0
+    round: int = 0
+    began_at: float = 0
+    due_at: float = -math.inf
+    """When the ring's next decode step is expected."""
+    overdue_at: float = -math.inf
+    prefill_ran_at: float = -math.inf
 
 
 class Policy:
     def __init__(self) -> None:
         self.wake_at = math.inf
         """When to choose again, if `choose` has just found nothing."""
-        self._decode_ended_at = 0.0
 
     def choose(self, ready: list[StageQueue], now: float) -> tuple[StageQueue, list[Buffer]] | None:
         self.wake_at = math.inf
-        prefills = sorted((q for q in ready if q.has_step(Lane.PREFILL)), key=_prefill_waits_since)
+        prefills = [queue for queue in ready if queue.lanes[Lane.PREFILL]]
         for queue in prefills:
             first = _first_prefill(queue)
-            starved = now > _prefill_waits_since(queue) + STARVED_PERIODS * first.hint.period_s
-            if starved or first.probe:
-                return _take_prefill(queue, max(first.rows, first.hint.decode_rows), now)
+            waits_since = max(queue.forecast.prefill_ran_at, queue.lanes[Lane.PREFILL][0].queued_at)
+            if first.probe or now > waits_since + STARVED_TARGETS * first.hint.target_s:
+                return _take_prefill(queue, _short_step_rows(queue), now)
+            if first.hint.next_round_s == math.inf and first.hint.round >= queue.forecast.round:
+                queue.forecast.overdue_at = -math.inf  # The ring's last stream has ended.
         if decodes := [queue for queue in ready if queue.has_step(Lane.DECODE)]:
             queue = min(decodes, key=lambda queue: queue.lanes[Lane.DECODE][0].queued_at)
-            return queue, queue.take_step(Lane.DECODE)
+            return queue, _take_decode(queue)
         if not prefills:
             return None
-        expected = [queue.forecast for queue in ready if now < queue.forecast.expected_until]
-        steps = max(_first_prefill(queue).hint.prefill_steps for queue in prefills)
+        expected = [queue.forecast for queue in ready if now < queue.forecast.overdue_at]
+        left_s = min((forecast.due_at for forecast in expected), default=math.inf) - now
+        overdue_s = now - max(queue.forecast.overdue_at for queue in ready)
+        self.wake_at = min((forecast.overdue_at for forecast in expected), default=math.inf)
+        # What was left of one generation's step would cost a step of its own, so it waits a while.
+        prefills.sort(key=lambda queue: _prefill_rank(queue, now))
         for queue in prefills:
             first = _first_prefill(queue)
             cost = queue.stage.cost
-            rows: float = max(first.rows, first.hint.decode_rows)
-            if expected:
-                due_at = min(forecast.decode_due_at for forecast in expected)
-                longest_s = max((due_at - self._decode_ended_at) / steps, cost.step(int(rows)))
-                rows = _prefill_rows(cost, due_at - now, longest_s)
-            if rows >= first.rows:
+            if cost.step(first.rows) > left_s:
+                continue
+            if not cost.row_s or 0 <= overdue_s < STARVED_TARGETS * first.hint.target_s:
+                return _take_prefill(queue, _short_step_rows(queue), now)
+            rows = step_rows(cost, left_s, queue.lanes[Lane.PREFILL][-1].batch.hint.prefill_step_s)
+            if queue.has_step(Lane.PREFILL) or _prefill_rows(queue) >= WORTH_STARTING * rows:
                 return _take_prefill(queue, rows, now)
-        self.wake_at = min(forecast.expected_until for forecast in expected)
         return None
 
-    def started(self, queue: StageQueue, step: Step) -> None:
-        last = step.buffers[-1]
-        if last.batch.lane is Lane.DECODE:
-            hint = last.batch.hint
-            forecast = queue.forecast
-            forecast.decode_due_at = last.queued_at + hint.next_s
-            forecast.expected_until = 0
-            if hint.next_s < math.inf:
-                forecast.expected_until = max(forecast.decode_due_at, step.given_at) + hint.period_s
-            self._decode_ended_at = step.given_at + queue.stage.cost.step(step.rows)
 
-    def next_hint(self, queue: StageQueue, batch: Batch, now: float) -> Hint:
-        """The hint for the next stage, on a batch that leaves this one now."""
-        hint = batch.hint
-        next_s = math.inf
-        if batch.lane is Lane.DECODE:
-            next_s = queue.forecast.decode_due_at + queue.stage.cost.step(hint.decode_rows) - now
-        return Hint(hint.decode_rows, hint.prefill_steps, hint.period_s, next_s)
+def _prefill_rows(queue: StageQueue) -> int:
+    return sum(buffer.batch.rows for buffer in queue.lanes[Lane.PREFILL])
+
+
+def _prefill_rank(queue: StageQueue, now: float) -> tuple[bool, int]:
+    first = queue.lanes[Lane.PREFILL][0]
+    return now < first.queued_at + first.batch.hint.target_s, -_prefill_rows(queue)
 
 
 def _first_prefill(queue: StageQueue) -> Batch:
     return queue.lanes[Lane.PREFILL][0].batch
 
 
-def _prefill_waits_since(queue: StageQueue) -> float:
-    return max(queue.forecast.prefill_ran_at, queue.lanes[Lane.PREFILL][0].queued_at)
+def _short_step_rows(queue: StageQueue) -> float:
+    """Such a step at every stage holds a decode batch up by one inter-token target in all."""
+    cost = queue.stage.cost
+    step_s = _first_prefill(queue).hint.target_s / len(queue.stage.ring.stages)
+    return cost.rows_within(step_s) if cost.row_s else 0
+
+
+def _take_decode(queue: StageQueue) -> list[Buffer]:
+    buffers = queue.take_step(Lane.DECODE)
+    hint = buffers[-1].batch.hint
+    arrived_at = buffers[-1].queued_at
+    forecast = queue.forecast
+    if hint.round != forecast.round:
+        forecast.round = hint.round
+        forecast.began_at = arrived_at
+    forecast.due_at = forecast.began_at + hint.next_round_s
+    forecast.overdue_at = max(forecast.due_at, arrived_at) + hint.target_s
+    return buffers
 
 
 def _take_prefill(queue: StageQueue, rows: float, now: float) -> tuple[StageQueue, list[Buffer]]:
     queue.forecast.prefill_ran_at = now
-    return queue, queue.take_rows(Lane.PREFILL, rows)
-
-
-def _prefill_rows(cost: Cost, left_s: float, longest_s: float) -> float:
-    """The rows of the next prefill step, if `left_s` is cut into equal steps of about `longest_s`.
-
-    A step that ended early would leave a remainder too small to be worth its fixed cost.
-    """
-    steps = max(1, math.ceil(left_s / longest_s - 0.5))
-    return (left_s / steps - cost.step(0)) / cost.row_s
+    return queue, queue.take_rows(Lane.PREFILL, max(rows, _first_prefill(queue).rows))

@@ -26,7 +26,8 @@ from ringserve.protocol.ring import LEAD_S, Batch, Lane
 if TYPE_CHECKING:
     from ringserve.agent.pipeline import Pipeline
 
-PREPARE_AFTER_S = 0.002
+TIMER_ERROR_S = 0.002
+"""How early a timer may fire."""
 NewBatches = list[tuple[Batch, bytes]]
 """The headers and tables of a step that a head has made."""
 
@@ -96,8 +97,6 @@ class DeviceSlot:
         """Start a step, if the device is free and a stage has one to run."""
         for stage in self.stages:
             if stage.state in ON_DEVICE and not stage.overdue_s:
-                if self._scheduler and self._scheduler.wants_to_prepare:
-                    self._prepare(self._scheduler, stage, now)
                 return
         ready = [queue for queue in self.queues if queue.can_run(now)]
         if not ready:
@@ -123,7 +122,9 @@ class DeviceSlot:
             self._sleep_until((self._scheduler or self.policy).wake_at, now)
 
     def wake(self, now: float) -> None:
-        self._wake_at = math.inf
+        # A timer that a later one has replaced must not set another, or they would pile up.
+        if now >= self._wake_at - TIMER_ERROR_S:
+            self._wake_at = math.inf
         self.dispatch(now)
 
     def _start(
@@ -133,7 +134,6 @@ class DeviceSlot:
         step = Step(queue, buffers, sum(buffer.batch.rows for buffer in buffers), now)
         stage.happen(Event.STEP)
         stage.steps.append(step)
-        self.policy.started(queue, step)
         # A stage keeps its own steps apart by itself.
         # Safeguard: a generation waits for the other to leave the device
         after = {flag for other, flag in finishing.items() if other is not stage}
@@ -147,8 +147,6 @@ class DeviceSlot:
         )
         self.queues.remove(queue)
         self.queues.append(queue)
-        if self._scheduler and self._scheduler.wants_to_prepare:
-            self._sleep_until(now + PREPARE_AFTER_S, now)
 
     def _sleep_until(self, time: float, now: float) -> None:
         if now < time < self._wake_at:
@@ -158,30 +156,12 @@ class DeviceSlot:
     def _from_heads(
         self, scheduler: Scheduler, ready: list[StageQueue], now: float
     ) -> tuple[StageQueue, list[Buffer]] | None:
-        for queue in ready:
-            if queue.has_step(Lane.DECODE):
-                return queue, queue.take_step(Lane.DECODE)
         new = scheduler.next_step([queue.head for queue in ready if queue.head], now)
         if not new:
             return None
-        queue = self._queue_for(new)
-        return queue, queue.pipeline.fill(new, now)
-
-    def _prepare(self, scheduler: Scheduler, running: Supervisor, now: float) -> None:
-        """Write the next decode step while this one runs, or a bubble would follow each."""
-        leased = (queue for queue in self.queues if queue.lease.holds(now))
-        queues = [queue for queue in leased if queue.stage is running or queue.can_run(now)]
-        if any(queue.has_step(Lane.DECODE) for queue in queues):
-            return
-        step = running.steps[-1]
-        free_at = max(now, step.given_at + running.cost.step(step.rows))
-        if new := scheduler.prepare_step([queue.head for queue in queues if queue.head], free_at):
-            queue = self._queue_for(new)
-            queue.lanes[Lane.DECODE] += queue.pipeline.fill(new, free_at)
-
-    def _queue_for(self, new: NewBatches) -> StageQueue:
         ring = new[0][0].ring
-        return next(queue for queue in self.queues if queue.pipeline.member.id == ring)
+        queue = next(queue for queue in ready if queue.pipeline.member.id == ring)
+        return queue, queue.pipeline.fill(new, now)
 
     def check_invariants(self) -> None:
         assert self.stages, "a device slot has no stage"

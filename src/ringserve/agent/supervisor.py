@@ -16,12 +16,12 @@ from typing import TYPE_CHECKING, Literal
 
 from ringserve.agent.buffer import Buffer
 from ringserve.agent.instructions import Instruction, KillStage, StartStage
-from ringserve.head.costs import Cost
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Load, StageStatus
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import CALIBRATING_BATCHES
 from ringserve.rows import cache_blocks
+from ringserve.schedule.costs import Cost
 
 if TYPE_CHECKING:
     from ringserve.agent.slot import StageQueue

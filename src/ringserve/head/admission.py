@@ -140,7 +140,8 @@ class Admission:
         return len(self._work.sessions) < most
 
     def _longest_wait_s(self, tenant: str, wait_s: float, limits: Limits) -> float:
-        least_s = BUSY_QUEUE * limits.first_token_s
+        # A round's prefill leaves all at once, so the queue must last a round and a little.
+        least_s = max(BUSY_QUEUE * limits.first_token_s, 1.5 * self._work.capacity.inter_token_s)
         if wait_s > GROWING_QUEUE * limits.queue_s and self._keeps_growing():
             self._pressures[tenant] = _Pressure(self._age_s, self._age_s, least_s)
         pressure = self._pressures.get(tenant)

@@ -11,16 +11,16 @@
 
 from collections import OrderedDict, defaultdict
 from dataclasses import dataclass
+from operator import attrgetter
 
 from msgspec.structs import replace
 
 from ringserve.answer import Finish
 from ringserve.backends.interface import Token
 from ringserve.head.admission import Admission
-from ringserve.head.costs import RingCosts
 from ringserve.head.epoch import Epoch, Flight
-from ringserve.head.pace import Pace
 from ringserve.head.session import Session
+from ringserve.head.tables import rows_of
 from ringserve.head.work import Capacity, Work
 from ringserve.plan.schema import Limits, Ring
 from ringserve.protocol.fence import RingId
@@ -44,6 +44,9 @@ from ringserve.protocol.sessions import (
 )
 from ringserve.protocol.usage import Outcome
 from ringserve.rows import BLOCK_ROWS, blocks_for, cache_blocks
+from ringserve.schedule.capacity import Use, use
+from ringserve.schedule.costs import RingCosts
+from ringserve.schedule.planner import Planner, Rate
 
 IDLE_PROBE_S = 3.0
 """An idle ring is probed this often, so that a hung or slow stage shows before a request comes."""
@@ -65,7 +68,7 @@ class _Residence:
     admission: Admission
     conversations: OrderedDict[int, int]
     """The rows of the most recent ones, by key."""
-    pace: Pace | None = None
+    costs: RingCosts | None = None
     """None until the stages have been timed."""
 
 
@@ -81,7 +84,10 @@ class _Totals:
 
 
 class Head:
-    def __init__(self, ring_id: RingId, ring: Ring, limits: Limits, incarnation: int) -> None:
+    def __init__(
+        self, ring_id: RingId, ring: Ring, limits: Limits, incarnation: int, row_bytes: int = 0
+    ) -> None:
+        self._row_bytes = row_bytes
         self.id = ring_id
         self.limits = limits
         self.out: list[tuple[int, HeadToGateway]] = []
@@ -108,6 +114,8 @@ class Head:
         self._grace_s = 0.0
         self._trip_s = 0.0
         self._totals = _Totals()
+        self._tokens = Rate()
+        self._prompt_rows = Rate()
         self._progress_at = 0.0
         self._progress_rows = 0
         self._new_conversations: dict[int, int] = {}
@@ -123,7 +131,7 @@ class Head:
 
     @property
     def idle(self) -> bool:
-        return bool(self.epoch and self.epoch.pace and not self.epoch.work.sessions)
+        return bool(self.epoch and self.epoch.costs and not self.epoch.work.sessions)
 
     # Epochs
 
@@ -157,7 +165,7 @@ class Head:
             if heartbeat.busy:
                 self._quiet_s = 0
             # Safeguard: no session's rows go before the probes are back
-            if epoch.pace or not (epoch.probes or epoch.in_flight):
+            if epoch.costs or not (epoch.probes or epoch.in_flight):
                 self._serve(residence, epoch, heartbeat)
 
     def _serve(self, residence: _Residence, epoch: Epoch, heartbeat: Heartbeat) -> None:
@@ -165,22 +173,19 @@ class Head:
         if heartbeat.taken is not None:
             residence.work.avoid(heartbeat.taken)
         # Safeguard: a new head waits to hear what the old one keeps
-        elif residence.pace is None:
+        elif residence.costs is None:
             return
         self._take_costs(residence, heartbeat)
-        epoch.pace = residence.pace
+        epoch.costs = residence.costs
+        epoch.limits = self.limits
         self._grace_s = GRACE_S
 
     def _take_costs(self, residence: _Residence, heartbeat: Heartbeat) -> None:
         costs = RingCosts(heartbeat.stage_costs(), self._layers)
-        pace = residence.pace = residence.pace or Pace(self.limits, costs)
-        pace.update(self.limits, costs)
-        residence.work.capacity = Capacity(
-            pace.prompt_rows_per_s(residence.work.decoding),
-            {lane: pace.likely_transit_s(lane) for lane in Lane},
-            pace.gap_s,
-            pace.most_lead_s,
-        )
+        if residence.costs is None:  # Sessions may come before the timetable has planned a round.
+            plan = Planner().plan(costs, self.limits, [], 0, 0, [], 0)
+            residence.work.capacity = Capacity.of(plan, 0)
+        residence.costs = costs
 
     def _open_epoch(self, heartbeat: Heartbeat) -> None:
         # Safeguard: a new epoch is above all others
@@ -194,7 +199,7 @@ class Head:
             self._residence = _Residence(
                 heartbeat.cache_fingerprint, number, work, Admission(work), OrderedDict()
             )
-        timed = self._residence.pace is not None
+        timed = self._residence.costs is not None
         work = self._residence.work
         self.epoch = Epoch(self.id, number, heartbeat.flight_fingerprint, work, timed=timed)
         self._quiet_s = 0
@@ -217,7 +222,7 @@ class Head:
             for session in epoch.sessions:
                 epoch.work.rewind(session)
             epoch.work.make_room()
-            if not epoch.pace:
+            if not epoch.costs:
                 self._grace_s -= GRACE_S / 3  # Or a link that keeps breaking would look sound.
         self.epoch = None
         self._await_heartbeat()
@@ -248,7 +253,7 @@ class Head:
     def hand_over(self) -> None:
         """Finish the sessions that have started, and leave all else to the next head."""
         self._handed_over = True
-        if self.epoch and self.epoch.pace:
+        if self.epoch and self.epoch.costs:
             self._make_room(self.epoch.work)
             self.keeps()
         else:
@@ -280,13 +285,13 @@ class Head:
         # Safeguard: batches that never return close the epoch
         if epoch.in_flight and self._quiet_s > self.limits.hung_s:
             self._close_epoch()  # No stage has the batches, and they have not come back.
-        elif epoch.pace:
+        elif epoch.costs:
             self._served_s += served_s
             self._residence.admission.tick(self.limits, served_s)
             epoch.work.tick(served_s, now)
             self._refuse_overdue(epoch.work)
             self._report_progress(epoch.work)
-            idle_s = SLOW_PROBE_S if epoch.pace.costs.slow_stages else IDLE_PROBE_S
+            idle_s = SLOW_PROBE_S if epoch.costs.slow_stages else IDLE_PROBE_S
             if self._quiet_s > idle_s and not epoch.in_flight and not epoch.probes:
                 epoch.probes.append((Lane.DECODE, 1))
 
@@ -337,7 +342,9 @@ class Head:
             self._note_conversation(session)
 
     def _refuse(self, session: Session, retry_after_s: float) -> None:
-        self._totals.refused += session.request.purpose == "client"
+        if self.work and session.request.purpose == "client":
+            self._totals.refused += 1
+            self.work.refused_rows += session.unsent_rows
         self.out.append((session.gateway, Ended(self.id, session.id, "overloaded", retry_after_s)))
 
     def cancel(self, request: Cancel) -> None:
@@ -413,7 +420,7 @@ class Head:
         # Safeguard: a result out of order closes the epoch
         if not in_order:
             self._close_epoch()
-        elif not epoch.pace and not epoch.probes:
+        elif not epoch.costs and not epoch.probes:
             self._await_heartbeat()
 
     def _time_trip(self, flight: Flight, now: float) -> None:
@@ -437,8 +444,7 @@ class Head:
         outgrown = []
         inter_token_s = work.capacity.inter_token_s
         latest = now + work.capacity.most_lead_s
-        for session, start, end in flight.spans:
-            self._totals.rows_done += end - start
+        for session, _, end in flight.spans:
             work.rows_returned(session, end)
             if end < len(session.tokens):
                 continue
@@ -461,7 +467,12 @@ class Head:
                 self._record_failure(session)
                 work.close(session)
                 outgrown.append(session)
-        self._totals.decode_tokens += len(tokens) if flight.spans else 0
+        if flight.spans:
+            rows = rows_of(flight.spans)
+            self._totals.rows_done += rows
+            self._totals.decode_tokens += len(tokens)
+            self._tokens.add(len(tokens), now)
+            self._prompt_rows.add(rows - len(tokens), now)
         return outgrown
 
     def _begin_stream(
@@ -510,9 +521,17 @@ class Head:
             decode_tokens=totals.decode_tokens,
             rows_done=totals.rows_done,
         )
-        if not (work and self._residence and self._residence.pace):
+        if not (work and work.capacity.conditions and self._residence and self._residence.costs):
             return report
         waiting = sum(not session.attempt for session in work.waiting)
+        costs = self._residence.costs
+        tokens_per_s = self._tokens.per_s(now)
+        used = use(work.capacity.conditions, tokens_per_s, self._prompt_rows.per_s(now))
+        cache_used = work.cache.held / work.cache.whole_size
+        sessions_used = len(work.sessions) / self.limits.sessions
+        uses = used, Use(cache_used, ("cache", 0)), Use(sessions_used, ("sessions", 0))
+        most_used = max(uses, key=attrgetter("share"))
+        link_rows_s = enumerate(costs.links_row_s)
         return replace(
             report,
             running=len(work.sessions) - waiting,
@@ -520,8 +539,12 @@ class Head:
             wait_s=work.waiting.rows / work.capacity.prefill_rows_per_s,
             lap_s=self._trip_s,
             rows_per_s=work.capacity.prefill_rows_per_s,
-            cache_used=work.cache.held / work.cache.whole_size,
-            slow_stages=self._residence.pace.costs.slow_stages,
+            cache_used=cache_used,
+            tokens_per_s=tokens_per_s,
+            capacity_used=most_used.share,
+            bottleneck=most_used.bottleneck,
+            link_bytes_per_s=tuple((i, self._row_bytes / s) for i, s in link_rows_s if s),
+            slow_stages=self._residence.costs.slow_stages,
         )
 
     def announce(self, leased: bool, now: float) -> RingReport:
@@ -544,4 +567,4 @@ class Head:
         if epoch:
             assert epoch.number == self._last_epoch
             assert epoch.in_flight <= MAX_BATCHES_IN_FLIGHT
-            assert epoch.pace or not epoch.sessions, "rows have left ahead of the probes"
+            assert epoch.costs or not epoch.sessions, "rows have left ahead of the probes"

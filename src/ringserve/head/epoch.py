@@ -7,21 +7,18 @@
   dropped the earlier epochs' batches, which could otherwise overwrite newer rows.
 """
 
-import math
 from collections import deque
-from collections.abc import Iterator
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from ringserve.attachments import MAX_ATTACHMENT_BYTES
-from ringserve.head.pace import Pace
 from ringserve.head.session import Session
 from ringserve.head.tables import Span, attachment_of, cut, probe_table, rows_of, table_of
 from ringserve.head.work import Work
+from ringserve.plan.schema import Limits
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import Batch, Hint, Lane
 from ringserve.rows import ENTRY, MAX_BATCH_ROWS, PROBE_ROWS
+from ringserve.schedule.costs import RingCosts
 
 TIMING_PROBES = (
     (Lane.DECODE, 1),
@@ -44,10 +41,8 @@ class Step:
     lane: Lane
     spans: list[Span]
     hint: Hint
-    next_s: float = math.inf
-    timed: bool = False
-    """Nothing should hold it up, so its trip shows what hops cost."""
     batch_rows: int = MAX_BATCH_ROWS
+    returned_at: float | None = None
 
 
 @dataclass(slots=True)
@@ -71,8 +66,10 @@ class Epoch:
         self.fingerprint = fingerprint
         self.work = work
         self.probes = deque(QUICK_PROBES if timed else TIMING_PROBES)
-        self.pace: Pace | None = None
+        self.costs: RingCosts | None = None
         """Set once the epoch may carry sessions."""
+        self.limits = Limits()
+        """The head sets these two with each heartbeat."""
         self.flights: dict[Lane, deque[Flight]] = {lane: deque() for lane in Lane}
         self.decode_steps = 0
         self.prefill_rows = 0
@@ -91,21 +88,14 @@ class Epoch:
         flights = (flight for lane in self.flights.values() for flight in lane)
         return list({session: None for flight in flights for session, _, _ in flight.spans})
 
-    def away(self, before: float) -> Iterator[Session]:
-        """The sessions that will get a token from decode steps which left before that time."""
-        for flight in self.flights[Lane.DECODE]:
-            if flight.sent_at < before:
-                yield from (s for s, _, end in flight.spans if end == len(s.tokens))
-
     def send_probe(self, now: float) -> list[NewBatch]:
         lane, rows = self.probes.popleft()
         return [self._send(lane, [], probe_table(rows), Hint(), 0, now)]
 
     def send(self, step: Step, now: float) -> list[NewBatch]:
         pieces = cut(step.spans, step.batch_rows)
-        hint = replace(step.hint, next_s=step.next_s)
         batches = [
-            self._send(step.lane, spans, table_of(spans), hint, len(pieces) - sent, now)
+            self._send(step.lane, spans, table_of(spans), step.hint, len(pieces) - sent, now)
             for sent, spans in enumerate(pieces, 1)
         ]
         self.work.attachment_room = MAX_ATTACHMENT_BYTES
@@ -151,6 +141,6 @@ class Epoch:
             self.prefill_rows -= rows_of(flight.spans)
         elif flight.ends:
             self.decode_steps -= 1
-            if flight.ends.timed and self.pace:
-                self.pace.observe_trip(rows_of(flight.ends.spans), now - flight.sent_at)
+        if flight.ends:
+            flight.ends.returned_at = now
         return flight

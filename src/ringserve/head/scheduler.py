@@ -5,20 +5,20 @@ In this order:
 1. Probes, since a ring that waits for one can do nothing else.
 2. Recovery. Streams that a loss has interrupted are silent, so their rows go back to back in the
    decode lane, whatever the timetable says. Streams that are ready ride with them.
-3. Whatever the planner chooses. It decides when a step leaves and how many rows it has, and `work`
-   decides whose rows those are.
+3. Whatever the timetable has next. It decides when a step leaves and how many rows it has, and
+   `work` decides whose rows those are.
 """
 
 import math
 from collections.abc import Sequence
 
 from ringserve.head.core import Head
-from ringserve.head.costs import RingCosts
 from ringserve.head.epoch import Epoch, NewBatch, Step
-from ringserve.head.schedule import Schedule
 from ringserve.head.tables import Span
+from ringserve.head.timetable import Timetable
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Hint, Lane
 from ringserve.rows import MAX_BATCH_ROWS
+from ringserve.schedule.costs import RingCosts
 
 REPLAY_EFFICIENCY = 0.9
 """The share of a replay's step that the slowest stage spends on rows, and not on its fixed cost."""
@@ -28,17 +28,12 @@ MAX_REPLAY_BATCHES = 8
 
 class Scheduler:
     def __init__(self) -> None:
-        self._planner = Schedule()
+        self._timetable = Timetable()
 
     @property
     def wake_at(self) -> float:
         """When to ask again, if nothing else happens first."""
-        return self._planner.wake_at
-
-    @property
-    def wants_to_prepare(self) -> bool:
-        """Another decode step should follow the running one with no pause."""
-        return self._planner.has_cars_to_go
+        return self._timetable.wake_at
 
     def next_step(self, heads: Sequence[Head], now: float) -> list[NewBatch]:
         """Take one step's batches from one of `heads`, whose first stages can all run now."""
@@ -51,22 +46,17 @@ class Scheduler:
         for epoch in epochs:
             if step := _recovery_step(epoch, now):
                 return epoch.send(step, now)
-        step = self._planner.next_turn(epochs, now) if epochs else None
+        step = self._timetable.next_step(epochs, now) if epochs else None
         return step.epoch.send(step, now) if step else []
-
-    def prepare_step(self, heads: Sequence[Head], free_at: float) -> list[NewBatch]:
-        """Take the decode step that will start at `free_at`, when the running step has ended."""
-        step = self._planner.next_car(_carrying_sessions(heads), free_at)
-        return step.epoch.send(step, free_at) if step else []
 
 
 def _carrying_sessions(heads: Sequence[Head]) -> list[Epoch]:
-    return [head.epoch for head in heads if head.epoch and head.epoch.pace]
+    return [head.epoch for head in heads if head.epoch and head.epoch.costs]
 
 
 def _recovery_step(epoch: Epoch, now: float) -> Step | None:
     work = epoch.work
-    if not (work.catching_up or work.waiting.replay_rows) or not epoch.pace:
+    if not (work.catching_up or work.waiting.replay_rows) or not epoch.costs:
         return None
     if epoch.in_flight > MAX_BATCHES_IN_FLIGHT - MAX_REPLAY_BATCHES:
         return None
@@ -77,7 +67,7 @@ def _recovery_step(epoch: Epoch, now: float) -> Step | None:
         spans += work.take_catch_up(rows - len(spans))
     # Large steps would spoil sound streams, so replays get them only where they are the majority.
     elif work.resumed > work.decoding:
-        costs = epoch.pace.costs
+        costs = epoch.costs
         rows = _replay_rows(costs)
         # Links hold steps too, and more than this would only queue.
         if epoch.decode_steps < 2 * len(costs.stages):
@@ -86,10 +76,10 @@ def _recovery_step(epoch: Epoch, now: float) -> Step | None:
                 spans += work.take_decodes(decodes)
     if not spans:
         return None
-    return Step(epoch, Lane.DECODE, spans, Hint(rows, 1, work.capacity.inter_token_s))
+    return Step(epoch, Lane.DECODE, spans, Hint(target_s=work.capacity.inter_token_s))
 
 
 def _replay_rows(costs: RingCosts) -> int:
-    slowest = costs.slowest
+    slowest = costs.slowest_stage
     rows = slowest.step(0) / slowest.row_s * REPLAY_EFFICIENCY / (1 - REPLAY_EFFICIENCY)
     return min(math.ceil(rows / MAX_BATCH_ROWS), MAX_REPLAY_BATCHES) * MAX_BATCH_ROWS

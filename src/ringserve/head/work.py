@@ -31,11 +31,16 @@ from ringserve.head.waiting import Waiting
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open
 from ringserve.rows import BLOCK_ROWS, MAX_SESSIONS, blocks_for
+from ringserve.schedule.planner import RoundPlan
+from ringserve.schedule.rounds import Conditions
 
 CATCH_UP_ROWS = 2 * BLOCK_ROWS
 """An interrupted session that lacks no more than this goes ahead of all prefill."""
 LATE_SHARE = 0.5
 """A prompt that has stepped back takes at most this much of the room while others wait."""
+LEAST_ROOM = 0.1
+"""The share of the bottleneck's rate at which waiting prompts are taken to move, at least."""
+MOST_LEAD_S = 1.2
 _TOKEN_DUE = attrgetter("token_due")
 
 
@@ -51,6 +56,19 @@ class Capacity:
     """The target in force."""
     most_lead_s: float
     """How far ahead of that target a stream can get, and so the longest that it is left waiting."""
+    conditions: Conditions | None = None
+
+    @classmethod
+    def of(cls, plan: RoundPlan, waiting_rows: int) -> "Capacity":
+        costs = plan.conditions.costs
+        # Streams end, so some room always comes.
+        rows_per_s = max(plan.fullest.prefill_rows_per_s, LEAST_ROOM * costs.most_rows_per_s)
+        transit_s = {
+            Lane.DECODE: plan.round.period_s,
+            Lane.PREFILL: plan.transit_s(plan.step_s(waiting_rows)) + plan.prefill_delay_s,
+        }
+        most_lead_s = plan.target_s + MOST_LEAD_S
+        return cls(rows_per_s, transit_s, plan.target_s, most_lead_s, plan.conditions)
 
 
 class Work:
@@ -72,6 +90,8 @@ class Work:
         self.preemptions = 0
         self.shares_slot = False
         """Another generation or placement runs on the same first device slot."""
+        self.refused_rows = 0
+        """Of the prompts that were refused since the timetable last looked."""
         self.attachment_room = MAX_ATTACHMENT_BYTES
         """What is left for the step that is being made."""
         self.forecast = Forecast()
@@ -199,21 +219,17 @@ class Work:
     def _fits(self, session: Session, rows: int) -> bool:
         return session.unsent_rows <= rows and len(session.attachment) <= self.attachment_room
 
-    def take_prefill(
-        self, rows: int, lane: Lane, now: float, *, whole: bool = False, owed: bool = False
-    ) -> list[Span]:
+    def take_prefill(self, rows: int, lane: Lane, now: float, *, owed: bool = False) -> list[Span]:
         """Take up to `rows` rows of waiting prompts.
 
-        With `whole`, only of those that then end. With `owed`, only of those that must advance even
-        if streams could fill the ring: they cannot be refused, or their tenant has few streams.
+        With `owed`, only of those that must advance even if streams could fill the ring: they
+        cannot be refused, or their tenant has few streams.
         """
         spans: list[Span] = []
         blocked_at = math.inf
         """The cache, by weight, of the tenant of a prompt that waits for room."""
 
         def suits(session: Session) -> bool:
-            if whole and session.unsent_rows > rows:
-                return False
             if len(session.attachment) > self.attachment_room:
                 return False
             if session.started:

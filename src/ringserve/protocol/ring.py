@@ -9,7 +9,6 @@
   lost, so a broken link costs only the batches in flight.
 """
 
-import math
 import struct
 from enum import IntEnum
 from typing import NamedTuple
@@ -43,13 +42,14 @@ class Lane(IntEnum):
 class Hint(Struct, frozen=True, array_like=True):
     """The head's timetable. Only scheduling code reads it, and a wrong one costs only time."""
 
-    decode_rows: int = 0
-    """The size of the next decode step."""
-    prefill_steps: int = 1
-    """How many prefill steps a device slot should fit between two decode phases."""
-    period_s: float = 0
-    next_s: float = math.inf
-    """How long after this batch arrives the ring's next decode step is due, if that is known."""
+    round: int = 0
+    next_round_s: float = 0
+    """On a ring's last decode batch of a round: how long after its first the next round is due.
+    On a prefill batch it is infinite if the ring has no streams. Otherwise it is 0."""
+    prefill_step_s: float = 0
+    """The longest that a prefill step should be."""
+    target_s: float = 0
+    """The inter-token target in force."""
 
 
 class Batch(Struct, frozen=True, array_like=True):

@@ -1,13 +1,19 @@
-"""What a turn costs on each stage, learnt by timing turns."""
+"""What a step costs on each of a ring's resources: its device slots and the links between them.
+
+- Every cost is learnt by timing real steps, and never from a setting, so no plan needs tuning.
+- A lone pause changes no cost, or it would shrink the next seconds' microbatches for nothing. A
+  stage whose speed has really changed is followed within three steps.
+"""
 
 import statistics
 from collections.abc import Sequence
 
 from ringserve.protocol.ring import StageCost
-from ringserve.rows import PROBE_ROWS
+from ringserve.rows import MAX_BATCH_ROWS, PROBE_ROWS
 
 _GAIN = 0.1
-_HANDOVER_GAIN, _HANDOVER_STEP_S = 0.03, 0.0005
+_HANDOVER_GAIN = 0.03
+_HANDOVER_STEP_S = 0.0005
 _OUTLIER = 1.6
 _OUTLIERS_THAT_COUNT = 3
 SLOW_FACTOR = 2.5
@@ -16,28 +22,31 @@ SLOW_EXCESS_S = 0.008
 
 
 class Cost:
-    """A line through one stage's turn times: `fixed_s` plus `row_s` for each row."""
+    """A line through one stage's step times: `fixed_s` plus `row_s` for each row."""
 
     def __init__(self, fixed_s: float = 0, row_s: float = 0, handover_s: float = 0) -> None:
         self.fixed_s = fixed_s
         self.row_s = row_s
         self.handover_s = handover_s
-        """What passing a turn to the stage and back adds. It says nothing of the stage's speed."""
+        """What passing a step to the stage and back adds. It says nothing of the stage's speed."""
         self._outliers: list[float] = []
 
-    def of(self, rows: int) -> float:
+    def of(self, rows: float) -> float:
         return self.fixed_s + rows * self.row_s
 
-    def step(self, rows: int) -> float:
-        """How long a turn keeps the place from starting another."""
+    def step(self, rows: float) -> float:
+        """How long a step keeps the device slot from starting another."""
         return self.fixed_s + self.handover_s + rows * self.row_s
+
+    def rows_within(self, seconds: float) -> float:
+        return (seconds - self.step(0)) / self.row_s
 
     def observe_handover(self, seconds: float) -> None:
         usual_s = min(max(seconds, 0), 3 * self.handover_s + _HANDOVER_STEP_S)
         self.handover_s += (usual_s - self.handover_s) * _HANDOVER_GAIN
 
     def calibrate(self, rows: int, seconds: float) -> None:
-        """Take a turn of an epoch's opening probes, which are of one row and of `PROBE_ROWS`."""
+        """Take a step of an epoch's opening probes, which are of one row and of `PROBE_ROWS`."""
         if rows == 1:
             self.fixed_s = max(min(self.fixed_s or seconds, seconds), 1e-6)
         else:
@@ -45,7 +54,6 @@ class Cost:
             self.row_s = min(self.row_s or row_s, row_s)
 
     def observe(self, rows: int, seconds: float) -> None:
-        """Follow drift slowly, ignore a lone pause, and jump when the stage's speed has changed."""
         ratio = max(seconds, 1e-6) / self.of(rows)
         if 1 / _OUTLIER < ratio < _OUTLIER:
             self._outliers.clear()
@@ -64,20 +72,31 @@ class Cost:
 
 
 class RingCosts:
-    """Every stage's cost, as a lap has gathered them."""
+    """A ring as a pipeline of resources, as a heartbeat has gathered their costs."""
 
     def __init__(self, costs: Sequence[StageCost], layers: Sequence[int]) -> None:
-        self.link_row_s = max(cost.link_row_s for cost in costs)
-        self.links_row_s = sum(cost.link_row_s for cost in costs)
-        """What a row costs on the slowest link, and on all together."""
         self.stages = [Cost(cost.fixed_s, cost.row_s, cost.handover_s) for cost in costs]
-        self.lap = Cost(
-            sum(cost.fixed_s for cost in self.stages),
-            sum(cost.row_s for cost in self.stages),
-            sum(cost.handover_s for cost in self.stages),
-        )
-        self.slowest = max(self.stages, key=lambda cost: cost.step(PROBE_ROWS))
+        self.links_row_s = [cost.link_row_s for cost in costs]
+        """What a row costs between each stage and the next, which on one host is nothing."""
+        self.slowest_stage = max(self.stages, key=lambda cost: cost.step(MAX_BATCH_ROWS))
+        self.slowest_link_row_s = max(self.links_row_s)
+        self.fixed_s = sum(cost.step(0) for cost in self.stages)
+        self.row_s = sum(cost.row_s for cost in self.stages) + sum(self.links_row_s)
+        """What one more row adds to the trip of a batch."""
         self.slow_stages = self._find_slow(layers)
+
+    def trip_s(self, rows: float) -> float:
+        """How long a batch that meets no queue spends in stages and on wires."""
+        return self.fixed_s + rows * self.row_s
+
+    def spacing_s(self, rows: float) -> float:
+        """How closely the next batch can follow one of this size."""
+        return max(self.slowest_stage.step(rows), rows * self.slowest_link_row_s)
+
+    @property
+    def most_rows_per_s(self) -> float:
+        """The rate that steps of unlimited size would reach."""
+        return 1 / max(self.slowest_stage.row_s, self.slowest_link_row_s)
 
     def _find_slow(self, layers: Sequence[int]) -> tuple[int, ...]:
         """Compare running times a layer, which waiting for a neighbour does not lengthen."""

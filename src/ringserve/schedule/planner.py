@@ -1,0 +1,197 @@
+"""Plans each round, from the latency targets and from what the ring has measured.
+
+- The period is the shortest that leaves prefill the room that it needs. A quiet ring is therefore
+  quick, and its streams get ahead of their deadlines, which a busy spell can then use up.
+- The longest period is the inter-token target, less a margin that follows the streams' own
+  deadlines. Without that, noise or a wrong cost would make all of them miss by a hair together.
+- An overloaded ring keeps the target, so the requests that it accepts stay good. It gives the
+  target up only as far as prefill would otherwise get nothing, or if a slow stage or the ring's
+  depth has left little to keep, and it is refusing most of its work.
+"""
+
+import math
+import statistics
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from ringserve.plan.schema import Limits
+from ringserve.rows import MAX_BATCH_ROWS
+from ringserve.schedule.costs import RingCosts
+from ringserve.schedule.rounds import TRANSIT_SHARE, Conditions, Round, shortest_step_s
+
+RATE_MEMORY_S = 4.0
+TIMED_ROUNDS = 40
+FORECAST_DOUBT = 0.1
+"""Of the hops' time. Stages hold a microbatch back until its forecast, so one that is too late
+would confirm itself for ever."""
+KEPT_FOR_PREFILL = 0.75
+"""Of the most room that prefill could have. Only the rest is spent on a quicker round."""
+SPARE_FOR_STEPS = 0.5
+"""Of the time that prefill does not need: the most that is spent on cutting it finer."""
+LEAST_MARGIN = 0.005
+MOST_MARGIN = 0.1
+"""These two are shares of the inter-token target."""
+BEHIND_QUANTILE = 0.02
+CATCH_UP_ROUNDS = 20
+"""All but that share of the streams are to be back on their deadlines within so many rounds."""
+LEAST_EFFICIENCY = 0.1
+"""A target is out of reach if a microbatch that met it would spend less of its step on rows."""
+LEAST_PREFILL_SHARE = 0.04
+"""Of the bottleneck's time: what prefill gets however many streams there are."""
+MOST_STRETCH = 6.0
+STRETCH_GROWTH = 1.5
+"""A stretching ring makes this much more room than it uses, so a full cache ends the growth."""
+BATCH_SHARE = 0.0125
+"""Of the target: the time of a prefill batch's rows. Steps are cut only between batches."""
+
+
+class Rate:
+    """An amount a second, over about the last `RATE_MEMORY_S`."""
+
+    def __init__(self) -> None:
+        self._per_s = 0.0
+        self._at = -math.inf
+
+    def add(self, amount: float, now: float) -> None:
+        self._per_s = self.per_s(now) + amount / RATE_MEMORY_S
+        self._at = now
+
+    def per_s(self, now: float) -> float:
+        return self._per_s * math.exp(min(0, self._at - now) / RATE_MEMORY_S)
+
+
+@dataclass(frozen=True, slots=True)
+class RoundPlan:
+    conditions: Conditions
+    round: Round
+    fullest: Round
+    """The round with the most room for prefill that the target allows."""
+    target_s: float
+    """The inter-token target in force."""
+    most_step_s: float
+    """Long steps can hold up decode, which shows as overhead. So this does not grow with that."""
+    crowded: bool
+    """The streams alone are more than the ring can keep on target, so it should gain no more."""
+    batch_rows: int
+    prefill_rows_per_s: float
+    """The recent rate."""
+    prefill_delay_s: float
+    """How much longer than `transit_s` prefill has lately taken, but for the slowest few steps."""
+
+    @property
+    def is_fullest(self) -> bool:
+        return self.round.period_s >= self.fullest.period_s
+
+    @property
+    def longest_step_s(self) -> float:
+        """Of prefill. A longer one would make a prompt too slow on its way round."""
+        stage = self.conditions.costs.slowest_stage
+        equal_s = min(self.round.prefill_s / self.round.prefill_steps, self.most_step_s)
+        return max(equal_s, shortest_step_s(stage), stage.step(self.batch_rows + 1))
+
+    def step_s(self, waiting_rows: int) -> float:
+        """How long the next prefill step should be. Short ones cost more, and go round sooner."""
+        stage = self.conditions.costs.slowest_stage
+        rows = max(self.prefill_rows_per_s * self.round.period_s, waiting_rows)
+        rows = min(rows, self.round.prefill_rows)
+        spare_s = self.round.prefill_s - rows * stage.row_s
+        # The less is spare, the likelier it is that a burst will need it before this step is round.
+        share = SPARE_FOR_STEPS * spare_s / max(self.round.prefill_s, stage.step(0))
+        steps = int(share * spare_s / stage.step(0))
+        if steps <= self.round.prefill_steps:
+            return self.longest_step_s
+        step_s = stage.step(max(rows / steps, self.batch_rows + 1))
+        return min(max(step_s, shortest_step_s(stage)), self.longest_step_s)
+
+    def transit_s(self, step_s: float) -> float:
+        """How long prefill takes to go round in such steps, as it stands still during decode."""
+        costs = self.conditions.costs
+        moving_s = self.conditions.period_for(costs.slowest_stage.rows_within(step_s))
+        return moving_s * max(1, self.round.period_s / max(self.round.prefill_s, step_s))
+
+
+class Planner:
+    def __init__(self) -> None:
+        self.prefilled = Rate()
+        self.refused = Rate()
+        """These two count prompts' rows."""
+        self.least_hops_s = 0.0
+        """What a trip surely takes beyond its time in stages and on wires."""
+        self._overhead_s = 0.0
+        self._hops: deque[float] = deque(maxlen=TIMED_ROUNDS)
+        self._overheads: deque[float] = deque(maxlen=TIMED_ROUNDS)
+        self._prefill_delays: deque[float] = deque([0], maxlen=TIMED_ROUNDS)
+        self._stretching = False
+
+    def observe(self, hops_s: float, overhead_s: float) -> None:
+        """Take what a round's first trip, and the whole round, took beyond their known costs."""
+        self._hops.append(hops_s)
+        self._overheads.append(overhead_s)
+        quartile_s = sorted(self._hops)[len(self._hops) // 4]
+        self.least_hops_s = quartile_s - FORECAST_DOUBT * abs(quartile_s)
+        # The worst is left out, since a single pause says nothing about the next round.
+        self._overhead_s = statistics.fmean(sorted(self._overheads)[:-1] or [0])
+
+    def observe_prefill(self, delay_s: float) -> None:
+        self._prefill_delays.append(delay_s)
+
+    def plan(
+        self,
+        costs: RingCosts,
+        limits: Limits,
+        streams: Sequence[int],
+        waiting_rows: int,
+        flying_rows: int,
+        leads_s: Sequence[float],
+        now: float,
+    ) -> RoundPlan:
+        """`leads_s` is how long before its deadline each stream's last token was due back."""
+        overhead_s = max(self._overhead_s, -costs.fixed_s / 2)
+        jitter_s = max(0, overhead_s - self.least_hops_s)
+        conditions = Conditions(costs, streams, limits, overhead_s, jitter_s)
+        target_s = reachable_target_s(conditions)
+        behind_s = -sorted(leads_s)[int(len(leads_s) * BEHIND_QUANTILE)] if leads_s else 0
+        margin = LEAST_MARGIN + max(0, behind_s) / CATCH_UP_ROUNDS / target_s
+        fullest = conditions.round_of(target_s * (1 - min(margin, MOST_MARGIN)))
+
+        rate = self.prefilled.per_s(now)
+        refused = self.refused.per_s(now)
+        most_step_s = reachable_target_s(Conditions(costs, streams, limits))
+        self._stretching = (
+            (bool(costs.slow_stages) or most_step_s > limits.token_gap_ms / 1000)
+            and (self._stretching or refused > rate)
+            and rate + refused > fullest.prefill_rows_per_s
+        )
+        owed = LEAST_PREFILL_SHARE * costs.most_rows_per_s
+        crowded = fullest.prefill_rows_per_s < owed and not self._stretching
+        if self._stretching:
+            owed = max(owed, STRETCH_GROWTH * rate)
+            most_step_s *= MOST_STRETCH
+        if fullest.prefill_rows_per_s < owed:
+            fullest = conditions.quickest(owed, MOST_STRETCH * target_s)
+            target_s = max(target_s, fullest.period_s)
+
+        batch_rows = math.ceil(BATCH_SHARE * min(target_s, most_step_s) / costs.slowest_stage.row_s)
+        batch_rows = min(batch_rows, MAX_BATCH_ROWS)
+        # The rate takes seconds to follow a sudden load, and the rows in flight show it at once.
+        rate = max(rate, flying_rows / (TRANSIT_SHARE * limits.first_token_s))
+        need = rate + waiting_rows / limits.first_token_s
+        need = max(need, KEPT_FOR_PREFILL * fullest.prefill_rows_per_s)
+        chosen = fullest
+        if not self._stretching:
+            chosen = conditions.quickest(need, fullest.period_s, batch_rows)
+        delay_s = max(0, sorted(self._prefill_delays)[-1 - len(self._prefill_delays) // 8])
+        return RoundPlan(
+            conditions, chosen, fullest, target_s, most_step_s, crowded, batch_rows, rate, delay_s
+        )
+
+
+def reachable_target_s(conditions: Conditions) -> float:
+    """The plan's inter-token target, or else the period at which half of a step goes on rows."""
+    stage = conditions.costs.slowest_stage
+    even_rows = stage.step(0) / stage.row_s
+    target_s = conditions.limits.token_gap_ms / 1000
+    if conditions.period_for(max(1, LEAST_EFFICIENCY * even_rows)) <= target_s:
+        return target_s
+    return conditions.period_for(max(1, even_rows))
