@@ -209,9 +209,10 @@ class Books:
             return
         booked = {line["id"]: line for line in lines}
         self._world.require(len(booked) == len(lines), "usage has two lines for one completion")
-        sendings = Counter(each.completion_id for each in set(self.site.usage.outcomes))
+        exchanges = {(each.completion_id, each.exchange) for each in self.site.usage.outcomes}
+        sendings = Counter(completion for completion, _ in exchanges)
         for given in self.site.usage.outcomes:
-            if given.result == "completed":
+            if given.final and given.result == "completed":
                 line = booked.get(given.completion_id, {})
                 names = TOKENS if sendings[given.completion_id] == 1 else TOKENS[::2]
                 exact = all(line.get(name) == getattr(given, name) for name in names)

@@ -29,7 +29,6 @@ class Usage:
         """Who has recorded each batch as having left the last stage."""
         self._on_one_host: set[RingId] = set()
         self.outcomes: list[Outcome] = []
-        """Every gateway's last word on every exchange."""
         self.on_outcome: Callable[[Process, Outcome], None] = lambda node, outcome: None
         self.unreported: dict[str, list[Part]] = {}
         """What each machine's records hold for the ledger."""
@@ -62,8 +61,7 @@ class Usage:
             self.unreported.setdefault(machine, []).append(part)
 
     def add(self, node: Process, outcome: Outcome) -> None:
-        if outcome.final:
-            self.outcomes.append(outcome)
+        self.outcomes.append(outcome)
         self.on_outcome(node, outcome)
 
     def returned(self, ring_id: RingId, host: str, tables: Sequence[bytes]) -> None:
