@@ -13,11 +13,16 @@ from ringserve.cli.client import Client, NoLoaderError
 from ringserve.cli.terminal import count, listed, show, show_result, table, when
 from ringserve.errors import RingserveError
 from ringserve.protocol.operator import GetStatus, LoadRow, NodeRow, RingRow, StageRow, Status
+from ringserve.protocol.traffic import LONG_S
 
 MAX_ROWS = 24
 """A longer table shows only the rows that need attention."""
 MAX_PROBLEMS = 12
 WATCH_S = 1.0
+OUT_OF_RING = ("incoming", "outgoing", "stopping")
+HAS_PROBLEMS = 3
+CANNOT_ANSWER = 4
+NO_SERVICE = {"no_ring", "nothing_loaded", "no_gateway"}
 CLEAR_SCREEN = "\x1b[H\x1b[2J"
 
 
@@ -25,17 +30,25 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--watch", action="store_true", help="refresh every second, until Ctrl-C")
     parser.add_argument("--all", action="store_true", help="list every ring, stage and node")
     parser.add_argument("--ring", type=options.name, help="list this ring's stages alone")
+    parser.add_argument(
+        "--check",
+        action="store_true",
+        help=f"exit with {HAS_PROBLEMS} if there is a problem, or {CANNOT_ANSWER} if no client "
+        "can be answered",
+    )
     options.add_cluster(parser)
     options.add_json(parser)
 
 
 def run(args: argparse.Namespace) -> None:
-    if args.watch and args.json:
-        raise RingserveError("--json prints one object, so it cannot go with --watch")
+    if args.watch and (args.json or args.check):
+        raise RingserveError("--json and --check look once, so they cannot go with --watch")
     client = Client(args.cluster)
     if not args.watch:
         status = client.call(GetStatus(), Status)
         show_result(args.json, asdict(status), *render(status, args.all, args.ring))
+        if args.check and (kinds := {problem.kind for problem in status.problems}):
+            sys.exit(CANNOT_ANSWER if kinds & NO_SERVICE else HAS_PROBLEMS)
         return
     while True:
         try:
@@ -60,7 +73,9 @@ def render(status: Status, everything: bool, ring: str | None) -> list[str]:
     sections = [
         _problems(status, everything),
         _loads(status, everything),
+        _traffic(status),
         _rings(rings, stages, everything),
+        _placements(rings, stages, everything),
         _stages(stages, everything or ring is not None),
         _nodes(status, everything),
     ]
@@ -68,11 +83,19 @@ def render(status: Status, everything: bool, ring: str | None) -> list[str]:
 
 
 def _problems(status: Status, everything: bool) -> list[str]:
-    texts = [problem.text for problem in status.problems]
-    lines = [f"{count(len(texts), 'problem')}:" if texts else "No problems."]
-    lines += [f"  - {text}" for text in (texts if everything else texts[:MAX_PROBLEMS])]
-    if len(lines) <= len(texts):
-        lines.append(f"  and {len(texts) - MAX_PROBLEMS:,} more (--all lists them)")
+    """One lost host may break many rings, so only its first problem takes a line."""
+    groups: dict[object, list[str]] = defaultdict(list)
+    for number, problem in enumerate(status.problems):
+        groups[(not everything and problem.subject) or number].append(problem.text)
+    lines = [f"{count(len(status.problems), 'problem')}:" if groups else "No problems."]
+    shown = list(groups.items())[: None if everything else MAX_PROBLEMS]
+    for host, (first, *others) in shown:
+        if others[1:]:
+            lines.append(f"  - {first}; and {len(others):,} more of host {host}")
+        else:
+            lines += [f"  - {text}" for text in (first, *others)]
+    if left := len(status.problems) - sum(len(texts) for _, texts in shown):
+        lines.append(f"  and {left:,} more (--all lists them)")
     if status.progress:
         lines.append(f"Under way: {status.progress}")
     return lines
@@ -90,13 +113,34 @@ def _loads(status: Status, everything: bool) -> list[str]:
             for row in status.loads
             if everything or row.state not in ("retired", "failed") or row is status.loads[-1]
         ),
-    ) or ["Nothing is loaded: `ringserve load PLAN` starts a model."]
+    )
+
+
+def _traffic(status: Status) -> list[str]:
+    def times(*values: float | None) -> str:
+        return " / ".join(f"{each * 1000:,.0f}" for each in values if each) + " ms" * any(values)
+
+    header = ("GENERATION", "COMPLETED", "LATE", "CANCELLED", "REFUSED", "CUT")
+    lines = table(
+        (*header, "FIRST TOKEN", "TOKEN GAP"),
+        (
+            (
+                *(row.generation or "none", row.completed, row.late, row.cancelled),
+                *(row.refused, row.cut, times(row.first_token_p50_s, row.first_token_p95_s)),
+                times(row.token_gap_p50_s, row.token_gap_p95_s),
+            )
+            for row in status.traffic
+        ),
+    )
+    title = f"Requests that ended in the last {LONG_S // 60} minutes (times are p50 / p95):"
+    return [title, *lines] if lines else []
 
 
 def _rings(rings: list[RingRow], stages: list[StageRow], everything: bool) -> list[str]:
     ready: dict[tuple[int, str], list[bool]] = defaultdict(list)
     for stage in stages:
-        ready[stage.generation, stage.ring].append(stage.state == "ready")
+        if stage.state not in OUT_OF_RING:
+            ready[stage.generation, stage.ring].append(stage.state == "ready")
 
     def state(row: RingRow) -> str:
         down = row.state in ("serving", "draining") and not row.healthy
@@ -104,9 +148,16 @@ def _rings(rings: list[RingRow], stages: list[StageRow], everything: bool) -> li
 
     def cells(row: RingRow) -> tuple[object, ...]:
         own = ready[row.generation, row.ring]
+        work = (
+            f"{row.tokens_per_s:,.0f}",
+            f"{row.lap_s * 1000:.0f} ms" if row.running else "",
+            f"{row.cache_used:.0%}",
+            f"{row.capacity_used:.0%}",
+            row.bottleneck,
+        )
         return (
             *(row.ring, row.generation, state(row), f"{sum(own)}/{len(own)}" if own else ""),
-            *(row.running, row.waiting, f"{row.lap_s * 1000:.0f} ms", f"{row.cache_used:.0%}"),
+            *(row.running, row.waiting, *(work if row.healthy else [""] * len(work))),
         )
 
     summary = []
@@ -114,12 +165,42 @@ def _rings(rings: list[RingRow], stages: list[StageRow], everything: bool) -> li
         running, waiting = sum(row.running for row in rings), sum(row.waiting for row in rings)
         summary = [
             f"{_tally('ring', [state(row) for row in rings])}; "
-            f"{count(running, 'session')} running, {waiting:,} waiting"
+            f"{count(running, 'session')} running, {waiting:,} waiting, "
+            f"{sum(row.tokens_per_s for row in rings):,.0f} tokens/s"
         ]
-        odd = [row for row in rings if state(row) not in ("serving", "waiting")]
+        fullest = max(rings, key=lambda row: row.capacity_used)
+        odd = [row for row in rings if state(row) not in ("serving", "waiting") or row is fullest]
         rings = sorted(odd, key=lambda row: "DOWN" not in state(row))[:MAX_ROWS]
-    header = ("RING", "GENERATION", "STATE", "READY", "RUNNING", "WAITING", "TOKEN GAP", "CACHE")
+    header: tuple[str, ...] = (
+        "RING",
+        "GENERATION",
+        "STATE",
+        "READY",
+        "RUNNING",
+        "WAITING",
+        "TOKENS/S",
+    )
+    header += ("TOKEN GAP", "CACHE", "CAPACITY", "LIMITED BY")
     return summary + table(header, map(cells, rings))
+
+
+def _placements(rings: list[RingRow], stages: list[StageRow], everything: bool) -> list[str]:
+    """The hosts in force of each ring that has moved, or has a standby to move to."""
+    hosts: dict[tuple[int, str], dict[str, None]] = defaultdict(dict)
+    for stage in stages:
+        if stage.state not in OUT_OF_RING:
+            hosts[stage.generation, stage.ring][stage.host] = None
+    shown = sorted((r for r in rings if r.placement or r.standby), key=lambda r: not r.placement)
+    return table(
+        ("RING", "GENERATION", "PLACEMENT", "HOSTS", "STANDBY"),
+        (
+            (
+                *(row.ring, row.generation, row.placement),
+                *(" ".join(hosts[row.generation, row.ring]), " ".join(row.standby)),
+            )
+            for row in (shown if everything else shown[: MAX_ROWS // 2])
+        ),
+    )
 
 
 def _stages(stages: list[StageRow], everything: bool) -> list[str]:
@@ -129,7 +210,7 @@ def _stages(stages: list[StageRow], everything: bool) -> list[str]:
     def cells(row: StageRow) -> tuple[object, ...]:
         return (
             *(row.ring, row.generation, row.index, row.host, row.layers, state(row)),
-            *(row.pid or "", f"{row.busy:.0%}", row.queued_rows, row.error),
+            *(row.pid or "", row.queued_rows, row.error),
         )
 
     summary = []
@@ -139,7 +220,7 @@ def _stages(stages: list[StageRow], everything: bool) -> list[str]:
         odd = [row for row in stages if state(row) not in ("ready", "starting") or row.error]
         # A suspended stage is only waiting for the one that is at fault.
         stages = sorted(odd, key=lambda row: row.state == "suspended")[: MAX_ROWS // 2]
-    header = ("RING", "GENERATION", "STAGE", "HOST", "LAYERS", "STATE", "PID", "BUSY", "QUEUED")
+    header = ("RING", "GENERATION", "STAGE", "HOST", "LAYERS", "STATE", "PID", "QUEUED")
     return summary + table((*header, "ERROR"), map(cells, stages))
 
 

@@ -3,7 +3,10 @@
 from collections.abc import Iterator
 from typing import Any
 
+from msgspec.structs import replace
+
 from ringserve import __version__
+from ringserve.loader import symptoms, troubles
 from ringserve.loader.fleet import UNSIGNED, Fleet
 from ringserve.loader.review import Review, listed, place, trouble
 from ringserve.loader.rollout import Outlook
@@ -32,13 +35,19 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
     state, fleet = review.state, review.fleet
     rings = list(state.rings())
     stages = [row for ring in rings if ring.state.has_stages for row in _stages(fleet, ring)]
-    problems = [*_load_problems(review), *_node_problems(review), *_ring_problems(state, fleet)]
+    problems = [
+        *_load_problems(review),
+        *_node_problems(review),
+        *troubles.problems(review),
+        *_ring_problems(state, fleet),
+        *symptoms.problems(review),
+    ]
     if ledger:
         problems.append(Problem("ledger_down", f"the ledger cannot book usage: {ledger}"))
     return Status(
         tuple(problems),
         _loads(state, sorted(state.past)[-PAST_LOADS_SHOWN:]),
-        tuple(_ring(state, fleet, ring) for ring in rings),
+        tuple(_ring(review, ring) for ring in rings),
         (*_lingering(state, fleet), *stages),
         tuple(_nodes(state, fleet)),
         loader,
@@ -46,6 +55,7 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
         review.journal.term,
         state.highest_generation,
         _progress(state, outlooks),
+        tuple(symptoms.traffic(fleet)),
     )
 
 
@@ -65,13 +75,31 @@ def _loads(state: State, past: list[int]) -> tuple[LoadRow, ...]:
     return tuple(sorted(rows, key=lambda row: row.generation))
 
 
-def _ring(state: State, fleet: Fleet, ring: LiveRing) -> RingRow:
+def _ring(review: Review, ring: LiveRing) -> RingRow:
     name: Any = ring.state.name.lower()
-    known = ring.id.generation, ring.id.ring, name, fleet.healthy(ring), state.rests(ring)
-    if report := fleet.report(ring):
-        load = report.running, report.waiting, report.wait_s, report.lap_s, report.cache_used
-        return RingRow(*known, *load, ring.id.placement)
-    return RingRow(*known, placement=ring.id.placement)
+    checks = review.standby_checks.get(ring.id.generation)
+    row = RingRow(
+        ring.id.generation,
+        ring.id.ring,
+        name,
+        review.fleet.healthy(ring),
+        review.state.rests(ring),
+        placement=ring.id.placement,
+        standby=tuple(host for host in ring.ring.standby if checks and host in checks.idle),
+    )
+    if report := review.fleet.report(ring):
+        return replace(
+            row,
+            running=report.running,
+            waiting=report.waiting,
+            wait_s=report.wait_s,
+            lap_s=report.lap_s,
+            cache_used=report.cache_used,
+            tokens_per_s=report.tokens_per_s,
+            capacity_used=report.capacity_used,
+            bottleneck=symptoms.bottleneck(ring, report),
+        )
+    return row
 
 
 def _stages(fleet: Fleet, ring: LiveRing) -> Iterator[StageRow]:
@@ -84,13 +112,27 @@ def _stages(fleet: Fleet, ring: LiveRing) -> Iterator[StageRow]:
             yield StageRow(*where, seen.state, seen.pid, index in slow, *work, seen.error)
         else:
             yield StageRow(*where, "starting" if stage.host in fleet.agents else "unknown")
+    yield from _moving_stages(fleet, ring)
+
+
+def _moving_stages(fleet: Fleet, ring: LiveRing) -> Iterator[StageRow]:
+    """Processes of the next or the previous placement, on hosts that this one does not use."""
+    others = [("incoming", ring.next_id, ring.move.hosts)] if ring.move else []
+    if old := ring.outgoing:
+        others.append(("outgoing", old.id, tuple(stage.host for stage in old.ring.stages)))
+    for state, ring_id, hosts in others:
+        for index, (stage, host) in enumerate(zip(ring.ring.stages, hosts, strict=True)):
+            agent = fleet.agents.get(host) if host != stage.host else None
+            if agent and (seen := agent.stages.get((ring_id, index))):
+                where = ring_id.generation, ring_id.ring, index, host, stage.layers_text
+                yield StageRow(*where, state, seen.pid, error=seen.error)
 
 
 def _lingering(state: State, fleet: Fleet) -> Iterator[StageRow]:
     """Processes of retired rings that their hosts still report."""
     for host, agent in fleet.agents.items():
         for (ring, index), seen in agent.stages.items():
-            if state.tombstones.covers_ring(ring.generation, ring.ring):
+            if state.tombstones.covers(ring):
                 load = state.live.get(ring.generation) or state.recent.get(ring.generation)
                 kept = load.rings.get(ring.ring) if load else None
                 stages = kept.ring.stages[index : index + 1] if kept else ()
@@ -148,7 +190,7 @@ def _node_problems(review: Review) -> Iterator[Problem]:
         text = f"no contact with host {host}" if known else f"no agent has joined as host {host}"
         if left := [str(generation) for generation in state.leftovers.get(host, ())]:
             text += f", which may still have stages of retired {listed('generation', left)}"
-        yield Problem("host_silent", text)
+        yield Problem("host_silent", text, host)
     for name in state.gateways:
         if name not in fleet.gateways:
             yield Problem("gateway_silent", f"no contact with gateway {name}; if gone, forget it")
@@ -178,14 +220,15 @@ def _ring_problems(state: State, fleet: Fleet) -> Iterator[Problem]:
         if not ring.state.has_stages or state.rests(ring):
             continue
         if ring.state >= RingState.SERVING and not fleet.healthy(ring):
-            yield Problem("ring_broken", f"{ring.id} cannot answer: {trouble(fleet, ring)}")
+            lost = "".join(fleet.silent(ring.hosts)[:1])
+            yield Problem("ring_broken", f"{ring.id} cannot answer: {trouble(fleet, ring)}", lost)
         report = fleet.report(ring)
         for index, stage in enumerate(fleet.stages(ring)):
+            where = place(ring, index)
+            host = ring.ring.stages[index].host
             if stage and stage.state == "hung":
-                yield Problem("stage_hung", f"{place(ring, index)} is hung")
+                yield Problem("stage_hung", f"{where} is hung", host)
             elif stage and (stage.state == "failed" or (stage.state == "starting" and stage.error)):
-                yield Problem("stage_failed", f"{place(ring, index)} failed: {stage.error}")
+                yield Problem("stage_failed", f"{where} failed: {stage.error}", host)
             elif report and index in report.slow_stages:
-                yield Problem(
-                    "stage_slow", f"{place(ring, index)} is slow, and holds its ring back"
-                )
+                yield Problem("stage_slow", f"{where} is slow, and holds its ring back", host)

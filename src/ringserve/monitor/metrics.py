@@ -35,6 +35,10 @@ RING: Gauges[RingRow] = {
     "wait_seconds": ("How long a new prompt would wait.", lambda ring: ring.wait_s),
     "token_gap_seconds": ("The recent gap between tokens.", lambda ring: ring.lap_s),
     "cache_used_ratio": ("The cache that is held or reserved.", lambda ring: ring.cache_used),
+    "tokens_per_second": ("The recent rate of answer tokens.", lambda ring: ring.tokens_per_s),
+    "capacity_used_ratio": ("1 is where latency aims begin to fail.", lambda r: r.capacity_used),
+    "placement": ("How many times its stages have moved.", lambda ring: ring.placement),
+    "standbys": ("Standby hosts that are not in use.", lambda ring: len(ring.standby)),
 }
 STAGE: Gauges[StageRow] = {
     "ready": ("1 while it has its weights and a lease.", lambda stage: stage.state == "ready"),
@@ -76,6 +80,9 @@ def _cluster(status: Status) -> Iterator[Metric]:
     yield from _gauges("load", LOAD, ("generation", "model_name"), loads)
     rings = {(ring.generation, ring.ring): ring for ring in status.rings}
     yield from _gauges("ring", RING, ("generation", "ring"), rings)
+    limits = {(*key, ring.bottleneck): 1.0 for key, ring in rings.items() if ring.bottleneck}
+    names = "generation", "ring", "resource"
+    yield _gauge("ring_bottleneck", "The resource that is most in use.", names, limits)
     stages = {(s.generation, s.ring, s.index, s.host): s for s in status.stages}
     yield from _gauges("stage", STAGE, ("generation", "ring", "stage", "host"), stages)
     nodes = {(node.role, node.name): node for node in status.nodes}

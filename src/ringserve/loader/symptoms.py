@@ -1,0 +1,117 @@
+"""What clients are getting, and what limits each ring, for `status`.
+
+A cluster whose every process is up may still refuse, cut or slow its answers. So these problems
+come from what the gateways and heads have measured, and not from the state of any process.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from statistics import median
+
+from ringserve.loader.fleet import Fleet
+from ringserve.loader.review import Review
+from ringserve.loader.state import LiveRing
+from ringserve.protocol.control import RingState
+from ringserve.protocol.operator import Problem, TrafficRow
+from ringserve.protocol.sessions import RingReport
+from ringserve.protocol.traffic import SHORT_S, Traffic, Window, merged, percentile
+
+LATE_SHARE = 0.05
+FEWEST_LATE = 3
+"""More than that share of the answers, and at least this many, must miss an aim to be a problem."""
+NEARLY_FULL = 0.9
+SLOW_LINK_RATIO = 4
+"""A link is slow if it limits its ring, and the ring's median link is this many times as fast."""
+
+
+def traffic(fleet: Fleet) -> Iterator[TrafficRow]:
+    for generation, reports in _by_generation(fleet):
+        window = merged(each.long for each in reports)
+        names = "completed", "late", "cancelled", "refused", "cut"
+        yield TrafficRow(
+            generation,
+            **{name: window.endings[name] for name in names},
+            first_token_p50_s=percentile(window.first_token, 0.5),
+            first_token_p95_s=percentile(window.first_token, 0.95),
+            token_gap_p50_s=percentile(window.token_gap, 0.5),
+            token_gap_p95_s=percentile(window.token_gap, 0.95),
+        )
+
+
+def bottleneck(ring: LiveRing, report: RingReport) -> str:
+    match report.bottleneck:
+        case "stage", index:
+            return f"stage {index} on {ring.ring.stages[index].host}"
+        case "link", index:
+            return f"the link {_link(ring, index)}"
+        case "cache", _:
+            return "the cache"
+        case "sessions", _:
+            return "the limit on sessions"
+    return ""
+
+
+def problems(review: Review) -> Iterator[Problem]:
+    fleet = review.fleet
+    serving = [ring for ring in review.state.rings() if ring.state == RingState.SERVING]
+    reports = [(ring, report) for ring in serving if (report := fleet.report(ring))]
+    if not review.state.live:
+        yield Problem("nothing_loaded", "nothing is loaded; `ringserve load PLAN` starts a model")
+    elif not fleet.gateways and any(report.healthy for _, report in reports):
+        yield Problem("no_gateway", "no gateway is connected, so clients may have no way in")
+    for ring, report in reports:
+        yield from _slow_link(ring, report)
+    for generation, among in _by_generation(fleet):
+        own = [each for each in reports if generation in (0, each[0].id.generation)]
+        fullest = max(own, key=lambda each: each[1].capacity_used, default=None)
+        why = ""
+        if fullest and fullest[1].capacity_used >= NEARLY_FULL:
+            ring, report = fullest
+            why = f"; ring {ring.id.ring} is at {report.capacity_used:.0%} of its capacity"
+            why += f", limited by {bottleneck(ring, report)}"
+        yield from _bad_endings(generation, merged(each.short for each in among), why)
+
+
+def _bad_endings(generation: int, window: Window, why: str) -> Iterator[Problem]:
+    endings = window.endings
+    where = f"generation {generation}: " if generation else ""
+    total = sum(endings.values()) - endings["late"]
+    for kind, ending, what in (
+        ("requests_refused", "refused", "were refused"),
+        ("streams_cut", "cut", "were cut in mid-answer"),
+    ):
+        if count := endings[ending]:
+            codes = [name.split()[1] for name in window.errors if name.startswith(ending)]
+            text = f"{count:,} of {total:,} requests {what} in the last {SHORT_S} s"
+            yield Problem(kind, f"{where}{text} ({', '.join(sorted(codes))}){why}")
+    late = endings["late"]
+    if late >= FEWEST_LATE and late > LATE_SHARE * endings["completed"]:
+        text = f"{late:,} of {endings['completed']:,} answers missed the plan's latency aims"
+        yield Problem("latency_missed", f"{where}{text} in the last {SHORT_S} s{why}")
+
+
+def _slow_link(ring: LiveRing, report: RingReport) -> Iterator[Problem]:
+    speeds = dict(report.link_bytes_per_s)
+    if not (report.healthy and report.bottleneck and report.bottleneck[0] == "link"):
+        return
+    index = report.bottleneck[1]
+    if (speed := speeds.pop(index, None)) is None:
+        return
+    text = f"{ring.id}: the link {_link(ring, index)} carries {speed / 1e6:,.1f} MB/s"
+    if speeds and (usual := median(speeds.values())) > SLOW_LINK_RATIO * speed:
+        yield Problem("link_slow", f"{text}, where its others carry {usual / 1e6:,.0f}")
+    elif report.capacity_used >= NEARLY_FULL:
+        yield Problem("link_slow", f"{text}, and is full")
+
+
+def _link(ring: LiveRing, index: int) -> str:
+    stages = ring.ring.stages
+    return f"from {stages[index].host} to {stages[(index + 1) % len(stages)].host}"
+
+
+def _by_generation(fleet: Fleet) -> list[tuple[int, list[Traffic]]]:
+    reports: defaultdict[int, list[Traffic]] = defaultdict(list)
+    for gateway in fleet.gateways.values():
+        for each in gateway.traffic:
+            reports[each.generation].append(each)
+    return sorted(reports.items())
