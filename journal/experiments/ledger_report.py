@@ -90,8 +90,9 @@ def prefill(folder):
     with turn(db):
         db.execute("PRAGMA cache_size = -1000000")
         db.execute(
-            "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < ?) INSERT INTO "
-            "usage_requests SELECT randomblob(16), 1, 1e9 + i, zeroblob(200), NULL FROM n",
+            "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < ?) "
+            "INSERT INTO usage_requests "
+            "SELECT randomblob(16), 1, 1e9 + i, zeroblob(200), NULL FROM n",
             (KEPT,),
         )
     db.close()

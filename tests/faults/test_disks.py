@@ -1,5 +1,7 @@
 """Promises 3 and 5 when a node comes back with an old disk, or with none."""
 
+import time
+
 import pytest
 
 from ringserve.proof.check.usage import rows_by_layer

@@ -13,7 +13,7 @@ from tests.usage.model import RINGS, expected, histories
 def stage_counts(requests):
     counts = Counter()
     for request in requests:
-        for (name, layer, measure), amount in request.counts().items():
+        for (name, layer, measure), amount in request.counts():
             layers = [stage.last_layer for stage in RINGS[name].stages]
             for index, count in enumerate(by_stage(layers, {layer: amount})):
                 counts[name, index, measure] += count

@@ -243,10 +243,17 @@ def test_a_gateway_alone_leaves_no_gap_but_with_a_head_it_may_hide_anything(book
 
 
 def test_a_run_that_never_reported_is_known_from_those_who_use_it(books):
-    books.report("g", peers=(("h1", 99),))
+    books.report("g", peers=(("h1", 99),), through=books.now)
     assert "h1 did not report" in books.gaps()
     books.checkpoint(10)
     assert not books.gaps()
+
+
+def test_a_run_whose_log_was_never_read_may_have_been_in_any_ring(books):
+    books.report("g", peers=(("h9", 99),))
+    books.outcomes(ended(1, "failed", began=books.now))
+    books.checkpoint(10)
+    assert "h9 did not report" in books.gaps()
 
 
 def test_accepting_a_silent_host_closes_the_past_alone(books):

@@ -99,6 +99,7 @@ def full(*_):
 @pytest.fixture
 def story(tmp_path, monkeypatch):
     monkeypatch.setattr(service, "COLLECT_S", 60)
+    monkeypatch.setattr(service, "DIAL_S", 0)
     monkeypatch.setattr(reporting, "FLUSH_S", 60)
     world = World(tmp_path)
     yield lambda tell: asyncio.run(tell(world))

@@ -110,7 +110,7 @@ class Entry(Struct, frozen=True, array_like=True, omit_defaults=True):
     """All that this run did before this time is in this entry or an earlier one."""
     has_stages: bool = False
     peers: tuple[tuple[Name, Number], ...] = ()
-    """The host and run of each agent that it has had a link to since it last said so."""
+    """The host and run of each agent that it has a link to, or with no `through`, has just lost."""
     closed: tuple[Closed, ...] = ()
 
 

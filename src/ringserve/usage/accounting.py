@@ -36,7 +36,7 @@ _RANKS = {result: rank for rank, result in enumerate(get_args(Result))}
 Measure = tuple[str, int, str]
 """A ring, a layer and `ROWS` or `REPEATED`: the rows that got that far and no further. Outcomes
 have no ring and layer 0."""
-Counts = defaultdict[Measure, int]
+_PROMPT, _CACHED, _COMPLETION = (("", 0, name) for name in TOKENS)
 
 
 class Attempt(Struct, array_like=True, gc=False):
@@ -49,6 +49,9 @@ class Attempt(Struct, array_like=True, gc=False):
 
     def learn(self, layer: int, end: int, began: float) -> None:
         self.began = min(self.began, began)
+        if layer >= self.steps[-1][0] and end >= self.steps[0][1]:
+            self.steps = [(layer, end)]
+            return
         steps: list[tuple[int, int]] = []
         for step in sorted([*self.steps, (layer, end)], reverse=True):
             if not steps or step[1] > steps[-1][1]:
@@ -162,18 +165,28 @@ class Request(Struct, array_like=True, gc=False):
         end = max(ends, default=0) + 1
         return end * self.unknown_attempts + sum(end - self._end_of(each) for each in self.attempts)
 
-    def counts(self) -> Counts:
-        counts: Counts = defaultdict(int)
-        for attempt, layer, credited, repeated in _credit(self.attempts):
-            counts[attempt.ring, layer, ROWS] += credited
-            if repeated:
-                counts[attempt.ring, layer, REPEATED] += repeated
+    def counts(self) -> list[tuple[Measure, int]]:
+        """What it adds to the totals. A measure may come more than once."""
+        counts: list[tuple[Measure, int]] = []
+        if len(self.attempts) == 1:  # Nearly all do, and a report waits for each running one.
+            (only,) = self.attempts
+            start = only.start
+            for layer, end in reversed(only.steps):
+                counts.append(((only.ring, layer, ROWS), end - start))
+                start = end
+        else:
+            for attempt, layer, credited, repeated in _credit(self.attempts):
+                counts.append(((attempt.ring, layer, ROWS), credited))
+                counts.append(((attempt.ring, layer, REPEATED), repeated))
         for ring, layer, rows in self.shed:
-            counts[ring, layer, REPEATED] += rows
+            counts.append(((ring, layer, REPEATED), rows))
         if outcome := self.outcome:
-            counts["", 0, outcome.result] = 1
-            for name in TOKENS:
-                counts["", 0, name] = getattr(outcome, name)
+            counts += (
+                (("", 0, outcome.result), 1),
+                (_PROMPT, outcome.prompt_tokens),
+                (_CACHED, outcome.cached_tokens),
+                (_COMPLETION, outcome.completion_tokens),
+            )
         return counts
 
     def lacks_rows(self) -> bool:
@@ -220,9 +233,6 @@ def _merit(outcome: Outcome) -> tuple[int, int, float, int]:
 
 def _credit(attempts: list[Attempt]) -> list[tuple[Attempt, int, int, int]]:
     """For each stretch of each attempt: its layer, the rows credited and the rows repeated."""
-    if len(attempts) == 1:
-        (only,) = attempts
-        return [(only, layer, end - start, 0) for layer, start, end in only.stretches()]
     stretches = [(attempt, *stretch) for attempt in attempts for stretch in attempt.stretches()]
     # Safeguard: the furthest attempt has the credit
     stretches.sort(key=lambda each: (-each[1], each[0].began, each[0].session))

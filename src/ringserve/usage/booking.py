@@ -8,7 +8,8 @@
 import math
 import zlib
 from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -17,7 +18,7 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import RANGE, Booked, Closed, Entry, Outcome, Part, Report
 from ringserve.rows import tenant_id
 from ringserve.sql import Database
-from ringserve.usage.accounting import Attempt, Request
+from ringserve.usage.accounting import Attempt, Measure, Request
 from ringserve.usage.runs import Run, read_runs, write_runs
 from ringserve.usage.tables import (
     HOUR_S,
@@ -64,13 +65,12 @@ class Arrival:
         return skew_s if abs(skew_s) > SKEW_S else 0
 
 
-@dataclass(slots=True)
-class _News:
-    tenant: int
-    began: float
+class _News(msgspec.Struct, gc=False):
+    tenant: int = 0
+    began: float = math.inf
     at: float = 0
-    ranges: list[_Range] = field(default_factory=list)
-    outcomes: list[tuple[Outcome, float]] = field(default_factory=list)
+    ranges: list[_Range] = []
+    outcomes: list[tuple[Outcome, float]] = []
     arrived: float = math.inf
     last_layer: int = -1
 
@@ -83,9 +83,12 @@ class Booking:
         self._oldest = horizon + MARGIN_S if horizon else -math.inf
         self._runs: dict[int, Run] = {}
         self._parts: defaultdict[RingId, list[tuple[Arrival, float, Part]]] = defaultdict(list)
-        self._news: defaultdict[Key, _News] = defaultdict(lambda: _News(0, math.inf))
+        self._news: defaultdict[Key, _News] = defaultdict(_News)
         self._tenants: dict[str, int] = {}
-        self._totals: defaultdict[tuple[int, int, int, str, int, str], int] = defaultdict(int)
+        self._totals: defaultdict[tuple[int, int, int], defaultdict[Measure, int]] = defaultdict(
+            lambda: defaultdict(int)
+        )
+        """Changes, by hour, generation and tenant."""
 
     def take(self, arrival: Arrival) -> Booked:
         report = arrival.report
@@ -130,8 +133,7 @@ class Booking:
         if entry.outcome:
             self._take_outcome(arrival, entry.outcome, entry.at)
         for ring_id, ring in entry.rings:
-            if find_ring(self._db, ring_id)[1] is None:
-                put_ring(self._db, ring_id, ring, 0, at)
+            put_ring(self._db, ring_id, ring, 0, at)
         for part in entry.parts:
             self._parts[part.ring].append((arrival, at, part))
             # Safeguard: dropped sessions make a gap
@@ -148,7 +150,9 @@ class Booking:
                 run.had_stages_at = min(run.had_stages_at, at)
         for host, number in entry.peers:
             # Safeguard: a run is known from those who gave it work
-            self._run(number, "agent", host, at)
+            peer = self._run(number, "agent", host, at)
+            if entry.through:
+                peer.linked_at = max(peer.linked_at, at)
         for closed in entry.closed:
             self._close(run, closed, at)
 
@@ -182,6 +186,7 @@ class Booking:
         """Most ranges are implied by a later layer's, and those are dropped in bulk."""
         name, ring = find_ring(self._db, ring_id)
         last_layer = ring.stages[-1].last_layer if ring else -1
+        parts.sort(key=lambda each: -each[2].layer)
         ranges = np.frombuffer(b"".join(part.ranges for _, _, part in parts), RANGE)
         sizes = [len(part.ranges) // RANGE.itemsize for _, _, part in parts]
         facts = [(part.layer, arrival.skew_s, arrival.at, at) for arrival, at, part in parts]
@@ -189,9 +194,9 @@ class Booking:
         began = ranges["began"] + skews
         began = np.where((began > 0) & (began < received + SKEW_S), began, received)
         ends = ranges["end"].astype(np.int64)
-        order = np.lexsort((-ends, -layers, ranges["session"]))
+        order = np.argsort(ranges["session"], kind="stable")
         sessions = ranges["session"][order]
-        requests = ranges["request"][order]
+        requests = ranges.view("<u8")[:: RANGE.itemsize // 8][order]  # Their first halves.
         is_first = np.ones(len(order), bool)
         is_first[1:] = (sessions[1:] != sessions[:-1]) | (requests[1:] != requests[:-1])
         attempt = np.cumsum(is_first) - 1
@@ -200,7 +205,7 @@ class Booking:
         firsts = np.flatnonzero(is_first)
         kept = order[is_step]
         for (request, session, tenant, _, start, end), layer, first_at, last_at in zip(
-            ranges[kept].tolist(),
+            ranges.take(kept).tolist(),
             layers[kept].astype(int).tolist(),
             np.minimum.reduceat(began[order], firsts)[attempt[is_step]].tolist(),
             np.maximum.reduceat(logged[order], firsts)[attempt[is_step]].tolist(),
@@ -219,45 +224,60 @@ class Booking:
         db = self._db
         for ring_id, parts in self._parts.items():
             self._take_ranges(ring_id, parts)
-        known = self._read()
+        stored = self._read()
         changed = []
+        grown = []
         expired: defaultdict[int, list[float]] = defaultdict(list)
         for key, news in self._news.items():
             # Safeguard: a request's details are read back
-            request = known.get(key) or Request(news.tenant, news.began, news.began)
+            details = stored[key][0] if key in stored else None
+            began = news.began
+            request = decode_request(details) if details else Request(news.tenant, began, began)
             # Safeguard: repeats that were set aside are recalled
             if request.shed:
                 self._recall(key, request, news)
             # Safeguard: a report that is older than its details is not booked
             if news.began <= self._oldest:
-                expired[key[1]] += self._drop_aged(request, news, is_known=key in known)
+                expired[key[1]] += self._drop_aged(request, news, is_known=key in stored)
             if news.ranges or news.outcomes:
                 self._apply(key, request, news)
-                unsure_at = None if request.is_whole else request.unsure_at
-                changed.append((*key, request.first, encode(request), unsure_at))
+                indexed = request.first, _unsure_until(request)
+                if key in stored and stored[key][1:] == indexed:  # Indexes are most of the cost.
+                    grown.append((encode(request), *key))
+                else:
+                    changed.append((*key, encode(request), *indexed))
         for generation, times in expired.items():
             if times:
                 cause = "a host reported sessions after their details had expired"
                 add_gap(db, "", cause, generation, min(times), max(times))
-        changed.sort()
         db.execute_many(
-            "INSERT INTO usage_requests VALUES (?, ?, ?, ?, ?) ON CONFLICT (request, generation) "
+            "UPDATE usage_requests SET details = ? WHERE request = ? AND generation = ?", grown
+        )
+        db.execute_many(
+            "INSERT INTO usage_requests (request, generation, details, began, unsure_at) "
+            "VALUES (?, ?, ?, ?, ?) ON CONFLICT (request, generation) "
             "DO UPDATE SET began = excluded.began, details = excluded.details, "
             "unsure_at = excluded.unsure_at",
             changed,
         )
-        if added := sum(row[:2] not in known for row in changed):
+        if added := sum(row[:2] not in stored for row in changed):
             db.execute("UPDATE usage_ledger SET requests = requests + ?", (added,))
+        changes = [
+            (*where, *measure, amount)
+            for where, totals in self._totals.items()
+            for measure, amount in totals.items()
+            if amount
+        ]
         db.execute_many(
             "INSERT INTO usage_totals AS t VALUES (?, ?, ?, ?, ?, ?, ?) "
             "ON CONFLICT (hour, generation, tenant, ring, layer, measure) "
             "DO UPDATE SET amount = t.amount + excluded.amount",
-            [(*key, amount) for key, amount in self._totals.items() if amount],
+            changes,
         )
         db.execute_many(
             "DELETE FROM usage_totals WHERE hour = ? AND generation = ? AND tenant = ? "
             "AND ring = ? AND layer = ? AND measure = ? AND amount = 0",
-            [key for key, amount in self._totals.items() if amount < 0],
+            [change[:-1] for change in changes if change[-1] < 0],
         )
         db.execute_many(
             "INSERT INTO usage_tenants VALUES (?, ?) ON CONFLICT DO NOTHING",
@@ -273,18 +293,18 @@ class Booking:
             news.outcomes = [each for each in news.outcomes if each[1] > self._oldest]
         return [each[-1] for each in aged]
 
-    def _read(self) -> dict[Key, Request]:
+    def _read(self) -> dict[Key, tuple[Any, ...]]:
         ids = sorted({request for request, _ in self._news})
-        known = {}
+        stored = {}
         for at in range(0, len(ids), KEYS_AT_ONCE):
             some = ids[at : at + KEYS_AT_ONCE]
-            for request, generation, details in self._db.execute(
-                "SELECT request, generation, details FROM usage_requests "
+            for row in self._db.execute(
+                "SELECT request, generation, details, began, unsure_at FROM usage_requests "
                 f"WHERE request IN ({','.join('?' * len(some))})",
                 some,
             ):
-                known[request, generation] = decode_request(details)
-        return known
+                stored[row[:2]] = row[2:]
+        return stored
 
     def _apply(self, key: Key, request: Request, news: _News) -> None:
         if request.attempts or request.claims or request.settled:
@@ -318,9 +338,14 @@ class Booking:
                 request.recall(msgspec.msgpack.decode(attempt, type=Attempt))
 
     def _count(self, key: Key, request: Request, sign: int) -> None:
-        where = int(request.first // HOUR_S), key[1], request.tenant
-        for measure, amount in request.counts().items():
-            self._totals[where + measure] += sign * amount
+        totals = self._totals[int(request.first // HOUR_S), key[1], request.tenant]
+        for measure, amount in request.counts():
+            totals[measure] += sign * amount
+
+
+def _unsure_until(request: Request) -> float | None:
+    """It is rounded up, so that a running request seldom moves in the index."""
+    return None if request.is_whole else (request.unsure_at // HOUR_S + 1) * HOUR_S
 
 
 def _possible(time: float, now: float) -> float:

@@ -34,6 +34,9 @@ QUIET_S = 60.0
 NEW_LEDGER = "the ledger was lost, and the logs have not shown that they reach back to its start"
 RESTORED = "the ledger is a restored backup, and not every gateway has reported since"
 
+Selects = Callable[[bytes, int, Request], bool]
+"""Whether a report counts this request of this generation."""
+
 
 @dataclass(frozen=True)
 class Collected:
@@ -66,6 +69,16 @@ def windows(db: Database) -> list[tuple[float, float]]:
     return [_window(run) for run in runs if run.role == "agent" and not run.whole]
 
 
+def was_under_way(request: Request, since: float, until: float) -> bool:
+    return request.unsure_at >= since and min(request.first, request.arrived) <= until
+
+
+def last_restart(db: Database) -> float:
+    """When the ledger last began empty or as a backup, or 0."""
+    sql = "SELECT MAX(until) FROM usage_gaps WHERE cause IN (?, ?)"
+    return db.execute(sql, (NEW_LEDGER, RESTORED))[0][0] or 0
+
+
 class Gaps:
     def __init__(self, db: Database, collected: Collected) -> None:
         self._db = db
@@ -79,25 +92,20 @@ class Gaps:
             ended = math.inf if ended is None else ended
             self._duties[host].append(_Duty(generation, ring, bool(head), began, ended))
         self._gateway_doubts = list(self._find_gateway_doubts())
+        self._forgot_until = last_restart(db)
 
     def touching(
-        self,
-        generation: int | None,
-        since: float,
-        until: float,
-        selects: Callable[[bytes, int, Request], bool],
+        self, generation: int | None, since: float, until: float, selects: Selects
     ) -> list[Gap]:
-        """The gaps of a report on these times. `selects` says whether it counts a known request."""
+        """The gaps of a report on these times."""
         duties = [duty for some in self._duties.values() for duty in some]
         saved_at = min((d.began for d in duties if d.generation == generation), default=0)
         since = max(since, saved_at - SLACK_S)
         found = list(self._lasting(generation))
-        for host in sorted(
-            {*self._duties, *(name for role, name in self._nodes if role == "agent")}
-        ):
+        hosts = {*self._duties, *(name for role, name in self._nodes if role == "agent")}
+        for host in sorted(hosts):
             own = [duty for duty in self._duties[host] if generation in (None, duty.generation)]
-            if own or not any(generation in (None, duty.generation) for duty in duties):
-                found += self._of_host(host, own, selects)
+            found += self._of_host(host, own, selects)
         accepted = dict(self._db.execute("SELECT gap, at FROM usage_accepted"))
         gaps: dict[str, Gap] = {}
         for gap in found:
@@ -146,9 +154,7 @@ class Gaps:
         # Safeguard: a new ledger trusts only logs that are older than it
         return bool(heard) and gateways <= heard and (older or cause == RESTORED)
 
-    def _of_host(
-        self, host: str, duties: list[_Duty], selects: Callable[[bytes, int, Request], bool]
-    ) -> Iterator[Gap]:
+    def _of_host(self, host: str, duties: list[_Duty], selects: Selects) -> Iterator[Gap]:
         collected = self._collected
         runs = self._nodes["agent", host]
         duty_ends = max((duty.ended for duty in duties), default=-math.inf)
@@ -167,52 +173,54 @@ class Gaps:
             since, until = _window(run)
             if run.whole or number in collected.answered:
                 continue
-            if not run.has_stages and duty_ends < since:
+            # Safeguard: a ledger that forgot does not know which rings a run was in
+            anywhere = not run.through or since < self._forgot_until
+            if not anywhere and not (duties and (run.has_stages or duty_ends >= since)):
                 continue
             lost = f"host {host} lost power or its disk, or came back with an old copy"
             cause = silent if run is newest else lost
             later = [each.since for each in runs.values() if each.since > run.since]
             on_duty_until = max(until, min(duty_ends, self._now, *later))
-            doubts = (
-                self._doubt_ends(since, on_duty_until) if any(d.is_head for d in duties) else []
-            )
+            may_be_head = anywhere or any(duty.is_head for duty in duties)
+            doubts = self._doubt_ends(since, on_duty_until) if may_be_head else []
             # Safeguard: the agent in use is the one that must report
-            if run.seen >= collected.began:  # Its peer has yet to log what it gave the run.
+            if run.linked_at >= collected.began:  # Its peer has yet to log what it gave the run.
                 yield make_gap(number, cause, since, min(self._now, run.closed_at))
             # Safeguard: a head and a gateway in doubt together may hide any request
             elif doubts or not run.witnessed:
                 end = min(max(doubts, default=0), run.closed_at, self._now)
                 yield make_gap(number, cause, since, max(on_duty_until, end))
-            if touched := list(self._touched(since, until, duties, selects)):
+            touched = [
+                request
+                for generation, request in self._unsure(since, until, selects)
+                # Safeguard: a lost run touches the requests that are not whole
+                if anywhere or any(_may_hide(duty, generation, request) for duty in duties)
+            ]
+            if touched:
                 times = [request.first for request in touched]
                 rows = sum(request.most_unknown_rows for request in touched)
                 gap = make_gap(number, cause, min(times), max(times))
                 yield replace(gap, requests=len(touched), rows=rows)
 
-    def _touched(
-        self,
-        since: float,
-        until: float,
-        duties: list[_Duty],
-        selects: Callable[[bytes, int, Request], bool],
-    ) -> Iterator[Request]:
+    def _unsure(
+        self, since: float, until: float, selects: Selects
+    ) -> Iterator[tuple[int, Request]]:
+        """The report's requests that were under way in that time, and are not whole."""
         for key, generation, details in self._db.execute(
             "SELECT request, generation, details FROM usage_requests WHERE unsure_at >= ?", (since,)
         ):
             request = decode_request(details)
-            if min(request.first, request.arrived) > until or not selects(key, generation, request):
-                continue
-            rings = {attempt.ring for attempt in request.attempts}
-            own = [duty for duty in duties if duty.generation == generation]
-            # Safeguard: a lost run touches the requests that are not whole
-            if any(_may_hide(duty, rings, request) for duty in own) or not duties:
-                yield request
+            if was_under_way(request, since, until) and selects(key, generation, request):
+                yield generation, request
 
 
-def _may_hide(duty: _Duty, rings: set[str], request: Request) -> bool:
+def _may_hide(duty: _Duty, generation: int, request: Request) -> bool:
+    if duty.generation != generation:
+        return False
+    ran_here = any(attempt.ring == duty.ring for attempt in request.attempts)
     if duty.is_head:
-        return duty.ring in rings or request.unknown_attempts > 0
-    return duty.ring in rings and request.stranded_rows > 0
+        return ran_here or request.unknown_attempts > 0
+    return ran_here and request.stranded_rows > 0
 
 
 def _window(run: Run) -> tuple[float, float]:

@@ -56,7 +56,7 @@ class Ledger:
                 for ring in load.plan.rings:
                     if ring.name in served:
                         ended = now if assigned.states[ring.name] == RingState.RETIRED else None
-                        put_ring(db, load.ring_id(ring.name), ring, load.saved_at, ended)
+                        put_ring(db, load.ring_id(ring.name), ring, max(load.saved_at, 1), ended)
 
     def positions(self, runs: Iterable[int]) -> Booked:
         with turn(self._db):
@@ -95,10 +95,7 @@ class Ledger:
 
     def _expires_before(self, now: float) -> float:
         db = self._db
-        catching_up = db.execute(
-            "SELECT 1 FROM usage_gaps WHERE cause IN (?, ?) AND until > ?",
-            (gaps.NEW_LEDGER, gaps.RESTORED, now - CATCH_UP_S),
-        )
+        catching_up = gaps.last_restart(db) > now - CATCH_UP_S
         before = 0 if catching_up else now - RETENTION_S
         ((count,),) = db.execute("SELECT requests FROM usage_ledger")
         own = db.execute("SELECT requests FROM usage_limits")
@@ -125,9 +122,8 @@ class Ledger:
             gone: dict[tuple[bytes, int], Request] = {}
             for key, generation, details, unsure_at in oldest:
                 request = decode_request(details)
-                arrived = min(request.first, request.arrived)
                 # Safeguard: a gap's evidence does not expire
-                if unsure_at and any(unsure_at >= a and arrived <= b for a, b in windows):
+                if unsure_at and any(gaps.was_under_way(request, *each) for each in windows):
                     stay.append((now, key, generation))
                 elif request.latest >= before:  # Or its newest attempt could count twice.
                     stay.append((request.latest, key, generation))

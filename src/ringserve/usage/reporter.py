@@ -54,7 +54,8 @@ class Reporter:
         self._log = Log(self._folder / "log", identity.name, identity.incarnation)
         self._spares = spares.Spares(self._folder)
         self._records: dict[Path, RecordReader] = {}
-        self._open: dict[Path, Ring] = {}
+        self._open: set[Path] = set()
+        self._rings: dict[RingId, Ring] = {}
         self._inherited: set[Path] = set()
         """An earlier agent's records, whose stages may not have died yet."""
         self._closing = list(self._log.unclosed.values())
@@ -100,14 +101,15 @@ class Reporter:
         label = Label(ring_id.unplaced, ring.stages[index].last_layer)
         record.create(path, msgspec.msgpack.encode(label))
         self._records[path] = RecordReader(path)
-        self._open[path] = ring
+        self._open.add(path)
+        self._rings[label.ring] = ring
         self._spares.refill(len(self._open))
         self._news_at = clock.now()
         return path
 
     def close(self, path: Path) -> None:
         """Nothing will write to the record again."""
-        self._open.pop(path, None)
+        self._open.discard(path)
         self._news_at = clock.now()
         # A stage that fails at every start must not use up the spares.
         if path in self._records and not self._records[path].ever_used:
@@ -145,6 +147,8 @@ class Reporter:
             link, question = self._link, self._asked
             if await self._log.rotate(self._booked):
                 self._described.clear()
+                held = {reader.label.ring for reader in self._records.values()}
+                self._rings = {each: ring for each, ring in self._rings.items() if each in held}
             if await self._confirm() and self._log.has_room:
                 await self._checkpoint(everything=last or question != self._logged, last=last)
                 if link is self._link:
@@ -168,8 +172,9 @@ class Reporter:
         if closed or peers != self._peers:
             self._news_at = now
         if everything or now < self._news_at + ACTIVE_S or now > self._checkpoint_at + IDLE_S:
-            seen = tuple(sorted(peers | self._peers))
-            checkpoint = self._through, bool(self._open), seen, tuple(closed)
+            if lost := self._peers - peers:
+                self._log.append(Entry(time.time(), peers=tuple(lost)))
+            checkpoint = self._through, bool(self._open), tuple(peers), tuple(closed)
             self._log.append(Entry(time.time(), None, (), (), *checkpoint))
             self._peers = peers
             self._checkpoint_at = now
@@ -207,7 +212,8 @@ class Reporter:
         rings = {
             each.part.ring: ring
             for each in taken
-            if (ring := self._open.get(each.reader.path)) and each.part.ring not in self._described
+            if (ring := self._rings.get(each.part.ring))
+            and self._described.get(each.part.ring) != ring
         }
         self._described.update(rings)
         parts = tuple(each.part for each in taken)

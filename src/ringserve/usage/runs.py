@@ -25,6 +25,8 @@ class Run(msgspec.Struct, array_like=True):
     """It has ended, and all that it did is booked."""
     witnessed: bool = True
     """The nodes that gave it work kept logs too."""
+    linked_at: float = 0
+    """When a peer last had a link to it at a checkpoint."""
 
 
 _decode = msgspec.msgpack.Decoder(Run).decode

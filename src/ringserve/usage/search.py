@@ -6,7 +6,7 @@ requests, come from the details.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime
 
 from ringserve.protocol.usage import Answer, Cursor, Gap, Line, Query
@@ -156,7 +156,9 @@ class Search:
     def _add(self, key: bytes, generation: int, request: Request) -> None:
         if self._selects(key, generation, request):
             day = int(request.first // (24 * HOUR_S))
-            self._sums[self._group(day, request.tenant, generation)].update(request.counts())
+            sums = self._sums[self._group(day, request.tenant, generation)]
+            for measure, amount in request.counts():
+                sums[measure] += amount
             if "request" in self._query.by or self._query.request:
                 self._requests.append((key, generation, request))
 
@@ -189,7 +191,7 @@ class Search:
                 stages = _stage_lines(rings[generation], sums, idle_too=idle_too)
                 lines += ({**line, "generation": generation, **each} for each in stages)
             else:
-                lines.append({**line, **_summary(sums, ROWS, REPEATED, *TOKENS, *RESULTS)})
+                lines.append({**line, **_summary(sums.items(), ROWS, REPEATED, *TOKENS, *RESULTS)})
         order = [key.replace("stage", "generation") for key in by]
         return sorted(lines, key=lambda line: [line[key] for key in order])
 
@@ -227,7 +229,7 @@ class Search:
 
 def _stage_lines(rings: dict[str, bytes], sums: Counter[Measure], *, idle_too: bool) -> list[Line]:
     ended: defaultdict[tuple[str, str], dict[int, int]] = defaultdict(dict)
-    for (name, layer, measure), amount in sums.items():
+    for (name, layer, measure), amount in (+sums).items():
         ended[name, measure][layer] = amount
     lines: list[Line] = []
     for name, stored in rings.items():
@@ -243,10 +245,10 @@ def _stage_lines(rings: dict[str, bytes], sums: Counter[Measure], *, idle_too: b
     return lines
 
 
-def _summary(counts: dict[Measure, int], *names: str) -> Line:
+def _summary(counts: Iterable[tuple[Measure, int]], *names: str) -> Line:
     """Every row passes the first layer, so the sum over where rows ended counts each once."""
     sums: Counter[str] = Counter()
-    for (_, _, measure), amount in counts.items():
+    for (_, _, measure), amount in counts:
         sums[measure] += amount
     return {name: sums[name] for name in names}
 

@@ -40,6 +40,8 @@ MAX_LINKS = 4
 """Under one name. Each is heard, since any of them may have run rows."""
 COLLECT_S = 4.0
 """How long a query waits for a node that says nothing."""
+DIAL_S = 1.0
+"""After a start, queries wait this long, since a lost ledger knows of no node to wait for."""
 CATCH_UP_S = 60.0
 """How long a query waits for a node that is working through a backlog."""
 EXPIRE_AFTER_S = 600.0
@@ -263,8 +265,9 @@ class LedgerService:
 
     async def _collect(self) -> Collected:
         """Have every node report all that it has."""
-        await self._learn()
         just_started = clock.now() < self._began_at + COLLECT_S
+        await asyncio.sleep(self._began_at + DIAL_S - clock.now())
+        await self._learn()
         missing = await self._call(partial(self._ledger.expected, everyone=just_started))
         if just_started:
             missing.update(("gateway", name) for name in self._gateways())

@@ -13,6 +13,7 @@ from ringserve.usage.accounting import Request
 
 VERSION = 2
 HOUR_S = 3600
+CACHE_KIB = 64 << 10
 LARGEST = 2**63 - 1
 TIME = "DOUBLE PRECISION"
 
@@ -34,7 +35,7 @@ TABLES = {
     "gaps": f"""host TEXT, cause TEXT, day BIGINT, oldest BIGINT, newest BIGINT, since {TIME},
         until {TIME}, PRIMARY KEY (host, cause, day, oldest)""",
     "accepted": f"gap TEXT PRIMARY KEY, at {TIME}",
-    # Details, kept for the retention. `unsure_at` is the last news of a request that is not whole.
+    # Details, kept for the retention. Only a request that is not whole has an `unsure_at`.
     "requests": f"""request BYTEA, generation BIGINT, began {TIME}, details BYTEA, unsure_at {TIME},
         PRIMARY KEY (request, generation)""",
     "repeats": """request BYTEA, generation BIGINT, session BYTEA, attempt BYTEA,
@@ -54,6 +55,8 @@ def turn(db: Database) -> Iterator[float]:
     with db.transaction():
         if not db.has_table("usage_ledger"):
             create(db)
+        if db.path:
+            db.execute(f"PRAGMA cache_size = -{CACHE_KIB}")
         lock = "" if db.path else " FOR UPDATE"
         ((version, horizon),) = db.execute("SELECT version, horizon FROM usage_ledger" + lock)
         if version > VERSION:
@@ -98,16 +101,18 @@ def find_ring(db: Database, ring_id: RingId) -> tuple[str, Ring | None]:
 
 
 def put_ring(db: Database, ring_id: RingId, ring: Ring, began: float, ended: float | None) -> None:
-    """Store the placement in force. The duty of any host that is not in it has `ended` before."""
+    """Store a ring, and its hosts' duties. With no `began`, it comes from a log."""
     key = ring_id.generation, find_ring(db, ring_id)[0]
     db.execute(
         "INSERT INTO usage_rings (generation, ring, load_id, stages) VALUES (?, ?, ?, ?) "
-        "ON CONFLICT (generation, ring) DO UPDATE SET stages = excluded.stages",
+        "ON CONFLICT (generation, ring) DO "
+        + ("UPDATE SET stages = excluded.stages" if began else "NOTHING"),
         (*key, ring_id.load_id, encode(ring)),
     )
     db.execute_many(
         "INSERT INTO usage_duties AS d VALUES (?, ?, ?, ?, ?, ?) "
-        "ON CONFLICT (host, generation, ring) DO UPDATE SET began = excluded.began, "
+        "ON CONFLICT (host, generation, ring) DO UPDATE SET head = d.head | excluded.head, "
+        "began = CASE WHEN excluded.began > 0 THEN excluded.began ELSE d.began END, "
         "ended = CASE WHEN excluded.ended IS NULL THEN NULL ELSE d.ended END",
         [(host, *key, int(host == ring.head), began, ended) for host in ring.hosts],
     )

@@ -117,8 +117,10 @@ class Books:
         rings = {part.ring: self.site.usage.ring(part.ring) for part in parts}
         peers = self._peers(node)
         has_stages = isinstance(node, Agent) and bool(node.stages)
-        seen = tuple(sorted(peers | run.peers))
+        seen = tuple(sorted(peers))
         now = self._now
+        if lost := run.peers - peers:
+            run.entries.append(pack(Entry(now, peers=tuple(sorted(lost)))))
         entry = Entry(now, None, parts, tuple(rings.items()), now, has_stages, seen, closed)
         run.entries.append(pack(entry))
         run.synced = len(run.entries)
