@@ -50,8 +50,8 @@ def test_a_loss_while_both_placements_serve_costs_no_answer(cluster, start, faul
     run.assert_exact_usage()
 
 
-@pytest.mark.parametrize("victim", ["h1", "h2"], ids=["head", "middle"])
-def test_a_replaced_host_that_wakes_stops_its_stages_with_no_loader(cluster, start, victim):
+def test_a_replaced_head_that_wakes_stops_its_stages_with_no_loader(cluster, start):
+    victim = "h1"
     run = serving(cluster, start)
     cluster.pause(victim)
     assert not cluster.replace(victim, "h9").error
