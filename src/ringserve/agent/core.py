@@ -177,7 +177,7 @@ class AgentCore:
     def _take_part(self, load: Load, ring: Ring, role: _Role, now: float) -> None:
         ring_id = load.ring_id(ring.name)
         if pipeline := self._pipeline(ring_id):
-            pipeline.member.amend(load, draining=role is _Role.OUTGOING, now=now)
+            pipeline.member.amend(load, role is _Role.OUTGOING, now)
             self._flush(pipeline, now)
         else:
             self.rings[ring_id.unplaced].join(load, ring).member.tick(0, now)

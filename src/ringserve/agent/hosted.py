@@ -7,8 +7,7 @@
   two users. Once the new placement has opened an epoch here, the old one can open no other.
 """
 
-from functools import reduce
-from operator import or_
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
@@ -27,17 +26,17 @@ from ringserve.protocol.ring import Alarm, Heartbeat, StageCost
 from ringserve.stage.messages import Failed, Held, Ready
 
 
+@dataclass
 class Host:
     """What all the rings of one agent share."""
 
-    def __init__(self, name: str, incarnation: int, links: Links, out: list[Instruction]) -> None:
-        self.name = name
-        self.incarnation = incarnation
-        self.links = links
-        self.out = out
-        self.slots: dict[tuple[str, int], DeviceSlot] = {}
-        self.connections_up: set[Connection] = set()
-        self.rings_made = 0
+    name: str
+    incarnation: int
+    links: Links
+    out: list[Instruction]
+    slots: dict[tuple[str, int], DeviceSlot] = field(default_factory=dict)
+    connections_up: set[Connection] = field(default_factory=set)
+    joins: int = 0
 
 
 class HostedRing:
@@ -52,10 +51,6 @@ class HostedRing:
         """The newest placement that has opened an epoch here."""
         self._host = host
         self._row_bytes = row_bytes
-        self._left: dict[int, Pipeline] = {}
-        """The newest that was left. If it is joined again, its epochs and losses count on."""
-        host.rings_made += 1
-        self._serial = host.rings_made
 
     # Stage processes
 
@@ -148,11 +143,8 @@ class HostedRing:
     def join(self, load: Load, ring: Ring) -> Pipeline:
         host = self._host
         member = Membership(host.name, host.incarnation, load, ring, self, host.out)
-        pipeline = Pipeline(member, self, host.links, host.out)
-        if before := self._left.get(member.id.placement):
-            pipeline.epoch = before.epoch
-            pipeline.flight_losses = before.flight_losses + 1
-            pipeline.cache_losses = before.cache_losses + 1
+        host.joins += 1
+        pipeline = Pipeline(member, self, host.joins, host.links, host.out)
         for index, stage in enumerate(ring.stages):
             if stage.host == host.name:
                 pipeline.queues[index] = StageQueue(self.stages[index], self._slot(index), pipeline)
@@ -162,7 +154,6 @@ class HostedRing:
 
     def leave(self, ring: RingId) -> None:
         pipeline = self.pipelines.pop(ring.placement)
-        self._left = {ring.placement: pipeline}
         # Safeguard: a placement's epoch ends with it
         pipeline.end_epoch()
         for queue in pipeline.queues.values():
@@ -228,7 +219,7 @@ class HostedRing:
 
     def _mix(self, fingerprint: int, losses: int) -> int:
         # Safeguard: a restart changes the heartbeats' fingerprints
-        history = b"%d %d %d" % (self._host.incarnation, self._serial, losses)
+        history = b"%d %d" % (self._host.incarnation, losses)
         return xxh3_64_intdigest(history, fingerprint)
 
     def _cost(self, pipeline: Pipeline, stage: Supervisor) -> StageCost:
@@ -242,14 +233,13 @@ class HostedRing:
     def _taken(self, heartbeat: Heartbeat) -> bytes | None:
         if heartbeat.taken is None:
             return None
-        bitmaps = [heartbeat.taken]
+        union = int.from_bytes(heartbeat.taken, "little")
         for placement, earlier in self.pipelines.items():
             if placement < heartbeat.ring.placement and earlier.epoch_open:
                 if earlier.keeps is None or earlier.keeps[0] != earlier.epoch:
                     return None
-                bitmaps.append(earlier.keeps[1])
-        union = reduce(or_, (int.from_bytes(bitmap, "little") for bitmap in bitmaps))
-        return union.to_bytes(max(map(len, bitmaps)), "little")
+                union |= int.from_bytes(earlier.keeps[1], "little")
+        return union.to_bytes((union.bit_length() + 7) // 8, "little")
 
     def check_invariants(self) -> None:
         assert self.stages, "a ring with no stage is still hosted"

@@ -4,7 +4,8 @@ Stage processes, shared memory and usage outlive a placement, so their `ring` is
 """
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+
+from msgspec import Struct
 
 from ringserve.agent.buffer import Buffer
 from ringserve.agent.link import LinkOrder
@@ -17,37 +18,31 @@ from ringserve.protocol.usage import Outcome
 from ringserve.stage.messages import Run
 
 
-@dataclass(slots=True)
-class Store:
+class Store(Struct):
     """Put this on disk, and then call `stored`, whether or not that worked."""
 
     known: Assignment
 
 
-@dataclass(slots=True)
-class ToLoader:
+class ToLoader(Struct):
     status: AgentStatus
 
 
-@dataclass(slots=True)
-class Rejoin:
+class Rejoin(Struct):
     """Tell the loader again what this agent knows, which now has a tombstone from elsewhere."""
 
 
-@dataclass(slots=True)
-class ToPeer:
+class ToPeer(Struct):
     host: str
     message: PeerMessage
 
 
-@dataclass(slots=True)
-class ToGateway:
+class ToGateway(Struct):
     gateway: int
     message: HeadToGateway
 
 
-@dataclass(slots=True)
-class Connect:
+class Connect(Struct):
     """Keep links for messages to exactly `peers`, and links for rows to exactly `row_peers`."""
 
     peers: frozenset[str]
@@ -55,23 +50,20 @@ class Connect:
     addresses: dict[str, str]
 
 
-@dataclass(slots=True)
-class CloseRing:
+class CloseRing(Struct):
     """The ring's last stage process has gone, so drop its shared memory."""
 
     ring: RingId
 
 
-@dataclass(slots=True)
-class SetLease:
+class SetLease(Struct):
     """Let the ring's stages run until then, under this placement."""
 
     ring: RingId
     until: float
 
 
-@dataclass(slots=True)
-class StartStage:
+class StartStage(Struct):
     """Exactly one `stage_exited` follows. A ring's first start also makes its shared memory."""
 
     load: Load
@@ -80,14 +72,12 @@ class StartStage:
     blocks: int
 
 
-@dataclass(slots=True)
-class KillStage:
+class KillStage(Struct):
     ring: RingId
     index: int
 
 
-@dataclass(slots=True)
-class Fill:
+class Fill(Struct):
     """Give a new batch memory, write its table and attachment there, and set `buffer.index`."""
 
     ring: RingId
@@ -95,14 +85,12 @@ class Fill:
     table: bytes
 
 
-@dataclass(slots=True)
-class Free:
+class Free(Struct):
     ring: RingId
     buffer: Buffer
 
 
-@dataclass(slots=True)
-class RunStep:
+class RunStep(Struct):
     ring: RingId
     index: int
     buffers: list[Buffer]
@@ -119,13 +107,11 @@ class RunStep:
         return Run(first.ring, first.epoch, batches, self.slowdown, self.after, flag, self.notice_s)
 
 
-@dataclass(slots=True)
-class VoidFlag:
+class VoidFlag(Struct):
     flag: int
 
 
-@dataclass(slots=True)
-class RecordReturned:
+class RecordReturned(Struct):
     """Record rows that have been all the way round, as proof that outlives the last host's disk.
 
     Only the ring's second recorder keeps such a record. On another host this does nothing.
@@ -136,20 +122,17 @@ class RecordReturned:
     tables: Sequence[bytes]
 
 
-@dataclass(slots=True)
-class RecordOutcome:
+class RecordOutcome(Struct):
     outcome: Outcome
 
 
-@dataclass(slots=True)
-class WakeAt:
+class WakeAt(Struct):
     """Call `wake` at this time."""
 
     time: float
 
 
-@dataclass(slots=True)
-class Log:
+class Log(Struct):
     ring: RingId
     text: str
     stage: int | None = None

@@ -31,15 +31,21 @@ _HEAD_BITS = 0xFFFF_FFFF
 
 class Pipeline:
     def __init__(
-        self, member: Membership, hosted: HostedRing, links: Links, out: list[Instruction]
+        self,
+        member: Membership,
+        hosted: HostedRing,
+        join: int,
+        links: Links,
+        out: list[Instruction],
     ) -> None:
         self.member = member
         self.queues: dict[int, StageQueue] = {}
         """For each stage that the placement puts on this host."""
         self.epoch = 0
         self.epoch_open = False
-        self.flight_losses = 0
-        self.cache_losses = 0
+        # Each join counts from a base of its own, so that no fingerprint can come back.
+        self.flight_losses = join << 32
+        self.cache_losses = join << 32
         self.keeps: tuple[int, bytes] | None = None
         """The last `Heartbeat.keeps` to pass this host."""
         self._heads_seen: set[int] = set()
