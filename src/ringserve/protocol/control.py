@@ -149,6 +149,9 @@ class StageStatus(Struct, frozen=True):
     error: str = ""
     bad_model: bool = False
     """The failure was a `ModelError`."""
+    fixed_s: float = 0
+    row_s: float = 0
+    """What a step and each of its rows cost. Both are 0 until they have been measured."""
 
 
 class Unreachable(Struct, frozen=True):
@@ -225,6 +228,15 @@ class Verify(Struct, frozen=True, tag=True):
     pin: Pin
     dial: dict[str, str] = {}
     """Hosts and their addresses. The node dials each once, and hangs up after the handshake."""
+    time: tuple[str, ...] = ()
+    """For an agent: the hosts in `dial` to which it also times a link for rows."""
+
+
+class LinkSpeed(Struct, frozen=True):
+    bytes_per_s: float
+    """Of rows, after all framing."""
+    delay_s: float = 0
+    """One way."""
 
 
 class Verified(Struct, frozen=True, tag=True):
@@ -235,6 +247,8 @@ class Verified(Struct, frozen=True, tag=True):
     """The memory that the host's stages in the plan would take, with full caches. 0 if unknown."""
     available_bytes: int = 0
     """The memory that the host has to spare now. 0 if unknown."""
+    speeds: dict[str, LinkSpeed] = {}
+    """For each host in `Verify.time` that could be timed."""
 
 
 class Bind(Struct, frozen=True, tag=True):
