@@ -141,12 +141,13 @@ class Rig:
                 self.hear(report)
             self.call("tick")
 
-    def ask(self, *turns, tenant="t", key=None, generation=None, **options):
+    def ask(self, *turns, tenant="t", key=None, generation=None, system=None, **options):
         """Send a chat whose turns alternate between the user and the assistant."""
         number = next(self._numbers)
         roles = ("user", "assistant")
         turns = turns or (f"question {number}",)
         messages = [{"role": roles[at % 2], "content": text} for at, text in enumerate(turns)]
+        messages[:0] = [{"role": "system", "content": system}] if system else []
         body = {"model": "m", "messages": messages, "stream": True, "max_tokens": 50, **options}
         ask = parse(json.dumps(body).encode(), chat=True)
         client = self.clients[number] = Client(number)

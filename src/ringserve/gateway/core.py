@@ -22,6 +22,7 @@ from ringserve.gateway.rings import Rings, RingView
 from ringserve.gateway.routing import Router
 from ringserve.gateway.tally import Tally
 from ringserve.gateway.trials import Trials
+from ringserve.gateway.warming import Warming
 from ringserve.protocol import signing
 from ringserve.protocol.control import (
     STATUS_S,
@@ -33,6 +34,7 @@ from ringserve.protocol.control import (
     Leave,
     Load,
     RingState,
+    Trial,
     Unreachable,
 )
 from ringserve.protocol.fence import Refused
@@ -59,6 +61,7 @@ class Gateway:
         self.tally = Tally()
         self.router = Router(self.rings, random)
         self.trials = Trials(self.rings, random, self.out)
+        self.warming = Warming(self.rings, random, self.out)
         self.answers = Answers(self.rings, self.router, self.tally, random, self.out)
         self.stopping = False
         self.left = False
@@ -87,6 +90,9 @@ class Gateway:
 
     def arrived(self, now: float, arrival: Arrival) -> None:
         self.answers.arrive(now, arrival)
+        request = self.answers.requests.get(arrival.client)
+        if request and not request.conversation.earlier_rows:
+            self.warming.count(arrival.tenant, arrival.ask)
 
     def hung_up(self, now: float, client: int) -> None:
         self.answers.hang_up(now, client)
@@ -124,13 +130,16 @@ class Gateway:
             self._refuse(host, message)
         elif isinstance(message, Tokens):
             self.answers.tokens(now, message)
-            if view.on_trial and self.trials.tokens(now, message):
-                self._send_status(now)
+            if view.on_trial:
+                has_verdict = self.trials.tokens(now, message)
+                if self.warming.tokens(view, message) or has_verdict:
+                    self._send_status(now, only_news=True)
         elif isinstance(message, RingReport):
             self._hear_report(now, view, message)
         elif isinstance(message, Ended):
             self.answers.ended(now, message)
             self.trials.ended(message)
+            self.warming.ended(message)
         elif isinstance(message, Progress):
             self.answers.progress(now, message)
         else:
@@ -264,6 +273,7 @@ class Gateway:
         self.router.reset()
         self.answers.place_waiting(now)
         self.trials.review(now)
+        self.warming.review(now, others_answer=self.router.can_answer)
         self.answers.emptied = True
         self._note_drains(now)
 
@@ -287,7 +297,7 @@ class Gateway:
             tuple(view.id for view in self.rings.views.values() if view.drained),
             self._unready(),
             len(self.answers.requests),
-            tuple(self.trials.verdicts.values()),
+            self._verdicts(),
             tuple(self._unreachable.values()),
             healthy=tuple(view.id for view in self.rings.views.values() if view.healthy),
         )
@@ -301,6 +311,14 @@ class Gateway:
             self._traffic = self.tally.recent.report(now)
             self._traffic_at = now
         return self._traffic
+
+    def _verdicts(self) -> tuple[Trial, ...]:
+        return tuple(
+            Trial(ring, problem="its cache is being warmed")
+            if trial.answer and self.warming.holds(ring)
+            else trial
+            for ring, trial in self.trials.verdicts.items()
+        )
 
     def _unready(self) -> dict[int, str]:
         """Includes a trial that would fail, so that `swap` hears of it before it drains a ring."""
@@ -330,6 +348,7 @@ class Gateway:
         self.answers.expire(now)
         self.answers.ask_again(now)
         self.trials.review(now)
+        self.warming.review(now, others_answer=self.router.can_answer)
         if self.stopping:
             for request in list(self.answers.waiting.values()):
                 if now - request.token_at > STOPPING_WAIT_S:

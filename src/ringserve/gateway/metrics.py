@@ -85,6 +85,7 @@ class _Page:
         for name, text, value in (
             ("replays", "Answers continued in a new session.", tally.replays),
             ("restarts", "Unsent answers begun again on another generation.", tally.restarts),
+            ("warmed_rows", "Rows computed to warm a new generation's cache.", core.warming.rows),
             ("stale_messages", "Tokens refused by the fence.", tally.stale_messages),
         ):
             yield self._counter(f"ringserve_gateway_{name}", text, value)
