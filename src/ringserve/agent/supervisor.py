@@ -274,6 +274,8 @@ class Supervisor:
             self._failures,
             self.error,
             self._bad_model,
+            self.cost.fixed_s if self.cost.row_s else 0,
+            self.cost.row_s,
         )
 
     def check_invariants(self) -> None:
