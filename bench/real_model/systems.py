@@ -146,7 +146,9 @@ def over_http(url, prompts, tokens):
     async def one(client, started, prompt):
         body = {"model": "m", "prompt": prompt, "max_tokens": tokens, "temperature": 0}
         body |= {"ignore_eos": True, "stream": True, "stream_options": {"include_usage": True}}
-        times, text, usage = [], "", None
+        times = []
+        text = ""
+        usage = None
         async with client.stream("POST", f"{url}/v1/completions", json=body) as response:
             if response.is_error:
                 raise SystemExit(f"{response.headers.get('server')}: {await response.aread()}")

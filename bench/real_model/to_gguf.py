@@ -22,7 +22,8 @@ def write_gguf(folder, path, precision):
     writer.add_layer_norm_rms_eps(config.rms_norm_eps)
 
     tokenizer = json.loads((folder / "tokenizer.json").read_bytes())
-    vocabulary, merges = tokenizer["model"]["vocab"], tokenizer["model"]["merges"]
+    vocabulary = tokenizer["model"]["vocab"]
+    merges = tokenizer["model"]["merges"]
     writer.add_tokenizer_model("gpt2")
     writer.add_tokenizer_pre("smollm")
     writer.add_token_list(sorted(vocabulary, key=vocabulary.get))

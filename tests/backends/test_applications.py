@@ -1,8 +1,8 @@
 """What applications send, through the stock SDK and LangChain, on a ring of real processes."""
 
+import itertools
 import json
 import os
-import threading
 from concurrent.futures import ThreadPoolExecutor
 from typing import Literal
 
@@ -17,7 +17,6 @@ os.environ["LANGSMITH_TRACING"] = os.environ["LANGCHAIN_TRACING_V2"] = "false"
 
 from ringserve.backends.reference import Reference
 from ringserve.cli.reference import answer
-from ringserve.proof.local import HANG_S
 from ringserve.proof.plans import ring
 from tests.backends.models import (
     CALLING_TEMPLATES,
@@ -49,7 +48,11 @@ class Person(pydantic.BaseModel):
 
 
 def serve(cluster, model, layers=3):
-    cluster.up(cluster.plan(ring("r", "h1 h2 h3", layers), model=model, limits=PATIENT))
+    cluster.up(
+        cluster.plan(
+            ring("r", "h1 h2 h3", layers), model=model, limits=PATIENT, llama={"threads": 2}
+        )
+    )
     return f"{cluster.gateways[0]}/v1"
 
 
@@ -128,8 +131,8 @@ LONG = {
         "days": {
             "items": {"enum": list("abcdefg")},
             "type": "array",
-            "minItems": 150,
-            "maxItems": 150,
+            "minItems": 250,
+            "maxItems": 250,
         }
     },
     "required": ["days"],
@@ -208,21 +211,20 @@ def test_all_kinds_at_once_equal_the_reference_with_and_without_a_cached_prompt(
     assert answers == [expected(reference, body) for body in bodies] * 4
 
 
-@pytest.mark.parametrize("host", ["h1", "h3"], ids=["the head's", "the last stage's"])
+@pytest.mark.parametrize(("kind", "host"), list(zip(KINDS, itertools.cycle(["h3", "h1", "h2"]))))
 def test_each_kind_of_answer_is_exact_when_a_host_dies_in_its_middle(
-    module_cluster, random_ring, host
+    module_cluster, random_ring, kind, host
 ):
     url, reference = random_ring
-    under_way = threading.Barrier(len(KINDS) + 1, timeout=HANG_S)
-    bodies = [body_of(kind, int(host[1])) for kind in KINDS]
-    with ThreadPoolExecutor(len(bodies)) as pool:
-        answers = [pool.submit(streamed, url, body, under_way.wait) for body in bodies]
-        under_way.wait()
+    body = body_of(kind, 1)
+    streamed(url, body | {"max_tokens": 1, "min_tokens": 0}, None)  # The SDK is slow at first.
+
+    def kill():
         module_cluster.kill(host, whole_host=True)
-        running = _running(module_cluster)
+        assert _running(module_cluster) == 1, "the answer had ended before the host died"
         module_cluster.restart(host)
-        assert [each.result() for each in answers] == [expected(reference, b) for b in bodies]
-    assert running == len(bodies), "some answer had ended before the host died"
+
+    assert streamed(url, body, kill) == expected(reference, body)
 
 
 def _running(cluster):

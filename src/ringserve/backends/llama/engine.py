@@ -41,7 +41,8 @@ class Cache:
 
     def link(self, table: Table) -> None:
         """Note the blocks that these rows open. The kernel trusts what is checked here."""
-        positions, slots = table["position"], table["slot"]
+        positions = table["position"]
+        slots = table["slot"]
         previous = table["previous"] * (positions > 0)
         if max(slots.max(), previous.max()) >= len(self.parents) * BLOCK_ROWS:
             raise IndexError("a slot lies outside the cache")

@@ -96,7 +96,11 @@ class NativeEngine:
         _kernel.work(self._model, steps, len(x), progress)
 
     def _layer(self, layer: Layer, cache: Floats) -> Steps:
-        x, normed, qkv, mixed, inner = self._x, self._normed, self._qkv, self._mixed, self._inner
+        x = self._x
+        normed = self._normed
+        qkv = self._qkv
+        mixed = self._mixed
+        inner = self._inner
         bias = None if layer.qkv_bias is None else _floats(_pad(layer.qkv_bias))
         head_norms = None if layer.head_norms is None else _floats(layer.head_norms)
         halves = [half.reshape(-1, PANEL // 2, x.shape[1]) for half in (layer.gate, layer.up)]

@@ -60,7 +60,8 @@ def pick(logits: Floats, temperature: float, top_p: float, seed: int, position: 
     def token_at(point: int) -> tuple[int, int, int]:
         """With tokens laid out from the likeliest: the level, rank in it and end of this one."""
         level = int(ends.searchsorted(point, "right"))
-        start, weight = int(ends[level - 1]) if level else 0, int(_WEIGHTS[level])
+        start = int(ends[level - 1]) if level else 0
+        weight = int(_WEIGHTS[level])
         rank = (point - start) // weight
         return level, rank, start + (rank + 1) * weight
 

@@ -68,13 +68,14 @@ class TorchEngine:
     def forward(self, table: Table, x: Floats) -> Floats:
         count = len(table)
         slots = torch.from_numpy(table["slot"].astype(np.int64))
-        blocks, offsets = slots // BLOCK_ROWS, slots % BLOCK_ROWS
-        turns = _tiles(self._rotary[table["position"].astype(np.int64)])
+        blocks = slots // BLOCK_ROWS
+        offsets = slots % BLOCK_ROWS
+        rotations = _tiles(self._rotary[table["position"].astype(np.int64)])
         groups = self._groups(table)
         heads = [self._config.num_attention_heads, *[self._config.num_key_value_heads] * 2]
         tiles = _tiles(torch.tensor(x))
         for layer, cache in zip(self._layers, self._cache, strict=True):
-            projected = self._pool.map(functools.partial(self._project, layer), tiles, turns)
+            projected = self._pool.map(functools.partial(self._project, layer), tiles, rotations)
             queries, keys, values = torch.split(torch.cat(list(projected))[:count], heads, dim=1)
             # Masking multiplies by zero, which would let an earlier owner's NaN through.
             cache[blocks[offsets == 0]] = 0
@@ -101,12 +102,13 @@ class TorchEngine:
             chain = [block]
             for _ in range(depth):
                 chain.append(int(self._parents[chain[-1]]))
-            rows, within = slice(start, start + count), slice(offset, offset + count)
+            rows = slice(start, start + count)
+            within = slice(offset, offset + count)
             groups.append((rows, within, torch.tensor(chain[::-1])))
             start += count
         return groups
 
-    def _project(self, layer: Weights, x: torch.Tensor, turns: torch.Tensor) -> torch.Tensor:
+    def _project(self, layer: Weights, x: torch.Tensor, rotations: torch.Tensor) -> torch.Tensor:
         config = self._config
         normed = self._norm(x, layer["attention_norm"])
         heads = functional.linear(normed, layer["qkv"], layer.get("qkv_bias"))
@@ -117,7 +119,7 @@ class TorchEngine:
             for part, weight in zip(parts, layer["head_norms"].chunk(2), strict=True):
                 part[:] = self._norm(part, weight)
         low, high = turned.chunk(2, -1)
-        cos, sin = turns[:, None].chunk(2, -1)
+        cos, sin = rotations[:, None].chunk(2, -1)
         turned[:] = torch.cat([low * cos - high * sin, high * cos + low * sin], -1)
         return heads
 

@@ -17,7 +17,9 @@ from ringserve.rows import BLOCK_ROWS, ENTRY, Rows, Table
 def run_in_numpy(
     table: Table, rows: Rows, embed: Lanes | None, weights: Lanes, memory: Lanes
 ) -> None:
-    positions, slots, previous = table["position"], table["slot"], table["previous"]
+    positions = table["position"]
+    slots = table["slot"]
+    previous = table["previous"]
     # A run is adjacent rows that follow one another. Running sums give all their memories at once.
     opens = np.ones(len(table), bool)
     opens[1:] = (previous[1:] != slots[:-1]) | (positions[1:] == 0)
