@@ -95,7 +95,7 @@ def chunk_times(client, extra, tokens=TOKENS):
 
 
 def longest_gap_ms(client, neighbour):
-    """The longest gap of a plain stream, while a neighbour sends one short request after another."""
+    """The longest gap of a plain stream, while a neighbour keeps sending short requests."""
     with ThreadPoolExecutor(1) as thread:
         stream = thread.submit(chunk_times, client, {"ignore_eos": True}, 400)
         while not stream.done():
@@ -112,9 +112,8 @@ def report(client):
             gaps.setdefault(name, []).append(1000 * (ended - began) / (made - 1))
     print("| Option | First token, ms | Each later token, ms |\n|---|---|---|")
     for name in first:
-        print(
-            f"| {name} | {statistics.median(first[name]):.1f} | {statistics.median(gaps[name]):.2f} |"
-        )
+        first_ms = statistics.median(first[name])
+        print(f"| {name} | {first_ms:.1f} | {statistics.median(gaps[name]):.2f} |")
     for name, neighbour in {
         "plain": dict,
         "new schemas": lambda: formatted(1000, new=True),
