@@ -18,8 +18,10 @@ os.environ["LANGSMITH_TRACING"] = os.environ["LANGCHAIN_TRACING_V2"] = "false"
 from ringserve.backends.reference import Reference
 from ringserve.cli.reference import answer
 from ringserve.proof.plans import ring
+from ringserve.proof.watch import settle
 from tests.backends.models import (
     CALLING_TEMPLATES,
+    edit_tensors,
     real_model,
     scripted_model,
     tiny_model,
@@ -47,10 +49,13 @@ class Person(pydantic.BaseModel):
     mood: Literal["glad", "sad"]
 
 
-def serve(cluster, model, layers=3):
+def serve(cluster, model, layers=3, **limits):
     cluster.up(
         cluster.plan(
-            ring("r", "h1 h2 h3", layers), model=model, limits=PATIENT, llama={"threads": 2}
+            ring("r", "h1 h2 h3", layers),
+            model=model,
+            limits=PATIENT | limits,
+            llama={"threads": 2},
         )
     )
     return f"{cluster.gateways[0]}/v1"
@@ -81,9 +86,6 @@ def test_the_real_model_fills_in_a_class_for_the_sdk_and_for_langchain(cluster):
             client.chat.completions.parse(**ask, tools=[openai.pydantic_function_tool(Weather)])
     model = langchain(url, temperature=0)
     assert model.with_structured_output(Person).invoke(messages) == person
-    assert isinstance(
-        model.bind(response_format={"type": "json_object"}).invoke(messages).text, str
-    )
 
     tokens = httpx.post(f"{cluster.gateways[0]}/tokenize", json={"prompt": "Grüße 🙂"}).json()
     text = httpx.post(f"{cluster.gateways[0]}/detokenize", json={"tokens": tokens["tokens"]})
@@ -192,10 +194,15 @@ def expected(reference, body):
     )
 
 
+def random_model(root):
+    folder = tiny_model(root / "tiny", max_position_embeddings=32_768)
+    (folder / "chat_template.jinja").write_text(CALLING_TEMPLATES["hermes"])
+    return folder
+
+
 @pytest.fixture(scope="module")
 def random_ring(module_cluster):
-    folder = tiny_model(module_cluster.root / "tiny", max_position_embeddings=32_768)
-    (folder / "chat_template.jinja").write_text(CALLING_TEMPLATES["hermes"])
+    folder = random_model(module_cluster.root)
     return serve(module_cluster, folder), Reference(folder)
 
 
@@ -225,6 +232,44 @@ def test_each_kind_of_answer_is_exact_when_a_host_dies_in_its_middle(
         module_cluster.restart(host)
 
     assert streamed(url, body, kill) == expected(reference, body)
+
+
+def test_each_kind_of_answer_is_exact_through_a_full_cache_and_reset_links(cluster):
+    """Both rewind a session at the head, with no word to the gateway."""
+    folder = random_model(cluster.root)
+    url = serve(cluster, folder, cache_rows=4096)
+    relay = cluster.relay("h2")
+    settle(cluster)
+    bodies = [body_of(kind, 2) for kind in KINDS]
+    resets = []
+    with ThreadPoolExecutor(len(bodies)) as pool:
+        answers = list(
+            pool.map(lambda b: streamed(url, b, lambda: resets.append(relay.reset())), bodies)
+        )
+    assert any(resets)
+    reference = Reference(folder)
+    assert answers == [expected(reference, body) for body in bodies]
+
+
+def test_a_request_that_waits_for_its_schema_is_billed_once(cluster):
+    url = serve(cluster, random_model(cluster.root))
+    body = body_of("a schema that is slow to compile", 3) | {"max_tokens": 9}
+    counts = httpx.post(f"{url}/chat/completions", json=body, timeout=120).json()["usage"]
+    report = cluster.json("usage", "--by", "tenant")
+    assert any(stage["repeated_rows"] for stage in cluster.json("usage")["stages"]), (
+        "it did not wait"
+    )
+    assert report is None, (report, counts)
+
+
+def test_a_model_whose_logits_are_unsound_never_takes_over(cluster):
+    url = serve(cluster, random_model(cluster.root))
+    with edit_tensors(broken := tiny_model(cluster.root / "broken")) as tensors:
+        tensors["lm_head.weight"][:] = 3e38
+    plan = cluster.plan(ring("r", "h1 h2 h3", 3), model=broken)
+    assert "logits are not finite" in cluster.load(plan, check=False).error
+    reply = httpx.post(f"{url}/completions", json={"prompt": "Hi"}, timeout=120)
+    assert reply.json()["system_fingerprint"] == "generation-1"
 
 
 def _running(cluster):

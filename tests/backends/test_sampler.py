@@ -283,6 +283,19 @@ def test_a_model_may_choose_to_call_or_to_speak(tmp_path, call_format, strict):
     assert cued["message"]["content"] == "It is noon."
 
 
+@pytest.mark.parametrize("call_format", SCRIPTS)
+def test_a_strict_tool_is_called_rightly_by_a_model_that_would_not(tmp_path, call_format):
+    opening = [piece.replace("clock", "watch") for piece in SCRIPTS[call_format]]
+    script = ["<asked>", *opening[call_format == "llama3" :]]
+    model = Reference(scripted_model(tmp_path, [script], call_format))
+    tools = [{"type": "function", "function": {"name": "f", "parameters": SHAPE, "strict": True}}]
+    # With no marker, the first token would be the whole mistake.
+    bias = {"90": 100} if call_format == "llama3" else {}
+    found = choice(model, messages=HI, tools=tools, parallel_tool_calls=False, logit_bias=bias)
+    [call] = found["message"]["tool_calls"]
+    jsonschema.validate(json.loads(call["function"]["arguments"]), SHAPE)
+
+
 def test_tokenize_gives_the_ids_that_a_request_runs_as(model):
     def job(detokenize=False, **body):
         parsed = tokenize.parse(json.dumps(body).encode(), detokenize=detokenize)

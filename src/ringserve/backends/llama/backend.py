@@ -141,7 +141,9 @@ class Llama:
         return LlamaSlice(_open(folder, pin), layers, blocks, threads)
 
     def tokenizer(self, folder: Path, pin: Pin) -> LlamaTokenizer:
-        return LlamaTokenizer(Checkpoint(folder, pin))
+        tokenizer = LlamaTokenizer(Checkpoint(folder, pin))
+        tokenizer.warm_up()
+        return tokenizer
 
     def _settings(self, settings: Mapping[str, Any]) -> Settings:
         return files.convert(settings, Settings, f"the plan's [{self.settings_table}]")

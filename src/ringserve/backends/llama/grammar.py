@@ -17,7 +17,7 @@ from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
 from ringserve.backends.interface import PromptError
 
 KEPT_GRAMMARS = 64
-COMPILE_WAIT_S: float | None = 0.005
+COMPILE_WAIT_S: float | None = 0.015
 """The longest that a step waits for the grammars that came with it."""
 
 _LIMITS = LLParserLimits(verbose_errors=False)

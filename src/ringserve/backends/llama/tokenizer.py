@@ -62,6 +62,11 @@ class LlamaTokenizer:
         except PromptError as error:
             raise ModelError(f"the chat template in {where} cannot be used: {error}") from error
 
+    def warm_up(self) -> None:
+        """Build now what would otherwise hold up every stream when some chat first needs it."""
+        if self.has_chat:
+            _ = self._renamed
+
     def chat(self, messages: Sequence[tuple[str, str]]) -> TokenIds:
         return self.conversation(Chat([{"role": role, "content": text} for role, text in messages]))
 
