@@ -259,7 +259,10 @@ def test_a_request_that_waits_for_its_schema_is_billed_once(cluster):
     assert any(stage["repeated_rows"] for stage in cluster.json("usage")["stages"]), (
         "it did not wait"
     )
-    assert report is None, (report, counts)
+    [billed] = report["tenants"]
+    for name in ("prompt_tokens", "completion_tokens"):
+        assert billed[name] == counts[name]
+    assert (billed["completed"], billed["failed"]) == (1, 0)
 
 
 def test_a_model_whose_logits_are_unsound_never_takes_over(cluster):

@@ -2,9 +2,11 @@ import json
 import subprocess
 import sys
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
+from ringserve.backends import registry
 from ringserve.backends.conformance import Conformance, ConformanceError
 from ringserve.backends.folder import WEIGHTS, open_tensors
 from ringserve.backends.registry import resolve_model
@@ -65,3 +67,15 @@ def test_a_tensor_that_has_been_read_is_not_changed_by_its_file(tmp_path):
     with (tmp_path / WEIGHTS).open("r+b") as file:
         file.write(bytes((tmp_path / WEIGHTS).stat().st_size))
     assert tensor.all()
+
+
+def test_a_plug_in_gets_defaults_for_what_it_leaves_out():
+    class Bare:
+        def tokenizer(self, folder, pin):
+            return SimpleNamespace(random_seed=False)
+
+    backend = registry._with_defaults(Bare)()
+    backend.check_device("cuda:0")
+    tokenizer = backend.tokenizer(None, None)
+    assert (tokenizer.has_chat, tokenizer.features) == (True, None)
+    assert backend.memory_bytes(None, None, range(1), 1) == 0
