@@ -14,7 +14,7 @@ from ringserve.answer import Finish, Options
 from ringserve.backends.conformance import Conformance
 from ringserve.backends.interface import ModelError, PromptError
 from ringserve.backends.reference import Reference, sequence_table
-from ringserve.backends.registry import backend_for
+from ringserve.backends.registry import backend_for, backend_named
 from ringserve.backends.stand_in import backend, layers, write_model
 from ringserve.backends.stand_in.weights import LANES, ROW_BYTES
 
@@ -168,3 +168,9 @@ def test_a_wrong_delay_is_refused_by_name(model, delay):
 def test_a_lone_surrogate_in_a_chat_is_refused(model):
     with pytest.raises(PromptError, match="surrogate"):
         Reference(model).tokenizer.chat([("user", "a \ud83d")])
+
+
+def test_a_layers_cost_is_what_the_plan_states():
+    backend = backend_named("stand-in")
+    assert backend.layer_cost({"batch_ms": 1, "row_us": 5}) == (0.001, 0.000005)
+    assert backend.layer_cost({"load_s": 10}) is None

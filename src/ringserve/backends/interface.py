@@ -104,6 +104,13 @@ class Backend(Protocol):
         """About how much memory a slice takes once its cache is full, or 0 if that is unknown."""
         return 0
 
+    def layer_cost(self, settings: Mapping[str, Any]) -> tuple[float, float] | None:
+        """One layer's seconds for a step and for a row, if the settings state them.
+
+        Only `check` uses this, to predict. The scheduler times the stages.
+        """
+        return None
+
     def verify(self, folder: Path, pin: Pin, layers: range) -> None:
         """Raise `ModelError` unless `load` would find the pinned bytes and arithmetic."""
 

@@ -119,6 +119,9 @@ class Llama:
         if device not in ("", "cpu"):
             raise ModelError(f"the llama back end runs on the CPU, not on the device {device!r}")
 
+    def layer_cost(self, settings: Mapping[str, Any]) -> tuple[float, float] | None:
+        return None
+
     def verify(self, folder: Path, pin: Pin, layers: range) -> None:
         checkpoint = _open(folder, pin)
         if layers.stop == pin.layers:

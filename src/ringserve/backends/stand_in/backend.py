@@ -102,6 +102,12 @@ class StandIn:
     def memory_bytes(self, folder: Path, pin: Pin, layers: range, blocks: int) -> int:
         return len(tensor_names(layers)) * ROW_BYTES + 4 * blocks * len(layers)
 
+    def layer_cost(self, settings: Mapping[str, Any]) -> tuple[float, float] | None:
+        delay = self._delay(settings)
+        if not (delay.batch_ms or delay.row_us):
+            return None
+        return delay.batch_ms / 1e3, delay.row_us / 1e6
+
     def verify(self, folder: Path, pin: Pin, layers: range) -> None:
         _read_pinned(folder, pin, layers)
 
