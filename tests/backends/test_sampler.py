@@ -21,6 +21,7 @@ from ringserve.backends.llama import grammar
 from ringserve.backends.reference import Reference, sequence_table
 from ringserve.backends.registry import backend_for
 from ringserve.cli.reference import answer
+from ringserve.head.tables import probe_table
 from ringserve.rows import HAS_SAMPLER, SAMPLE
 from tests.backends.models import (
     CALLING_TEMPLATES,
@@ -202,6 +203,20 @@ def test_a_grammar_survives_any_split_batch_prefix_and_rewind(folder, monkeypatc
     for seed in range(12):
         conformance.trial(Random(seed))
     assert conformance.rewinds > 10
+
+
+def test_a_probe_leaves_the_session_in_its_seat_alone(folder):
+    backend = backend_for(folder)
+    pin = backend.pin(folder, {})
+    whole = backend.load(folder, pin, range(3), blocks=2, device="", settings={})
+    sampler = backend.tokenizer(folder, pin).sampler(Sampling(logit_bias={64: 100}), 1, 0)
+    table = sequence_table([1, 64], Options(1), [1])
+    table["flags"] = SAMPLE | HAS_SAMPLER
+    probe = np.frombuffer(probe_table(1), table.dtype)
+    whole.attach(attachment(1, 0, sampler))
+    for step in (table[:1], probe, table[1:]):
+        [[token]] = whole.run([(step, np.zeros((1, pin.row_bytes), np.uint8))])
+    assert token == (64, b"a", False)
 
 
 def test_a_slow_grammar_holds_up_no_other_session(folder, monkeypatch):

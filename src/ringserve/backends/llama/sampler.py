@@ -28,7 +28,7 @@ from ringserve.backends.llama.config import Floats
 from ringserve.backends.llama.engine import Cache
 from ringserve.backends.llama.sampling import GREEDY_BELOW, exact_log, log_total, pick
 from ringserve.backends.llama.vocabulary import Vocabulary
-from ringserve.rows import HAS_SAMPLER, MAY_END, Table
+from ringserve.rows import HAS_SAMPLER, MAY_END, PROBE, Table
 
 MARKERS = ("<tool_call>", "</tool_call>", "[TOOL_CALLS]")
 MAX_GRAMMAR_BYTES = 256 << 10
@@ -166,7 +166,9 @@ class Sampler:
         return list(map(self._token, entries, logits))
 
     def _token(self, row: _Row, logits: Floats) -> Token:
-        session = self._seats.pop(row.seat, None)
+        # The head's probes hold no seat, so theirs may be that of a running session.
+        is_probe = row.flags & PROBE and not row.flags & HAS_SAMPLER
+        session = None if is_probe else self._seats.pop(row.seat, None)
         spread = float(logits.max()) - float(logits.min())
         # Safeguard: unsound logits give no token
         if not 0 < spread < math.inf:
