@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.answer import Finish
-from ringserve.gateway.answers import RECOVERY_GAP_S
 from ringserve.gateway.instructions import Dial
+from ringserve.gateway.rings import RECOVERY_GAP_S
 from ringserve.plan.schema import Reload, Ring, Stage
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import Assignment, Bind, Bound, Current, Unreachable
@@ -13,7 +13,7 @@ from ringserve.protocol.fence import Move, Tombstones
 from ringserve.protocol.sessions import Cancel, Ended, Progress, RingReport, Tokens
 from ringserve.protocol.signing import refusal
 from ringserve.protocol.usage import Outcome
-from tests.gateway.rig import DRAINING, LIMITS, SERVING, Rig, load, ring_id
+from tests.gateway.rig import DRAINING, LIMITS, PLACING, SERVING, Rig, load, ring_id
 from tests.gateway.test_answers import END, begun
 
 MOVE = Move(1, "a", 1, ("spare",))
@@ -101,6 +101,22 @@ def test_a_recovery_that_stops_holds_no_stream():
     assert client.code is None
     rig.wait(RECOVERY_GAP_S)
     assert client.code == "stalled"
+
+
+def test_a_new_request_waits_past_queue_s_only_for_a_ring_that_is_coming():
+    rig = Rig(load(1, a=SERVING))
+    rig.report(1, "a", healthy=False)
+    hopeless = rig.ask()
+    rig.wait(LIMITS.queue_s + 1)
+    patient = rig.ask()
+    recover(rig, "loader", 3 * LIMITS.queue_s)
+    rig.assign(load(2, a=PLACING), retired=[1])
+    rig.wait(3 * LIMITS.queue_s)
+    assert (hopeless.code, patient.code) == ("no_ring", None)
+    late = rig.ask()
+    rig.wait(LIMITS.stall_s + 1)
+    rig.assign(load(2, a=SERVING), retired=[1])
+    assert (patient.code, late.code, len(rig.opens)) == ("no_ring", None, 1)
 
 
 def moved(assigned):

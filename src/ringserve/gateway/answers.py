@@ -44,8 +44,6 @@ MAX_REFUSALS = 3
 AVOID_S = 0.25
 """How long a ring that dropped a session is left alone: until its next report."""
 BIND_AGAIN_S = 1.0
-RECOVERY_GAP_S = 10.0
-"""A recovery of which nothing has been heard for this long has ended, or stopped."""
 
 
 class Answers:
@@ -239,7 +237,7 @@ class Answers:
                     text = "the gateway is too busy to tokenize this prompt; try again later"
                     self.fail(request, ApiError("overloaded", text))
             elif draft is None:
-                if idle_s > limits.queue_s:
+                if idle_s > limits.queue_s and not self._ring_is_coming(now, request, idle_s):
                     # Safeguard: the time limit with no ring
                     self.fail(request, self._no_ring(request))
             elif request.question and now - request.asked_at > limits.queue_s:
@@ -294,6 +292,18 @@ class Answers:
         generation = draft.generation.number if draft else 0
         self._out.append(Fail(request.arrival.client, error, generation))
         self._close(request, "failed" if draft and draft.flowing else "refused")
+
+    def _ring_is_coming(self, now: float, request: Request, waited_s: float) -> bool:
+        for generation in self._rings.generations.values():
+            if request.fixed is None:
+                load = generation.load
+                is_default = load.share is None and not generation.ending
+                suits = is_default and request.arrival.ask.model in (None, load.plan.name)
+            else:
+                suits = request.fixed == generation.number
+            if suits and generation.is_coming(now) and waited_s < generation.recovery_s:
+                return True
+        return False
 
     def _no_ring(self, request: Request) -> ApiError:
         known = self._rings.assignment
@@ -479,11 +489,7 @@ class Answers:
 
 def _patience_s(now: float, generation: Generation) -> float:
     """How long a request of this generation may see no progress."""
-    stall_s = generation.limits.stall_s
-    if now - generation.recovering_at > RECOVERY_GAP_S:
-        return stall_s
-    load = generation.load
-    return stall_s + load.plan.reload.place_s + 2 * load.pin.load_s
+    return generation.recovery_s if generation.is_coming(now) else generation.limits.stall_s
 
 
 def _key_reused() -> ApiError:

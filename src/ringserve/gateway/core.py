@@ -33,7 +33,6 @@ from ringserve.protocol.control import (
     Join,
     Leave,
     Load,
-    RingState,
     Trial,
     Unreachable,
 )
@@ -324,8 +323,7 @@ class Gateway:
         """Includes a trial that would fail, so that `swap` hears of it before it drains a ring."""
         unready = {}
         for generation in self.rings.generations.values():
-            serves = any(ring.state >= RingState.SERVING for ring in generation.rings)
-            if generation.tokenizer is None or not serves:
+            if generation.tokenizer is None or not generation.begun:
                 prompt = self.trials.prompt(generation)
                 if isinstance(prompt, str):
                     unready[generation.number] = prompt

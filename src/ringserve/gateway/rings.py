@@ -23,6 +23,8 @@ from ringserve.protocol.sessions import RingReport
 if TYPE_CHECKING:
     from ringserve.gateway.requests import Request
 
+RECOVERY_GAP_S = 10.0
+"""A recovery of which nothing has been heard for this long has ended, or stopped."""
 UNMEASURED_ROWS_PER_S = 10_000
 """Ranks a ring that has not timed its stages yet."""
 
@@ -53,6 +55,20 @@ class Generation:
     @property
     def context_tokens(self) -> int:
         return context_tokens(self.load.plan, self.load.pin)
+
+    @property
+    def begun(self) -> bool:
+        """Some ring of it has been put in service."""
+        return any(ring.state >= RingState.SERVING for ring in self.rings)
+
+    def is_coming(self, now: float) -> bool:
+        """Whether it is being placed, or one of its rings is on its way back."""
+        return not self.begun or now - self.recovering_at <= RECOVERY_GAP_S
+
+    @property
+    def recovery_s(self) -> float:
+        """How long a request waits for a ring that is coming."""
+        return self.limits.stall_s + self.load.plan.reload.place_s + 2 * self.load.pin.load_s
 
     @property
     def ending(self) -> bool:

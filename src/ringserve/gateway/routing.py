@@ -30,12 +30,13 @@ LATER_TURN_SLACK = 1.5
 SPARE_SESSIONS = 8
 """A home is crowded once it has the slack times its rival's sessions, and this many more."""
 WAIT_SHARE = 0.25
-"""The share of the first token's aim that may be spent on waiting, for a cache or for a move."""
+"""The share of the first token's target that may be spent on waiting, for a cache or for a move."""
 UNREPORTED_LEAD = 1
 """Between two reports, a home may be sent this many more sessions than its rival."""
 BUSY_SHARE = 0.7
-"""A ring whose gap between tokens is this near its aim has no time to spare for moves."""
+"""A ring whose gap between tokens is this near its target has no time to spare for moves."""
 RECOUNT_S = 0.2
+"""How long a count of a ring's longest answer holds, so that no choice looks at every session."""
 GAP_SLACK = 1.3
 """A turn stays on a draining ring only if it would end in time even with gaps this much longer,
 after the longest wait that a prompt can have."""
