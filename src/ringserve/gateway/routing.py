@@ -97,12 +97,14 @@ class Router:
         self._random = random
         self._pools: dict[tuple[int | None, str | None], Pool] = {}
         self._names: list[str] | None = None
+        self._draining: list[RingView] | None = None
         self.homes = Homes()
 
     def reset(self) -> None:
         """Call whenever a ring's state or health has changed."""
         self._pools.clear()
         self._names = None
+        self._draining = None
 
     @property
     def can_answer(self) -> bool:
@@ -269,12 +271,11 @@ class Router:
         ask = request.arrival.ask
         if not ask.max_tokens:
             return None
+        if self._draining is None:
+            self._draining = list(filter(self._keeps_conversations, self._rings.views.values()))
         candidates = []
-        for ring in self._rings.views.values():
-            if self._keeps_conversations(ring) and ask.model in (
-                None,
-                ring.generation.load.plan.name,
-            ):
+        for ring in self._draining:
+            if ring.usable and ask.model in (None, ring.generation.load.plan.name):
                 limits = ring.generation.limits
                 tokens = ask.max_tokens + limits.first_token_s / (limits.token_gap_ms / 1000)
                 in_time = now + tokens * _slow_gap_s(ring) < self._last_start(ring)
