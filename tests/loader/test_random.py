@@ -83,7 +83,9 @@ def test_a_last_load_converges_and_every_request_is_answered(seed):
             links.append(world.begin(any_request(random, world.core.state.highest_generation)))
         else:
             disturb(random, world, copies)
+        written = len(world.disk)
         world.run(random.choice([0.02, 0.06, 0.3, 1, 4]))
+        assert len(world.disk) - written < 100, "decisions undo each other"
     for node in world.nodes.values():
         node.up, node.busy, node.bad_models = True, False, set()
         node.unreachable.clear()

@@ -1,15 +1,13 @@
 """`ringserve check`: validate a plan, and say what loading it would do. It changes nothing."""
 
 import argparse
-from collections import Counter
 from pathlib import Path
 
 from msgspec import Struct
 from msgspec.structs import asdict
 
 from ringserve.backends.interface import Pin
-from ringserve.backends.registry import backend_named
-from ringserve.cli import changes, options
+from ringserve.cli import changes, options, predictions
 from ringserve.cli.client import Client, NoLoaderError
 from ringserve.cli.terminal import count, listed, show_result, table
 from ringserve.cluster import SETTINGS_FILE
@@ -17,7 +15,6 @@ from ringserve.errors import RingserveError
 from ringserve.plan import diff
 from ringserve.plan.schema import Plan
 from ringserve.protocol.operator import CheckHosts, Fetched, GetLoad, HostMemory, HostsChecked
-from ringserve.rows import BLOCK_ROWS
 
 MAX_ROWS = 24
 SWITCH_S = 2.0
@@ -41,12 +38,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--hosts",
         action="store_true",
-        help="also have the hosts and gateways check their files, devices, memory and links",
+        help="also have hosts and gateways check their files, devices and memory, and time links",
     )
     parser.add_argument("--all", action="store_true", help="list every stage and difference")
     options.add_cluster(parser)
     options.add_json(parser)
     changes.add_timeout(parser)
+    predictions.add_arguments(parser)
 
 
 def run(args: argparse.Namespace) -> None:
@@ -80,14 +78,22 @@ def run(args: argparse.Namespace) -> None:
     lines += comparison.advice
     memory = checked.memory if checked else {}
     if not checked and not args.manifest:
-        memory = _estimate_memory(plan, pin)
-    result |= {"memory": memory}
-    lines += _memory(memory, plan, comparison, args.all)
+        memory = predictions.memory(plan, pin)
+    forecasts, basis = predictions.goodput(args, plan, pin, checked)
+    result |= {"memory": memory, "goodput": forecasts}
+    sections = [
+        _cut(predictions.memory_table(memory, plan), args.all),
+        _memory_advice(memory, plan, comparison),
+        [basis, *_cut(predictions.goodput_table(forecasts), args.all)],
+    ]
     error = ""
     if checked:
-        result |= {"hosts": checked.errors, "gateways": checked.gateways, "notes": checked.notes}
-        lines += ["", *_verdicts(checked, args.all)]
+        result |= {"hosts": checked.errors, "gateways": checked.gateways}
+        result |= {"links": checked.speeds, "notes": checked.notes}
+        sections += _cut(predictions.links_table(checked), args.all), _verdicts(checked, args.all)
         error = _obstacles(checked)
+    for section in filter(None, sections):
+        lines += ["", *section]
     show_result(args.json, result | ({"error": error} if error else {}), *lines)
     if error:
         raise RingserveError(error)
@@ -110,52 +116,15 @@ def _obstacles(checked: HostsChecked) -> str:
     return "; ".join(filter(None, (*obstacles, checked.refusal)))
 
 
-def _estimate_memory(plan: Plan, pin: Pin) -> dict[str, HostMemory]:
-    backend = backend_named(pin.backend)
-    blocks = plan.limits.cache_rows // BLOCK_ROWS
-    stages = [stage for ring in plan.rings for stage in ring.stages]
-    sizes = {
-        layers: backend.memory_bytes(Path(plan.model), pin, layers, blocks)
-        for layers in {stage.layers for stage in stages}
-    }
-    needs: Counter[str] = Counter()
-    for stage in stages:
-        needs[stage.host] += sizes[stage.layers]
-    return {host: HostMemory(size, 0) for host, size in needs.items()}
-
-
-def _memory(
-    memory: dict[str, HostMemory], plan: Plan, comparison: Comparison, everything: bool
-) -> list[str]:
-    swap = plan.reload.strategy == "swap"
-    rows = [
-        (
-            host,
-            _size(at.needs_bytes),
-            _size(at.needs_bytes * (1 if swap else 2)),
-            _size(at.available_bytes),
-        )
-        for host, at in memory.items()
-        if at.needs_bytes
-    ]
-    if not rows:
-        return []
-    header = ("HOST", "MEMORY", "DURING A RELOAD", "AVAILABLE NOW")
-    lines = ["", *_cut(table(header, rows), everything)]
-    # The running stages keep their memory, so what is available now is what an overlap can use.
+def _memory_advice(memory: dict[str, HostMemory], plan: Plan, comparison: Comparison) -> list[str]:
+    """The running stages keep their memory, so what is available now is what an overlap can use."""
     short = [host for host, at in memory.items() if at.needs_bytes > at.available_bytes > 0]
-    all_fit = all(0 < at.needs_bytes <= at.available_bytes for at in memory.values())
-    if short and not (swap and comparison.running_generation):
-        lines.append(f"Full caches would not fit on {listed(short)}: lower cache_rows, or swap.")
-    elif all_fit and comparison.outage_s:
-        lines.append('Every host has the memory for strategy = "overlap", which has no outage.')
-    return lines
-
-
-def _size(size: int) -> str:
-    if size >= 2**30:
-        return f"{size / 2**30:,.1f} GiB"
-    return f"{size / 2**20:.1f} MiB" if size else ""
+    if short and not (plan.reload.strategy == "swap" and comparison.running_generation):
+        return [f"Full caches would not fit on {listed(short)}: lower cache_rows, or swap."]
+    all_fit = memory and all(0 < at.needs_bytes <= at.available_bytes for at in memory.values())
+    if all_fit and comparison.outage_s:
+        return ['Every host has the memory for strategy = "overlap", which has no outage.']
+    return []
 
 
 def _compare(folder: Path, plan: Plan, pin: Pin) -> Comparison:

@@ -3,12 +3,16 @@
 import math
 from typing import Literal
 
+from msgspec.structs import replace
+
+from ringserve.backends.interface import Pin
 from ringserve.errors import RingserveError
 from ringserve.loader import placements, preflight, records, trials
 from ringserve.loader.assignments import slot_host
 from ringserve.loader.loads import check_save, note
 from ringserve.loader.review import Review, cannot_reach, listed, placement_s
 from ringserve.loader.state import MAX_NOTE_CHARACTERS, LiveRing
+from ringserve.plan.schema import Plan
 from ringserve.protocol import operator
 from ringserve.protocol.control import RestOrder, RingState
 from ringserve.protocol.fence import RingId
@@ -172,7 +176,7 @@ def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> Host
     planned = [LiveRing(RingId(0, 0, ring.name), ring, ring.hosts) for ring in plan.rings]
     if all(map(resting, planned)) and not all(map(resting, review.state.rings())):
         refusal = "every ring of the plan is drained for maintenance; `ringserve undrain` first"
-    findings = preflight.ask(review, link, plan, request.pin, weights=True)
+    findings = preflight.ask(review, link, plan, request.pin, weights=True, speeds=True)
     memory = {
         node.name: HostMemory(answer.needs_bytes, answer.available_bytes)
         for node, answer in findings.answers
@@ -198,4 +202,21 @@ def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> Host
     for node, answer in findings.answers:
         faults = [answer.error, *(cannot_reach(node, failed) for failed in answer.unreachable)]
         errors[node.role][node.name] = "; ".join(filter(None, faults))
-    return HostsChecked(errors["agent"], errors["gateway"], memory, refusal, notes)
+    speeds = {node.name: answer.speeds for node, answer in findings.answers if answer.speeds}
+    costs = _layer_costs(review, plan, request.pin)
+    return HostsChecked(errors["agent"], errors["gateway"], memory, refusal, notes, speeds, costs)
+
+
+def _layer_costs(review: Review, plan: Plan, pin: Pin) -> dict[str, tuple[float, float]]:
+    """Other weights of the same shape and settings cost the same. A host's slowest stage counts."""
+    costs: dict[str, tuple[float, float]] = {}
+    for ring in review.state.rings():
+        load = review.state.live[ring.id.generation].load
+        same_shape = replace(load.pin, digests=pin.digests, date=pin.date) == pin
+        if not same_shape or load.plan.settings != plan.settings:
+            continue
+        for stage, seen in zip(ring.ring.stages, review.fleet.stages(ring), strict=True):
+            if seen and seen.row_s:
+                cost = (seen.fixed_s / len(stage.layers), seen.row_s / len(stage.layers))
+                costs[stage.host] = max(cost, costs.get(stage.host, cost))
+    return costs

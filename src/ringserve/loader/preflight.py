@@ -4,7 +4,7 @@
 be tried, and a move takes stages from a ring that works, so each must find what it can beforehand.
 """
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Collection, Hashable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import pairwise
@@ -60,7 +60,9 @@ def links(ring: Ring) -> set[tuple[str, str]]:
     return {(dialler, host) for dialler, host in pairs if dialler != host}
 
 
-def ask(review: Review, purpose: Hashable, plan: Plan, pin: Pin, *, weights: bool) -> Findings:
+def ask(
+    review: Review, purpose: Hashable, plan: Plan, pin: Pin, *, weights: bool, speeds: bool = False
+) -> Findings:
     """Put the questions that are still open. Without `weights`, hosts check only their links."""
     rings: dict[str, list[Ring]] = {}
     dials: dict[str, list[str]] = {}
@@ -73,7 +75,9 @@ def ask(review: Review, purpose: Hashable, plan: Plan, pin: Pin, *, weights: boo
     for host, own in rings.items():
         if agent := review.fleet.agents.get(host):
             share = replace(plan, rings=tuple(own) if weights else ())
-            question = partial(_question, review, share, pin, dials.get(host, ()))
+            hops = (hop for ring in own for hop in pairwise(ring.stage_hosts)) if speeds else ()
+            timed = {receiver for sender, receiver in hops if sender == host}
+            question = partial(_question, review, share, pin, dials.get(host, ()), timed)
             findings.add(agent, review.verify(purpose, agent, question))
     heads = [ring.head for ring in plan.rings]
     question = partial(_question, review, replace(plan, rings=plan.rings[:1]), pin, heads)
@@ -97,6 +101,8 @@ def ask_standby(
     return review.verify(purpose, agent, question)
 
 
-def _question(review: Review, plan: Plan, pin: Pin, hosts: Sequence[str]) -> Verify:
+def _question(
+    review: Review, plan: Plan, pin: Pin, hosts: Sequence[str], timed: Collection[str] = ()
+) -> Verify:
     addresses = {host: review.state.agents[host] for host in hosts if host in review.fleet.agents}
-    return Verify(0, plan, pin, addresses)
+    return Verify(0, plan, pin, addresses, tuple(host for host in addresses if host in timed))

@@ -14,7 +14,7 @@ from msgspec import Struct
 
 from ringserve.backends.interface import Pin
 from ringserve.plan.schema import Plan
-from ringserve.protocol.control import Load
+from ringserve.protocol.control import LinkSpeed, Load
 
 LoadState = Literal["placing", "serving", "draining", "retired", "failed"]
 
@@ -189,6 +189,10 @@ class HostsChecked(Struct, frozen=True, tag=True):
     refusal: str = ""
     """Why `Save` would be refused, or its load would fail, whatever the nodes say."""
     notes: tuple[str, ...] = ()
+    speeds: dict[str, dict[str, LinkSpeed]] = {}
+    """Of each link that would carry rows, by its sender and then its receiver."""
+    layer_costs: dict[str, tuple[float, float]] = {}
+    """What a layer takes for a step and for a row, on each host that runs a model of this shape."""
 
 
 class GetLoad(Struct, frozen=True, tag=True):
