@@ -18,6 +18,47 @@ groups:
         annotations:
           summary: More than one request is refused or cut for every 20 that are answered.
 
+      # The next four have no wait, so that each shows within 15 s. They are not meant to page.
+      - alert: RingserveNoService
+        expr: ringserve_problems{kind=~"nothing_loaded|no_ring|no_gateway"}
+        labels: { severity: warning }
+        annotations:
+          summary: "No client can be answered: {{ $labels.kind }}."
+
+      - alert: RingserveRequestsRefused
+        expr: ringserve_problems{kind="requests_refused"}
+        labels: { severity: warning }
+        annotations:
+          summary: Requests are being refused. `ringserve status` says how many, and why.
+
+      - alert: RingserveStreamsCut
+        expr: ringserve_problems{kind="streams_cut"}
+        labels: { severity: warning }
+        annotations:
+          summary: Answers are being cut after their first token.
+
+      - alert: RingserveLinkSlow
+        expr: ringserve_problem_hosts{kind="link_slow"}
+        labels: { severity: warning }
+        annotations:
+          summary: The link out of {{ $labels.host }} limits its ring.
+
+      - alert: RingserveLatencyMissed
+        expr: ringserve_problems{kind="latency_missed"}
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: More than one answer in 20 misses the plan's latency aims.
+
+      - alert: RingserveRingNearlyFull
+        expr: >-
+          ringserve_ring_bottleneck * on (generation, ring) group_left ()
+          ringserve_ring_capacity_used_ratio > 0.9
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: Ring {{ $labels.ring }} is over 90% full, by {{ $labels.resource }}.
+
       - alert: RingserveNoLoader
         expr: absent(ringserve_loader_leading == 1)
         for: 2m
@@ -73,7 +114,7 @@ groups:
 
       - alert: RingserveProblem
         expr: >-
-          ringserve_problems{kind=~"load_failed|ledger_down|host_problem|name_in_use|unsigned_news|tokenizer_failed|ring_unknown"}
+          ringserve_problems{kind=~"load_failed|ledger_down|host_problem|name_in_use|unsigned_news|tokenizer_failed|ring_unknown|host_unreachable|standby_unfit|store_unsafe"}
         for: 2m
         labels: { severity: ticket }
         annotations:

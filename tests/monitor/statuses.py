@@ -4,7 +4,15 @@ import random
 
 from msgspec.structs import replace
 
-from ringserve.protocol.operator import LoadRow, NodeRow, Problem, RingRow, StageRow, Status
+from ringserve.protocol.operator import (
+    LoadRow,
+    NodeRow,
+    Problem,
+    RingRow,
+    StageRow,
+    Status,
+    TrafficRow,
+)
 
 
 def fleet(rings, depth, *, reloading=0, trouble=False):
@@ -17,7 +25,11 @@ def fleet(rings, depth, *, reloading=0, trouble=False):
     for generation, number, state in places:
         name, serving, busy = f"r{number}", state == "serving", rng.uniform(0.45, 0.85)
         work = (rng.randint(600, 800), rng.randint(0, 9), 0.2, 0.15, 0.4) if serving else ()
-        ring_rows.append(RingRow(generation, name, state, serving, False, *work))
+        ring = RingRow(generation, name, state, serving, False, *work)
+        if serving:
+            limit = f"stage 0 on h{number * depth // 2 + 1}"
+            ring = replace(ring, tokens_per_s=4400 * busy, capacity_used=busy, bottleneck=limit)
+        ring_rows.append(ring)
         for index in range(depth):
             host = f"h{(number * depth + index) // 2 + 1}"
             hosts[host] = NodeRow("agent", host, "", True, "1.0")
@@ -53,4 +65,5 @@ def fleet(rings, depth, *, reloading=0, trouble=False):
         1,
         8,
         f"generation 8: placing {reloading} rings" if reloading else "",
+        (TrafficRow(7, 5100, 12, 40, 0, 0, 0.61, 1.4, 0.15, 0.18),),
     )

@@ -40,8 +40,8 @@ def test_a_small_cluster_is_drawn_in_full_and_follows_the_status(served, page):
     assert page.locator(".ring .name").all_inner_texts() == ["r1", "r0", "r0"]
     assert page.locator(".stage.slow").inner_text().split() == [
         "56\u201363",
-        "SLOW",
-        "100%",
+        "#7",
+        "slow",
         "2,048",
         "queued",
     ]
@@ -99,3 +99,79 @@ def test_old_figures_are_never_shown_as_current(served, page):
     served.stop()
     page.wait_for_selector("#stale:has-text('does not answer')")
     assert page.locator("main.stale").count() == 1
+    assert "loader" not in page.inner_text("#stale"), "it cannot know that the loader is at fault"
+
+
+@pytest.mark.parametrize(
+    ("state", "change"),
+    [("down", {"healthy": False}), ("drained", {"drained": True, "running": 0})],
+)
+def test_a_ring_that_takes_no_request_shows_neither_serving_nor_a_gap(served, page, state, change):
+    status = fleet(1, 12)
+    served.status = replace(status, rings=(replace(status.rings[0], **change),))
+    page.goto(served.link)
+    heading = page.inner_text(".ring button")
+    assert state in heading and "serving" not in heading and "token gap" not in heading
+    assert f"1 ring {state}" in page.inner_text(".load") and " ms" not in page.inner_text(
+        ".figures"
+    )
+
+
+def test_one_lost_host_among_20_rings_takes_one_line_and_hides_no_name(served, page):
+    status = fleet(20, 12)
+    rings = tuple(
+        replace(ring, ring=f"frankfurt-{ring.ring}", healthy=False) for ring in status.rings
+    )
+    served.status = replace(
+        status,
+        problems=(
+            Problem("host_silent", "no contact with host h1", "h1"),
+            *(Problem("ring_broken", f"{ring.ring} cannot answer", "h1") for ring in rings),
+            Problem("requests_refused", "9 of 9 requests were refused"),
+        ),
+        rings=rings,
+        stages=tuple(replace(stage, ring=f"frankfurt-{stage.ring}") for stage in status.stages),
+    )
+    page.goto(served.link)
+    assert page.inner_text("#problems > ul").splitlines() == [
+        "no contact with host h1",
+        "20 more of host h1",
+        "9 of 9 requests were refused",
+    ]
+    assert page.locator(".name").evaluate_all(
+        "all => all.every(n => n.scrollWidth <= n.clientWidth)"
+    )
+
+
+def test_a_tap_anywhere_on_a_tile_opens_it(served, page):
+    served.status = fleet(20, 12)
+    page.set_viewport_size({"width": 400, "height": 800})
+    page.goto(served.link)
+    page.locator(".ring.folded .stage").nth(30).click()
+    assert page.locator(".ring.open .name").all_inner_texts() == ["r2"] and fits(page)
+
+
+CONTRAST = """(chip) => {
+  const paint = document.createElement("canvas").getContext("2d");
+  const luminance = (...layers) => {
+    for (paint.fillStyle of layers) paint.fillRect(0, 0, 1, 1);
+    const [r, g, b] = [...paint.getImageData(0, 0, 1, 1).data].map((value) =>
+      value <= 10 ? value / 3294.6 : ((value / 255 + 0.055) / 1.055) ** 2.4);
+    return 0.2126 * r + 0.7152 * g + 0.0722 * b + 0.05;
+  };
+  const [own, card] = [chip, chip.closest(".card")].map((each) => getComputedStyle(each));
+  const ratio = luminance(own.color) / luminance(card.backgroundColor, own.backgroundColor);
+  return Math.max(ratio, 1 / ratio);
+}"""
+
+
+@pytest.mark.parametrize("scheme", ["light", "dark"])
+def test_every_generations_colour_can_be_read(served, page, scheme):
+    status = fleet(1, 2)
+    loads = tuple(replace(status.loads[0], generation=number) for number in (1, 2, 3))
+    served.status = replace(status, loads=loads)
+    page.emulate_media(color_scheme=scheme)
+    page.goto(served.link)
+    page.wait_for_selector(".load")
+    ratios = [chip.evaluate(CONTRAST) for chip in page.locator(".load .chip").all()]
+    assert len(ratios) == 3 and min(ratios) >= 4.5

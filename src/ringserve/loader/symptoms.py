@@ -97,11 +97,12 @@ def _slow_link(ring: LiveRing, report: RingReport) -> Iterator[Problem]:
     index = report.bottleneck[1]
     if (speed := speeds.pop(index, None)) is None:
         return
+    host = ring.ring.stages[index].host
     text = f"{ring.id}: the link {_link(ring, index)} carries {speed / 1e6:,.1f} MB/s"
     if speeds and (usual := median(speeds.values())) > SLOW_LINK_RATIO * speed:
-        yield Problem("link_slow", f"{text}, where its others carry {usual / 1e6:,.0f}")
+        yield Problem("link_slow", f"{text}, where its others carry {usual / 1e6:,.0f}", host)
     elif report.capacity_used >= NEARLY_FULL:
-        yield Problem("link_slow", f"{text}, and is full")
+        yield Problem("link_slow", f"{text}, and is full", host)
 
 
 def _link(ring: LiveRing, index: int) -> str:

@@ -75,6 +75,8 @@ def _cluster(status: Status) -> Iterator[Metric]:
     yield _gauge("loader_term", "Rises with each change of leader.", (), {(): status.term})
     kinds: Counter[tuple[object, ...]] = Counter((problem.kind,) for problem in status.problems)
     yield _gauge("problems", "The problems that `status` lists.", ("kind",), dict(kinds))
+    hosts = {(each.kind, each.subject): 1.0 for each in status.problems if each.subject}
+    yield _gauge("problem_hosts", "The hosts that cause problems.", ("kind", "host"), hosts)
     live = [load for load in status.loads if load.state not in ("retired", "failed")]
     loads = {(load.generation, load.name): load for load in live}
     yield from _gauges("load", LOAD, ("generation", "model_name"), loads)

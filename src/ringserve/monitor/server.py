@@ -119,7 +119,8 @@ class Monitor:
             respond(200 if known else 401, challenge + self._page_headers, self._page)
         elif not known:
             why = (
-                f"Send `Authorization: Bearer TOKEN`, with a line of the loader's {tokens.FILE}.\n"
+                "Send `Authorization: Bearer TOKEN`, with the token of the printed link, or on a "
+                f"loader's own port a line of its {tokens.FILE}.\n"
             )
             respond(401, CHALLENGE + TEXT, why.encode())
         elif path in (STATUS, METRICS):
@@ -142,7 +143,7 @@ class Monitor:
             page = await asyncio.to_thread(metrics.render, status)
             return 200, METRICS_TYPE, page
         if status is None:
-            return 503, TEXT, b"No leading loader answers here.\n"
+            return 503, TEXT, b"No leading loader answers here. Rings can serve without one.\n"
         return 200, b"Content-Type: application/json\r\n", msgspec.json.encode(status)
 
 

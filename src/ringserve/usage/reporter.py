@@ -139,9 +139,6 @@ class Reporter:
         while self._link and self._log.owed(self._booked) and clock.now() < give_up_at:
             await asyncio.sleep(0.005)
 
-    def finish(self) -> None:
-        """`flush` has done it all."""
-
     async def _round(self, *, last: bool = False) -> None:
         async with self._in_round:
             link, question = self._link, self._asked

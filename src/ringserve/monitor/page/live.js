@@ -49,7 +49,7 @@ function draw() {
 
 function warn(why) {
   const shown = heardAt ? ` This is the cluster as it was at ${heardAt.toLocaleTimeString()}.` : "";
-  byId("stale").textContent = why && `${why}${shown} Rings and gateways serve on without a loader.`;
+  byId("stale").textContent = why && why + shown;
   byId("stale").hidden = !why;
   byId("cluster").classList.toggle("stale", Boolean(why));
 }
@@ -68,7 +68,7 @@ async function refresh() {
     if (refused) latest = heardAt = null;
     warn(reply.ok || refused ? "" : await reply.text());
   } catch {
-    warn("The loader does not answer.");
+    warn(`The server of this page, at ${location.host}, does not answer. The cluster may be well.`);
   }
   draw();
 }
@@ -88,7 +88,8 @@ byId("filter").addEventListener("input", (event) => {
   draw();
 });
 byId("cluster").addEventListener("click", (event) => {
-  const button = event.target.closest("[data-ring]");
+  const tile = event.target.closest(".ring.folded");
+  const button = tile?.querySelector("[data-ring]") ?? event.target.closest("[data-ring]");
   if (!button) return;
   choices.opened.set(button.dataset.ring, button.getAttribute("aria-expanded") !== "true");
   draw();

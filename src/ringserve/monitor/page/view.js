@@ -6,7 +6,9 @@ const MAX_UNFOLDED = 2; // Beyond it, only this many of the rings that need atte
 const MAX_PROBLEMS = 6;
 const MAX_NOTES = 8;
 const QUEUE_FULL_ROWS = 2048;
-const HUES = [221, 268, 178];
+const HUES = [262, 305, 200];
+const MILD = ["stage_slow", "link_slow", "latency_missed", "versions_differ"];
+const OUT_OF_RING = ["incoming", "outgoing", "stopping"];
 const FAULTS = ["failed", "hung", "unknown"];
 
 function h(tag, properties, ...children) {
@@ -24,11 +26,14 @@ const hue = (generation) => HUES[(generation + HUES.length - 1) % HUES.length];
 const chip = (kind, text) => h("span", `chip ${kind}`, text);
 const isInService = (ring) => ["serving", "draining"].includes(ring.state);
 const isDown = (ring) => isInService(ring) && !ring.healthy;
+const stateOf = (ring) => (ring.drained ? "drained" : isDown(ring) ? "down" : ring.state);
 const isAtFault = (stage) => FAULTS.includes(stage.state);
 
 function view(status, choices) {
   const rings = new Map(status.rings.map((ring) => [keyOf(ring), { ...ring, stages: [] }]));
-  for (const stage of status.stages) rings.get(keyOf(stage))?.stages.push(stage);
+  for (const stage of status.stages) {
+    if (!OUT_OF_RING.includes(stage.state)) rings.get(keyOf(stage))?.stages.push(stage);
+  }
   const all = [...rings.values()];
   return [
     problems(status),
@@ -41,15 +46,25 @@ function view(status, choices) {
 
 function problems({ problems }) {
   if (!problems.length) return h("section", { id: "problems", class: "fine" }, "No problems");
-  const items = problems.map((problem) => h("li", {}, problem.text));
+  // One lost host may break many rings, so its other problems fold under its first.
+  const groups = new Map();
+  problems.forEach(({ subject, text }, index) => {
+    groups.set(subject || index, [...(groups.get(subject || index) ?? []), text]);
+  });
+  const item = (text) => h("li", {}, text);
+  const folded = (title, items) => h("details", {}, h("summary", {}, title), h("ul", {}, items));
+  const items = [...groups].flatMap(([host, [first, ...others]]) =>
+    others.length > 1
+      ? h("li", {}, first, folded(`${number(others.length)} more of host ${host}`, others.map(item)))
+      : [first, ...others].map(item),
+  );
   const rest = items.slice(MAX_PROBLEMS);
   return h(
     "section",
-    { id: "problems", class: problems.every((p) => p.kind === "stage_slow") ? "mild" : "grave" },
+    { id: "problems", class: problems.every((p) => MILD.includes(p.kind)) ? "mild" : "grave" },
     h("h2", {}, plural(problems.length, "problem")),
     h("ul", {}, items.slice(0, MAX_PROBLEMS)),
-    rest.length &&
-      h("details", {}, h("summary", {}, `${number(rest.length)} more`), h("ul", {}, rest)),
+    rest.length && folded(`${number(rest.length)} more`, rest),
   );
 }
 
@@ -63,18 +78,20 @@ function figures(status, rings) {
     );
   const share = (name, rows, test) => figure(name, number(rows.filter(test).length), rows.length);
   const role = (name) => status.nodes.filter((node) => node.role === name);
-  const running = sum(rings, (ring) => ring.running);
+  const answering = rings.filter((ring) => ring.healthy);
+  const running = sum(answering, (ring) => ring.running);
   const inService = rings.filter(isInService); // A reload's new rings are not yet expected to work.
   return h(
     "dl",
     "figures card",
+    figure("Tokens/s", number(Math.round(sum(answering, (ring) => ring.tokens_per_s)))),
     figure("Sessions running", number(running)),
     figure("Waiting", number(sum(rings, (ring) => ring.waiting))),
     figure(
       "Token gap",
-      running ? duration(sum(rings, (ring) => ring.lap_s * ring.running) / running) : "–",
+      running ? duration(sum(answering, (ring) => ring.lap_s * ring.running) / running) : "–",
     ),
-    share("Rings healthy", inService, (ring) => ring.healthy),
+    share("Rings serving", inService, (ring) => ring.healthy && !ring.drained),
     share(
       "Stages ready",
       inService.flatMap((ring) => ring.stages),
@@ -91,6 +108,7 @@ function loads(status, rings) {
     loadCard(
       load,
       rings.filter((r) => r.generation === load.generation),
+      status.traffic.find((row) => row.generation === load.generation),
     ),
   );
   return h(
@@ -102,20 +120,22 @@ function loads(status, rings) {
       "loads",
       cards.length
         ? cards
-        : h(
-            "p",
-            "quiet",
-            "Nothing is loaded. ",
-            h("code", {}, "ringserve load PLAN"),
-            " starts a model.",
-          ),
+        : h("p", "quiet", "None."),
     ),
   );
 }
 
-function loadCard(load, rings) {
-  const counts = ["serving", "draining", "placing", "waiting"]
-    .map((state) => [state, rings.filter((ring) => ring.state === state).length])
+function endings(row) {
+  const words = ["completed", "late", "refused", "cut"].map((n) => `${number(row[n])} ${n}`);
+  const p95 = (name, seconds) => seconds && words.push(`p95 ${name} ${duration(seconds)}`);
+  p95("first token", row.first_token_p95_s);
+  p95("token gap", row.token_gap_p95_s);
+  return h("p", "quiet endings", `Last 5 minutes: ${words.join(" · ")}`);
+}
+
+function loadCard(load, rings, traffic) {
+  const counts = ["serving", "draining", "placing", "waiting", "drained", "down"]
+    .map((state) => [state, rings.filter((ring) => stateOf(ring) === state).length])
     .filter(([, count]) => count);
   const placing = rings.filter((ring) => ring.state === "placing").flatMap((ring) => ring.stages);
   const loaded = placing.filter((stage) => ["ready", "suspended"].includes(stage.state)).length;
@@ -150,10 +170,12 @@ function loadCard(load, rings) {
       ),
     ),
     h("p", "quiet", words.join(" · ")),
+    traffic && endings(traffic),
   );
 }
 
 function urgency(ring) {
+  if (ring.drained) return 0;
   if (isDown(ring) || ring.stages.some(isAtFault)) return 2;
   return ring.stages.some((stage) => stage.slow) ? 1 : 0;
 }
@@ -185,7 +207,7 @@ function ringList(rings, { filter, opened }) {
       h(
         "span",
         "legend",
-        key("busy", "busy share"),
+        key("busy", "capacity in use"),
         key("queued", "queued rows"),
         key("slow", "slow"),
         key("fault", "failed or silent"),
@@ -205,26 +227,33 @@ function ringCard(ring, open, filter) {
     if (hosts.at(-1)?.[0].host !== stage.host) hosts.push([]);
     hosts.at(-1).push(stage);
   }
+  const state = stateOf(ring);
   const wide = open || ring.stages.length > 24;
   const fact = (value, name) => h("span", {}, h("b", {}, value), ` ${name}`);
+  const work = [
+    fact(number(Math.round(ring.tokens_per_s)), "tokens/s"),
+    ring.running && fact(duration(ring.lap_s), "token gap"),
+    fact(percent(ring.cache_used), "cache"),
+    fact(percent(ring.capacity_used), `of capacity${ring.bottleneck && `, by ${ring.bottleneck}`}`),
+  ];
   const noted = ring.stages.filter(
     (stage) => stage.error || (wide && !open && (stage.slow || isAtFault(stage))),
   );
   return h(
     "article",
     {
-      class: `ring card ${open ? "open" : "folded"} ${wide ? "wide" : ""} urgency-${urgency(ring)} ${ring.state}`,
+      class: `ring card ${open ? "open" : "folded"} ${wide ? "wide" : ""} urgency-${urgency(ring)} ${state}`,
       "--hue": hue(ring.generation),
+      "--used": ring.healthy ? Math.min(ring.capacity_used, 1).toFixed(2) : 0,
     },
     h(
       "button",
       { "data-ring": keyOf(ring), "aria-expanded": String(open) },
       h("b", { class: "name", title: ring.ring }, ring.ring),
       chip("own", `${wide ? "generation" : "gen"} ${ring.generation}`),
-      isDown(ring)
-        ? chip("fault", "down")
-        : (wide || ring.state !== "serving") && chip("", ring.state),
-      ring.drained && chip("", "drained"),
+      (wide || state !== "serving") && chip(state === "down" ? "fault" : "", state),
+      wide && ring.placement && chip("", `placement ${ring.placement}`),
+      wide && ring.standby.length && chip("", `standby ${ring.standby.join(", ")}`),
       !open && urgency(ring) === 1 && chip("slow", "slow"),
       h(
         "span",
@@ -233,8 +262,7 @@ function ringCard(ring, open, filter) {
           ? [
               fact(number(ring.running), "running"),
               fact(number(ring.waiting), "waiting"),
-              fact(duration(ring.lap_s), "token gap"),
-              fact(percent(ring.cache_used), "cache"),
+              ...(ring.healthy && (ring.running || !ring.drained) ? work : []),
             ]
           : h("span", { title: "Sessions running" }, number(ring.running)),
       ),
@@ -276,10 +304,7 @@ function hostBox(stages, open, filter) {
 function describe(stage) {
   const state =
     stage.state === "unknown" ? "host silent" : stage.state + (stage.slow ? ", slow" : "");
-  const work =
-    stage.state === "ready"
-      ? `, ${percent(stage.busy)} busy, ${plural(stage.queued_rows, "row")} queued`
-      : "";
+  const work = stage.state === "ready" ? `, ${plural(stage.queued_rows, "row")} queued` : "";
   return `Stage ${stage.index} on ${stage.host}, layers ${stage.layers}: ${state}${work}${stage.error && `. ${stage.error}`}`;
 }
 
@@ -289,7 +314,6 @@ function stageCell(stage, open) {
   const properties = {
     class: `stage ${kind}`,
     title: describe(stage),
-    "--busy": ready ? Math.min(stage.busy, 1).toFixed(2) : 0,
     "--queued": Math.min(stage.queued_rows / QUEUE_FULL_ROWS, 1).toFixed(2),
   };
   if (!open) return h("div", properties);
@@ -300,11 +324,9 @@ function stageCell(stage, open) {
       "span",
       "layers",
       h("span", {}, stage.layers.replace("-", "–")),
-      h("small", {}, stage.slow ? "slow" : `#${stage.index}`),
+      h("small", {}, `#${stage.index}`),
     ),
-    ready
-      ? h("b", {}, percent(stage.busy))
-      : h("b", "word", stage.state === "unknown" ? "silent" : stage.state),
+    h("b", "word", stage.state === "unknown" ? "silent" : stage.slow ? "slow" : stage.state),
     h("span", "queue", ready && `${number(stage.queued_rows)} queued`),
   );
 }

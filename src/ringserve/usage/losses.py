@@ -1,3 +1,0 @@
-"""Moved to `ledger`."""
-
-RETENTION_S = 7 * 86_400
