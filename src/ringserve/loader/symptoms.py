@@ -40,7 +40,7 @@ def traffic(fleet: Fleet) -> Iterator[TrafficRow]:
 
 def bottleneck(ring: LiveRing, report: RingReport) -> str:
     match report.bottleneck:
-        case "stage", index:
+        case "stage", index if 0 <= index < len(ring.ring.stages):
             return f"stage {index} on {ring.ring.stages[index].host}"
         case "link", index:
             return f"the link {_link(ring, index)}"
@@ -97,7 +97,7 @@ def _slow_link(ring: LiveRing, report: RingReport) -> Iterator[Problem]:
     index = report.bottleneck[1]
     if (speed := speeds.pop(index, None)) is None:
         return
-    host = ring.ring.stages[index].host
+    host = ring.ring.stages[index % len(ring.ring.stages)].host
     text = f"{ring.id}: the link {_link(ring, index)} carries {speed / 1e6:,.1f} MB/s"
     if speeds and (usual := median(speeds.values())) > SLOW_LINK_RATIO * speed:
         yield Problem("link_slow", f"{text}, where its others carry {usual / 1e6:,.0f}", host)
@@ -107,7 +107,7 @@ def _slow_link(ring: LiveRing, report: RingReport) -> Iterator[Problem]:
 
 def _link(ring: LiveRing, index: int) -> str:
     stages = ring.ring.stages
-    return f"from {stages[index].host} to {stages[(index + 1) % len(stages)].host}"
+    return f"from {stages[index % len(stages)].host} to {stages[(index + 1) % len(stages)].host}"
 
 
 def _by_generation(fleet: Fleet) -> list[tuple[int, list[Traffic]]]:
