@@ -19,7 +19,9 @@ the block tree, shared prefixes included. Head and agents move opaque bytes. Log
 back inside the token's text, so no message changed for them.
 
 Rows that need options carry a flag. Without it, a lost attachment would have given a plain answer in
-silence. With it, the request fails by name.
+silence. With it, the request fails by name. That caught a mistake of mine: a session's state
+goes when another row names its seat, and the head's probes name seat 0 without holding it. So after a
+link reset, one answer could end in an error. Only the test with resets on real processes showed it.
 
 ## Compiling
 
