@@ -19,7 +19,7 @@ from ringserve.agent.instructions import Instruction, KillStage, StartStage
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Load, StageStatus
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.ring import CALIBRATING_BATCHES
+from ringserve.protocol.ring import CALIBRATING_BATCHES, Lane
 from ringserve.rows import cache_blocks
 from ringserve.schedule.costs import Cost
 
@@ -223,7 +223,9 @@ class Supervisor:
             self.cost.observe(step.rows, seconds)
         else:
             self.cost.calibrate(step.rows, seconds)
-        self.cost.observe_handover(step.freed_at - step.given_at - seconds)
+        # An announced decode step may have waited for its rows, which is no cost of this stage.
+        if first.lane is Lane.PREFILL or not step.flag:
+            self.cost.observe_handover(step.freed_at - step.given_at - seconds)
         self._ran_s += seconds
         if self.cost.row_s:
             self._failures = 0

@@ -9,6 +9,7 @@
 - The head judges each token before the next row starts, so no row runs past an answer's end.
 """
 
+import dataclasses
 from collections import OrderedDict, defaultdict
 from dataclasses import dataclass
 from operator import attrgetter
@@ -525,8 +526,10 @@ class Head:
             return report
         waiting = sum(not session.attempt for session in work.waiting)
         costs = self._residence.costs
+        # The timetable plans by the busiest generation, whose ring may have another shape.
+        conditions = dataclasses.replace(work.capacity.conditions, costs=costs)
         tokens_per_s = self._tokens.per_s(now)
-        used = use(work.capacity.conditions, tokens_per_s, self._prompt_rows.per_s(now))
+        used = use(conditions, tokens_per_s, self._prompt_rows.per_s(now))
         cache_used = work.cache.held / work.cache.whole_size
         sessions_used = len(work.sessions) / self.limits.sessions
         uses = used, Use(cache_used, ("cache", 0)), Use(sessions_used, ("sessions", 0))

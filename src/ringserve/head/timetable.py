@@ -6,8 +6,8 @@
   a known time after that. So a stage can forecast the next round from when it saw this one, and a
   stall delays the timetable without breaking it.
 - A microbatch that fell behind could never catch up, so the next round waits for it to close up.
-- Streams that are well ahead of their deadlines skip a round, if that saves a last, partly filled
-  microbatch. No other stream is left out.
+- Streams can only drift towards a round's end. Where that leaves one microbatch more than they
+  need, its streams skip to the front of the next round, if their deadlines allow it.
 - The ring holds only enough prefill to keep it busy. The rest waits here, in order of urgency.
 """
 
@@ -24,9 +24,11 @@ from ringserve.rows import MAX_BATCH_ROWS
 from ringserve.schedule.planner import Planner, RoundPlan
 from ringserve.schedule.rounds import MAX_STEP_ROWS, step_rows
 
-WINDOW = 0.5
 TIMER_S = 0.0005
 """A shorter wait is not worth a timer."""
+CLOSING_AHEAD = 0.7
+"""How much of the usual wait for microbatches to close up is made before it is seen to be needed.
+A hole would otherwise stand idle at every stage first, and be waited for as well."""
 OWED_SHARE = 8
 """In a crowded ring, prompts that must advance get this fraction of each microbatch."""
 MAX_PREFILL_BATCHES = MAX_BATCHES_IN_FLIGHT * 3 // 4
@@ -54,6 +56,8 @@ class _Round:
     leads_s: list[float] = field(default_factory=list)
     closed_up_s: float = 0
     """How long after the first microbatch the next would start, had they left back to back."""
+    closing_s: float = 0
+    """The hold that lets the next round leave closed up."""
     planned_hold_s: float = 0
     hold_s: float = 0
     """How long after the first microbatch is back the next round begins."""
@@ -67,6 +71,8 @@ class Timetable:
         self._round: _Round | None = None
         self._prefills: deque[tuple[Step, float]] = deque()
         """The steps that are in the ring, and when each is expected back."""
+        self._slack_s = 0.0
+        """How far microbatches are expected to fall behind the first on their way round."""
         self._free_at = -math.inf
         """When a stage as slow as the slowest would have run all that was sent. A quicker first
         stage must not send more, which would only pile up."""
@@ -92,7 +98,7 @@ class Timetable:
         first = this.sent[0]
         if first.step.returned_at is not None:
             return first.step.returned_at + this.hold_s
-        trip_s = this.plan.conditions.costs.trip_s(first.rows) + self._planner.least_hops_s
+        trip_s = this.plan.conditions.costs.trip_s(first.rows) + self._planner.hops_s
         return first.starts_at + trip_s + this.hold_s
 
     def _is_over(self, this: _Round, epochs: Sequence[Epoch], now: float) -> bool:
@@ -117,6 +123,8 @@ class Timetable:
             # A generation that was unable to run meanwhile tells nothing about hops.
             if overhead_s - (returned_at - known_at) < last.plan.target_s:
                 self._planner.observe(returned_at - known_at, overhead_s)
+                closing_s = min(last.closing_s, last.plan.target_s / 10)
+                self._slack_s += (CLOSING_AHEAD * closing_s - self._slack_s) / 10
         while self._prefills:
             step, expected_at = self._prefills[0]
             if step.returned_at is not None:
@@ -199,7 +207,9 @@ class Timetable:
             this.planned_hold_s = max(0, plan.round.period_s - first_period_s)
         behind_s = starts_at - first.starts_at - this.closed_up_s
         behind_s += (rows - first.rows) * costs.row_s
-        this.hold_s = max(this.hold_s, this.planned_hold_s, behind_s)
+        if step is not first.step:
+            this.closing_s = max(this.closing_s, behind_s + self._slack_s)
+        this.hold_s = max(this.hold_s, this.planned_hold_s, this.closing_s)
         this.closed_up_s += costs.spacing_s(rows)
 
         next_round_s = 0.0
@@ -219,9 +229,7 @@ class Timetable:
         # On a ring so short that streams are back within their own round, it would never end.
         if not deadlines or sent >= needed + 2:
             return False
-        # Skipping in front of another generation would only leave a hole.
-        may_skip = this.plan.is_fullest and len(this.to_go) == 1
-        if sent < needed - may_skip:
+        if sent < needed:
             return True
         return min(deadlines) < self._next_round_at(this) + this.plan.round.period_s
 
@@ -234,7 +242,7 @@ class Timetable:
         left_s = self._next_round_at(this) - max(now, self._free_at)
         rows = step_rows(plan.conditions.costs.slowest_stage, left_s, step_s)
         transit_s = plan.transit_s(step_s)
-        window = plan.fullest.prefill_rows_per_s * (transit_s + WINDOW * plan.round.period_s)
+        window = plan.fullest.prefill_rows_per_s * (transit_s + plan.round.period_s)
         in_flight = sum(epoch.prefill_rows for epoch in epochs)
         rows = min(rows, max(window, MAX_BATCH_ROWS) - in_flight, MAX_STEP_ROWS)
         for epoch in sorted(epochs, key=lambda epoch: epoch.work.waiting.first_due):

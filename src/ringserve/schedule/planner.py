@@ -30,7 +30,7 @@ KEPT_FOR_PREFILL = 0.75
 SPARE_FOR_STEPS = 0.5
 """Of the time that prefill does not need: the most that is spent on cutting it finer."""
 LEAST_MARGIN = 0.005
-MOST_MARGIN = 0.1
+MOST_MARGIN = 0.05
 """These two are shares of the inter-token target."""
 BEHIND_QUANTILE = 0.02
 CATCH_UP_ROUNDS = 20
@@ -80,10 +80,6 @@ class RoundPlan:
     """How much longer than `transit_s` prefill has lately taken, but for the slowest few steps."""
 
     @property
-    def is_fullest(self) -> bool:
-        return self.round.period_s >= self.fullest.period_s
-
-    @property
     def longest_step_s(self) -> float:
         """Of prefill. A longer one would make a prompt too slow on its way round."""
         stage = self.conditions.costs.slowest_stage
@@ -116,8 +112,8 @@ class Planner:
         self.prefilled = Rate()
         self.refused = Rate()
         """These two count prompts' rows."""
-        self.least_hops_s = 0.0
-        """What a trip surely takes beyond its time in stages and on wires."""
+        self.hops_s = 0.0
+        """What a trip is forecast to take beyond its time in stages and on wires."""
         self._overhead_s = 0.0
         self._hops: deque[float] = deque(maxlen=TIMED_ROUNDS)
         self._overheads: deque[float] = deque(maxlen=TIMED_ROUNDS)
@@ -128,8 +124,8 @@ class Planner:
         """Take what a round's first trip, and the whole round, took beyond their known costs."""
         self._hops.append(hops_s)
         self._overheads.append(overhead_s)
-        quartile_s = sorted(self._hops)[len(self._hops) // 4]
-        self.least_hops_s = quartile_s - FORECAST_DOUBT * abs(quartile_s)
+        usual_s = statistics.median(self._hops)
+        self.hops_s = usual_s - FORECAST_DOUBT * abs(usual_s)
         # The worst is left out, since a single pause says nothing about the next round.
         self._overhead_s = statistics.fmean(sorted(self._overheads)[:-1] or [0])
 
@@ -148,7 +144,7 @@ class Planner:
     ) -> RoundPlan:
         """`leads_s` is how long before its deadline each stream's last token was due back."""
         overhead_s = max(self._overhead_s, -costs.fixed_s / 2)
-        jitter_s = max(0, overhead_s - self.least_hops_s)
+        jitter_s = max(0, overhead_s - self.hops_s)
         conditions = Conditions(costs, streams, limits, overhead_s, jitter_s)
         target_s = reachable_target_s(conditions)
         behind_s = -sorted(leads_s)[int(len(leads_s) * BEHIND_QUANTILE)] if leads_s else 0
