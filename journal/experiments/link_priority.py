@@ -22,7 +22,7 @@ from ringserve.agent.buffer import Buffer
 from ringserve.cli.agent import SWITCH_INTERVAL_S
 from ringserve.net import joining, meter, records, tcp
 from ringserve.proof.machines import Network
-from ringserve.protocol.ring import LEAD_S, Batch, Hint, Lane
+from ringserve.protocol.ring import LEAD_S, Batch, Lane
 from ringserve.stage import spawner
 from tests.net.hop import RING, ROW_BYTES, Host, new_cluster
 
@@ -52,13 +52,13 @@ def cpu_s():
 
 
 def receive(cluster, ip, pipe):
-    """A decode batch's hint carries the time at which its rows were released."""
+    """A decode batch's epoch carries the time at which its rows were released."""
     host, took, rows = Host(cluster, "h2", ip), [], [0]
 
     def whole(buffer, *_):
         rows[0] += buffer.batch.rows
         if buffer.batch.lane == Lane.DECODE:
-            took.append(time.monotonic() - buffer.batch.hint.period_s)
+            took.append(time.monotonic() - buffer.batch.epoch / 1e9)
         host.pool.free(buffer.index)
 
     host.batch_arrived = lambda peer, buffer, now: buffer.flag or whole(buffer)
@@ -76,8 +76,8 @@ def send(cluster, ip, pipe, args):
     host, filling = Host(cluster, "h1", ip, forks), [False]
 
     def put(lane, rows, flag=0, at=0.0):
-        batch = Batch(RING, 1, lane, 0, rows, hint=Hint(period_s=at))
-        host.links.send("h2", Buffer(batch, host.pool.take(rows), flag))
+        batch = Batch(RING, int(at * 1e9), lane, 0, rows)
+        host.links.send("h2", Buffer(batch, host.pool.take(rows, lane), flag))
 
     def release(buffer):
         host.pool.free(buffer.index)

@@ -1,5 +1,6 @@
 """Both ends of a link for rows, on real sockets, with and without something in between."""
 
+import asyncio
 import contextlib
 import socket
 import threading
@@ -219,3 +220,19 @@ def test_a_link_that_carries_only_small_batches_still_learns_its_cost(connect):
     cable = threading.Lock()
     hop = connect(crawl)
     wait_for(learnt, "the link's cost")
+
+
+def test_timing_a_link_disturbs_no_live_one_and_leaves_out_a_failure(connect):
+    def crawl(data):
+        with cable:
+            time.sleep(len(data) / 20e6)
+        return data
+
+    cable = threading.Lock()
+    hop = connect(crawl)
+    addresses = {"h2": hop.proxy.address, "h3": hop.proxy.address}
+    timing = asyncio.run_coroutine_threadsafe(hop.near.plane.time_links(addresses), hop.near.loop)
+    speeds = timing.result(WAIT_S)
+    assert list(speeds) == ["h2"] and 0 < speeds["h2"].bytes_per_s < 40e6
+    hop.send(1)
+    assert hop.next().batch.rows == 1 and hop.far.changes.empty()

@@ -8,7 +8,6 @@
 
 import asyncio
 import logging
-import socket
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -23,12 +22,13 @@ from ringserve.agent.link import LinkOrder
 from ringserve.agent.pool import Pool
 from ringserve.agent.sender_process import SenderProcess
 from ringserve.errors import RingserveError
-from ringserve.net import joining, tcp
+from ringserve.net import joining, timing
 from ringserve.net.cipher import Decryptor
-from ringserve.net.meter import Meter
+from ringserve.net.meter import FRESH_S, Meter
 from ringserve.net.records import Inbox
 from ringserve.net.sender_main import Start
 from ringserve.net.wire import Receiver, Sender
+from ringserve.protocol.control import LinkSpeed
 from ringserve.protocol.fence import Refused, RingId
 from ringserve.protocol.handshake import HANDSHAKE_S, Identity, LinkError, Purpose
 from ringserve.protocol.link import REDIAL_S, Link, cause_of, dial
@@ -67,6 +67,7 @@ class DataPlane:
         self._incoming: dict[str, list[Link]] = {}
         self._senders: dict[str, Sender | SenderProcess] = {}
         self._receivers: dict[str, tuple[Link, Arrivals[Pool]]] = {}
+        self._sent_at: dict[str, float] = {}
         self._door = joining.Door(tasks)
         self.take = self._door.take
 
@@ -208,16 +209,27 @@ class DataPlane:
             frame = pool.frame(order.index, batch.rows, batch.attachment_bytes)
             sender.send(order.ticket, batch, frame, order.flag)
 
+    async def time_links(self, addresses: dict[str, str]) -> dict[str, LinkSpeed]:
+        """Time each in turn. A link in use knows its speed, and one that fails is left out."""
+        speeds = {}
+        for host, address in addresses.items():
+            delay_s, byte_s = self._core.links.measures.get(host, (0, 0))
+            if not byte_s or clock.now() > self._sent_at.get(host, 0) + FRESH_S:
+                delay_s, byte_s = await timing.measure(self._identity, host, address, self._flags)
+            if byte_s:
+                speeds[host] = LinkSpeed(1 / byte_s, delay_s)
+        return speeds
+
     async def _send_rows(self, link: Link, linked: Callable[[], None]) -> None:
         host = link.peer.name
-        sockets, secret = await joining.join(link, self._addresses.get(self._identity.name, ""))
-        numbers = [sock.fileno() for sock in sockets]
+        joined = await joining.join(link, self._addresses.get(self._identity.name, ""))
+        numbers = [sock.fileno() for sock in joined.sockets]
         try:
             # Nothing comes this way but the end of a connection. This makes the sockets
             # non-blocking, which the sender undoes when it starts.
             for number in numbers:
                 self._loop.add_reader(number, link.abort)
-            self._senders[host] = self._start_sender(link, sockets, secret)
+            self._senders[host] = self._start_sender(link, joined)
             linked()
             self._core.links.opened(host)
             self._feed(partial(self._core.row_link_changed, host, True, True))
@@ -231,14 +243,14 @@ class DataPlane:
                 self._core.links.closed(host)
                 self._feed(partial(self._core.row_link_changed, host, True, False))
 
-    def _start_sender(
-        self, link: Link, sockets: list[socket.socket], secret: bytes | None
-    ) -> Sender | SenderProcess:
+    def _start_sender(self, link: Link, joined: joining.Sockets) -> Sender | SenderProcess:
         host = link.peer.name
-        round_trip_s = tcp.least_round_trip_s([link.socket, *sockets]) if secret else 0
+        sockets, secret = joined
+        round_trip_s = joined.round_trip_s
         ended = partial(self._wire_ended, link)
 
         def sent(ticket: int, byte_s: float) -> None:
+            self._sent_at[host] = clock.now()
             self._core.links.measured(host, round_trip_s / 2, byte_s)
             self._core.links.sent(host, ticket)
             self._drain()
@@ -257,7 +269,9 @@ class DataPlane:
     async def _receive_rows(self, link: Link) -> None:
         host = link.peer.name
         offer = await link.receive(joining.OFFER, HANDSHAKE_S)
-        # A machine that has lost its name to another would keep evicting that one's link.
+        if offer.only_timing:
+            await timing.take_padding(link, await self._door.invite(link), self._flags)
+            return
         if not self._core.accepts_rows(host, offer.origin):
             link.send(joining.Declined(f"it expects {host} at another address"))
             return

@@ -53,7 +53,7 @@ class Links:
         self._out = out
         self._release = release
         self._up: dict[str, dict[Lane, _Lane]] = {}
-        self._costs: dict[str, tuple[float, float]] = {}
+        self.measures: dict[str, tuple[float, float]] = {}
         """Each link's fixed cost, and its cost for a byte. They outlast a redial."""
         self._tickets = itertools.count(1)
 
@@ -95,12 +95,12 @@ class Links:
         return [each for lane in self._lanes() for each in (*lane.window.values(), *lane.queue)]
 
     def measured(self, host: str, fixed_s: float, byte_s: float) -> None:
-        if byte_s or host not in self._costs:
-            self._costs[host] = fixed_s, byte_s
+        if byte_s or host not in self.measures:
+            self.measures[host] = fixed_s, byte_s
 
     def cost(self, host: str, row_bytes: int) -> tuple[float, float]:
         """What a batch costs on the link, and each of its rows. Both are 0 until measured."""
-        fixed_s, byte_s = self._costs.get(host, (0.0, 0.0))
+        fixed_s, byte_s = self.measures.get(host, (0.0, 0.0))
         return fixed_s, byte_s * (row_bytes + ENTRY.itemsize)
 
     def check_invariants(self) -> None:

@@ -33,6 +33,8 @@ KEEPALIVE_S = 2
 class Offer(msgspec.Struct, frozen=True, tag=True):
     origin: str
     """Where the dialler listens, by its own assignment."""
+    only_timing: bool = False
+    """It will carry padding alone, and replaces no link."""
 
 
 class Invitation(msgspec.Struct, frozen=True, tag=True):
@@ -57,17 +59,21 @@ class Sockets(NamedTuple):
     secret: bytes | None
     """None for a Unix socket."""
 
+    @property
+    def round_trip_s(self) -> float:
+        return tcp.least_round_trip_s(self.sockets) if self.secret else 0
+
 
 OFFER = msgspec.msgpack.Decoder(Offer)
 _REPLY = msgspec.msgpack.Decoder(Invitation | Declined)
 _JOINED = msgspec.msgpack.Decoder(Joined)
 
 
-async def join(link: Link, origin: str) -> Sockets:
+async def join(link: Link, origin: str, *, only_timing: bool = False) -> Sockets:
     """The dialler's part."""
     loop = asyncio.get_running_loop()
     tcp.keep_alive(link.socket, KEEPALIVE_S)
-    link.send(Offer(origin))
+    link.send(Offer(origin, only_timing))
     reply = await link.receive(_REPLY, HANDSHAKE_S)
     if isinstance(reply, Declined):
         raise RejectedError(reply.reason)

@@ -35,8 +35,9 @@ FIRST_GUESS = 1.25e9
 
 
 class Meter:
-    def __init__(self, round_trip_s: float) -> None:
-        self.round_trip_s = round_trip_s
+    def __init__(self, round_trip_s: float, wanted_samples: int = MIN_SAMPLES) -> None:
+        self._round_trip_s = round_trip_s
+        self._wanted_samples = wanted_samples
         self.byte_s = 0.0
         """What a byte costs, or 0 while there are too few samples."""
         self._samples: deque[tuple[float, float]] = deque(maxlen=MAX_SAMPLES)
@@ -61,7 +62,7 @@ class Meter:
         self._looked_at = now
 
     def wants_padding(self, now: float) -> bool:
-        return len(self._samples) < MIN_SAMPLES or now > self._samples[-1][0] + FRESH_S
+        return len(self._samples) < self._wanted_samples or now > self._samples[-1][0] + FRESH_S
 
     def _take_sample(self, now: float) -> None:
         self._samples.append((now, self._bytes / self._seconds))
@@ -76,5 +77,5 @@ class Meter:
 
     def _size(self, rate: float) -> None:
         self.rate = rate
-        self.window_bytes = max(int(rate * (2 * self.round_trip_s + QUEUE_S)), MIN_WINDOW_BYTES)
+        self.window_bytes = max(int(rate * (2 * self._round_trip_s + QUEUE_S)), MIN_WINDOW_BYTES)
         self.record_bytes = min(max(int(rate * RECORD_S), MIN_RECORD_BYTES), MAX_RECORD_BYTES)
