@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any, assert_never
 
 import msgspec
+from msgspec.structs import replace
 
 from ringserve import clock
 from ringserve.agent import instructions as do
@@ -141,7 +142,10 @@ class Shell:
             self._drain()
 
     async def _answer(self, question: Verify, link: Link) -> None:
-        link.send(await self._verify(question))
+        answer = await self._verify(question)
+        # Only now, since reading the weights could slow the links.
+        timed = {host: address for host, address in question.dial.items() if host in question.time}
+        link.send(replace(answer, speeds=await self.data_plane.time_links(timed)))
 
     async def converse(self, link: Link) -> None:
         if link.peer.purpose in ("ring", "rows"):
