@@ -245,9 +245,8 @@ class Rings:
             ring_id = load.ring_id(ring.name)
             state = assigned.states[ring.name]
             # Safeguard: a tombstone overrules an assignment (gateway rings)
-            if state == RingState.RETIRED or self.tombstones.covers_ring(
-                load.generation, ring.name
-            ):
+            retired = self.tombstones.covers_ring(load.generation, ring.name)
+            if retired or state == RingState.RETIRED:
                 continue
             view = in_force.get(ring.name)
             if view is None or view.id != ring_id:
