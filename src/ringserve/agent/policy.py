@@ -54,7 +54,8 @@ class Policy:
             waits_since = max(queue.forecast.prefill_ran_at, queue.lanes[Lane.PREFILL][0].queued_at)
             if first.probe or now > waits_since + STARVED_TARGETS * first.hint.target_s:
                 return _take_prefill(queue, _short_step_rows(queue), now)
-            if first.hint.next_round_s == math.inf and first.hint.round >= queue.forecast.round:
+            newest = queue.lanes[Lane.PREFILL][-1].batch.hint
+            if newest.next_round_s == math.inf and newest.round >= queue.forecast.round:
                 queue.forecast.overdue_at = -math.inf  # The ring's last stream has ended.
         if decodes := [queue for queue in ready if queue.has_step(Lane.DECODE)]:
             queue = min(decodes, key=lambda queue: queue.lanes[Lane.DECODE][0].queued_at)

@@ -29,6 +29,8 @@ KEPT_FOR_PREFILL = 0.75
 """Of the most room that prefill could have. Only the rest is spent on a quicker round."""
 SPARE_FOR_STEPS = 0.5
 """Of the time that prefill does not need: the most that is spent on cutting it finer."""
+EFFICIENT_STEP = 16
+"""Times its fixed cost. A longer prefill step would save little, and go round more slowly."""
 LEAST_MARGIN = 0.005
 MOST_MARGIN = 0.05
 """These two are shares of the inter-token target."""
@@ -84,12 +86,15 @@ class RoundPlan:
         """Of prefill. A longer one would make a prompt too slow on its way round."""
         stage = self.conditions.costs.slowest_stage
         equal_s = min(self.round.prefill_s / self.round.prefill_steps, self.most_step_s)
+        equal_s = min(equal_s, EFFICIENT_STEP * stage.step(0))
         return max(equal_s, shortest_step_s(stage), stage.step(self.batch_rows + 1))
 
     def step_s(self, waiting_rows: int) -> float:
         """How long the next prefill step should be. Short ones cost more, and go round sooner."""
         stage = self.conditions.costs.slowest_stage
-        rows = max(self.prefill_rows_per_s * self.round.period_s, waiting_rows)
+        rows = self.prefill_rows_per_s * self.round.period_s
+        # A first stream's round is forecast nowhere, so every long step ahead would hold it up.
+        rows = max(rows, waiting_rows) if any(self.conditions.streams) else 2 * rows
         rows = min(rows, self.round.prefill_rows)
         spare_s = self.round.prefill_s - rows * stage.row_s
         # The less is spare, the likelier it is that a burst will need it before this step is round.
