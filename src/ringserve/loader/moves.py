@@ -1,9 +1,9 @@
 """Moves stages of a ring to other hosts, within their generation.
 
-Each step of a move is journaled before any node hears of it. `MoveBegan` has the new
-hosts load the stages, while the ring goes on as it is. A `Move` tombstone then puts the next
-placement in force, and makes the last one as stale as a retired generation. If the ring still
-answers, `HandedOver` comes between the two, and lets the running answers finish where they are.
+Each step of a move is journaled before any node hears of it. `MoveBegan` has the new hosts load the
+stages, while the ring goes on as it is. A `Move` tombstone then puts the next placement in force,
+and makes the last one as stale as a retired generation. If the ring still answers, `HandedOver`
+comes between the two, and lets the running answers finish where they are.
 
 - A move to a standby begins as soon as a host is missed, and is called off if the host returns
   before the standby has loaded. So a short pause costs no move, and patience costs no time.
