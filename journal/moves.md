@@ -49,3 +49,21 @@ After a move, the operator's file still names the old host. Rewriting every late
 be guessing, and obeying it would put the ring on a dead machine. The loader uses the replacement only
 if the plan itself lists it as a standby, refuses otherwise while the old host is silent, and says so
 when it does move back. `--keep-hosts` is the operator's way to name today's hosts without editing.
+
+## A swap of the only ring
+
+A swap cannot load before the old ring's last answer has ended, and an answer cannot change its
+weights. So the outage was the longest running answer plus the load: 41 s for a load of 10 s.
+
+| Option | Silence | Cost |
+|---|---|---|
+| Take nothing while draining | The longest answer, and the load | Every request in that time waits or is refused |
+| Cut the drain short with `drain_s` | The load | Cuts answers that have begun |
+| **Keep taking requests that will end before the running ones** | The load, and about 2 s | The ring stays loaded, so its longest answer ends later |
+
+With the chat mix at 1,500 tokens/s and a load of 10 s, on a busy machine, the drain took 104 s and
+about 130 s in two runs, and the ring answered throughout. In the first, 235 requests that had to wait
+were refused after `queue_s`, some only because the gap is 12 s. Gateways now hold them while the next
+ring is on its way. In the second, 135 were still refused as overload when the backlog arrived at once.
+So a swap under load is shorter in silence, but it is not free, and a chat with no `max_tokens` gains
+nothing.

@@ -49,3 +49,18 @@ def test_a_mistaken_option_is_named(cluster, options, words):
         words
         in cluster.run("check", cluster.plan(ring("east", "h1", 12)), *options, check=False).stderr
     )
+
+
+def test_hosts_give_their_links_speeds_and_running_stages_their_costs(cluster):
+    plan = cluster.plan(ring("east", "h1 h2 h3", 12), stand_in=COSTS)
+    cluster.up(plan)
+    checked = cluster.json("check", plan, "--hosts")
+    assert {sender: list(to) for sender, to in checked["links"].items()} == {
+        "h1": ["h2"],
+        "h2": ["h3"],
+    }
+    assert all(
+        host["available_bytes"] > host["needs_bytes"] > 0 for host in checked["memory"].values()
+    )
+    text = cluster.run("check", plan, "--hosts").stdout
+    assert "with the running stages' costs and the timed links" in text
