@@ -55,7 +55,9 @@ def _current_stages_stay(facts: Facts, verdict: Verdict) -> None:
                 fault.name == stage.host and fault.kind != "slow"
                 for fault in facts.faults_during(then.at - facts.slack.stop_s, listing.at)
             )
-            if not (was_elsewhere or had_fault):
+            # A move may be called off, and begin again.
+            moves_in = stage.host in facts.spare_hosts(stage.generation, stage.ring, listing.at)
+            if not (was_elsewhere or had_fault or moves_in):
                 why = f"{earlier} was replaced by pid {stage.pid}, with no fault on its host"
                 verdict.convict(2, "healthy stage disturbed", why, then, listing)
     if last:
