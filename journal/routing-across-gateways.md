@@ -25,6 +25,9 @@ of later turns that went to a ring without their cache, steady and then in the 1
 | Heads report no conversations | 4.3%; 47% | 92%; 94% |
 | A gateway gives a draining ring up as soon as it has no session there | 0.2%; 4.7% | 0.0%; 4.8% |
 
+On real processes, with 8 gateways, 4 rings and one system prompt of 1,500 tokens, no later turn lost
+its cache among 701 requests, in one short run at 2,400 tokens/s.
+
 What is left in a reload are turns whose `max_tokens` might outlast the drain. They must move.
 
 A gateway used to report a ring as drained once it had no session there. With many gateways that is

@@ -119,8 +119,7 @@ def test_no_assignment_revives_a_retired_ring(rig):
     rig.hear(retirement(ring_id(1, "a"), alone=True))
     rig.assign(load(1, a=SERVING))
     rig.report(1, "a")
-    rig.ask()
-    assert not rig.opens
+    assert rig.ask().code == "no_ring" and not rig.opens
 
 
 def test_a_restarted_gateway_obeys_and_passes_on_the_tombstones_on_its_disk():
