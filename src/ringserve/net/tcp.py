@@ -29,8 +29,8 @@ CONGESTION_CONTROLS = b"reno", b"cubic"
 """For rows, the last of these that the system allows. Any user may choose Reno. Neither paces, so
 a decode batch leaves at the wire's speed, and the link's own window keeps queues short. BBR fills
 only 77% of a 10 Gbit/s wire (journal/links.md)."""
-_INFO = struct.Struct("120xQ20xI")
-"""`tcpi_bytes_acked` and `tcpi_min_rtt` of `struct tcp_info`."""
+_INFO = struct.Struct("148xI")
+"""`struct tcp_info`, as far as `tcpi_min_rtt`."""
 _CAUSES = {
     errno.ECONNREFUSED: "refused the connection",
     errno.EHOSTUNREACH: "has no route from here",
@@ -59,16 +59,9 @@ def is_stalled(sock: socket.socket) -> bool:
     return max(retransmissions, probes) >= 2
 
 
-def _info(sock: socket.socket) -> tuple[int, ...]:
-    return _INFO.unpack(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _INFO.size))
-
-
-def acknowledged_bytes(sockets: Iterable[socket.socket]) -> int:
-    return sum(_info(sock)[0] for sock in sockets)
-
-
 def least_round_trip_s(sockets: Iterable[socket.socket]) -> float:
-    return min(_info(sock)[1] for sock in sockets) / 1e6
+    infos = (sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _INFO.size) for sock in sockets)
+    return min(float(_INFO.unpack(info)[0]) for info in infos) / 1e6
 
 
 def hosts_of(sock: socket.socket) -> tuple[str, str]:

@@ -12,15 +12,13 @@ import fcntl
 import queue
 import socket
 import struct
-import sys
 import termios
 import threading
 from collections.abc import Callable, Sequence
-from contextlib import closing, suppress
+from contextlib import suppress
 from typing import Any
 
 from ringserve import clock
-from ringserve.net import tcp
 from ringserve.net.cipher import TAG_BYTES, Decryptor, Encryptor
 from ringserve.net.meter import MIN_WINDOW_BYTES, Meter
 from ringserve.net.records import (
@@ -44,10 +42,7 @@ ANNOUNCE_S = LEAD_S / 2
 POLL_S = 0.005
 """The longest sleep of a sender that has work which it cannot send."""
 LOCAL_BUFFER_BYTES = 4 << 20
-RECORDS_IN_HAND = 3
-"""Encrypted ones, which wait to be written or are being written."""
-WORTH_HANDING_BYTES = 128 << 10
-"""A smaller record is written sooner than another thread would wake."""
+_INT = struct.Struct("i")
 _ZEROS = memoryview(bytes(MAX_RECORD_BYTES))
 
 
@@ -55,15 +50,6 @@ def shut_down(sockets: Sequence[socket.socket]) -> None:
     for sock in sockets:
         with suppress(OSError):
             sock.shutdown(socket.SHUT_RDWR)
-
-
-def _start_thread(run: Callable[[], None]) -> threading.Thread:
-    thread = threading.Thread(target=run, daemon=True)
-    try:
-        thread.start()
-    except RuntimeError as error:  # At the limit on tasks, lose one link and not the host.
-        raise LinkError(f"cannot start a thread: {error}") from error
-    return thread
 
 
 class _Thread:
@@ -77,7 +63,10 @@ class _Thread:
     def start(self) -> None:
         for sock in self.sockets:
             sock.setblocking(True)
-        _start_thread(self._main)
+        try:
+            threading.Thread(target=self._main, daemon=True).start()
+        except RuntimeError as error:  # At the limit on tasks, lose one link and not the host.
+            raise LinkError(f"cannot start a thread: {error}") from error
 
     def stop(self) -> None:
         self._stopping = True
@@ -118,21 +107,23 @@ class Sender(_Thread):
     ) -> None:
         super().__init__(sockets, ended)
         self.meter = meter
-        self._is_remote = encryptor is not None
+        self._encryptor = encryptor
         self._flags = flags
         self._sent = sent
         self._outbox = Outbox(flags)
         self._handed: queue.SimpleQueue[tuple[int, Batch, memoryview, int] | None]
         self._handed = queue.SimpleQueue()
+        self._written = 0
         self._backlog = 0
         """At most this many written bytes are unacknowledged."""
         self._unlooked = 0
         """Bytes written since the last look at the backlog."""
         self.pads = False
         """It fills idle time with padding, until the meter wants no more."""
-        self._writer = (
-            _EncryptingWriter(sockets, encryptor) if encryptor else _PlainWriter(*sockets)
-        )
+        size = PREFIX.size + MAX_RECORD_BYTES + TAG_BYTES if encryptor else 0
+        self._encrypted = memoryview(bytearray(size))
+        if not encryptor:
+            sockets[0].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, LOCAL_BUFFER_BYTES)
 
     def send(self, ticket: int, batch: Batch, frame: memoryview, flag: int) -> None:
         self._handed.put((ticket, batch, frame, flag))
@@ -143,10 +134,6 @@ class Sender(_Thread):
 
     def _run(self) -> None:
         wake_on_time()
-        with closing(self._writer):
-            self._send_for_ever()
-
-    def _send_for_ever(self) -> None:
         meter = self.meter
         while True:
             while not self._handed.empty():
@@ -162,7 +149,8 @@ class Sender(_Thread):
             self._write(record)
             if record.kind in (LAST_ROWS, ABORT):
                 self._sent(record.ticket, meter.byte_s)
-                self.pads = self._is_remote  # Only a link that is in use is worth its padding.
+                # Only a link between machines that is in use is worth its padding.
+                self.pads = self._encryptor is not None
             if self._unlooked >= meter.window_bytes // 2:
                 self._look(has_work=True)
 
@@ -184,7 +172,7 @@ class Sender(_Thread):
         else:
             self._take(POLL_S if has_work or self._outbox.holds(Lane.DECODE) else None)
             # Unacknowledged bytes are few, so they are not worth a system call on this path.
-            self.meter.observe(self._writer.written, False, clock.now())
+            self.meter.observe(self._written, False, clock.now())
             self._unlooked = 0
 
     def _take(self, within_s: float | None) -> None:
@@ -196,88 +184,29 @@ class Sender(_Thread):
 
     def _look(self, has_work: bool) -> None:
         """Ask the kernel how much is still unacknowledged."""
-        acknowledged = self._writer.acknowledged()
-        self._backlog = self._writer.written - acknowledged
+        counts = (fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(_INT.size)) for sock in self.sockets)
+        self._backlog = sum(_INT.unpack(count)[0] for count in counts)
         self._unlooked = 0
         was_busy = has_work or self._backlog >= MIN_WINDOW_BYTES
-        self.meter.observe(acknowledged, was_busy, clock.now())
+        self.meter.observe(self._written - self._backlog, was_busy, clock.now())
 
     def _write(self, record: Record) -> None:
-        prefix = PREFIX.pack(record.kind, record.announces, len(record.body), record.ticket)
-        size = self._writer.write(self._next_socket(), prefix, record.body)
+        body = record.body
+        prefix = PREFIX.pack(record.kind, record.announces, len(body), record.ticket)
+        sock = self._next_socket()
+        if self._encryptor:
+            whole = self._encrypted[: PREFIX.size + len(body) + TAG_BYTES]
+            whole[: PREFIX.size] = prefix
+            self._encryptor.encrypt(whole[: PREFIX.size], body, whole[PREFIX.size :])
+            sock.sendall(whole)
+            size = len(whole)
+        else:
+            size = PREFIX.size + len(body)
+            if (count := sock.sendmsg((prefix, body))) < size:  # A signal has cut it short.
+                sock.sendall((prefix + body)[count:])
+        self._written += size
         self._backlog += size
         self._unlooked += size
-
-
-class _PlainWriter:
-    def __init__(self, sock: socket.socket) -> None:
-        self.written = 0
-        self._socket = sock
-        sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, LOCAL_BUFFER_BYTES)
-
-    def write(self, sock: socket.socket, prefix: bytes, body: memoryview) -> int:
-        size = len(prefix) + len(body)
-        if (count := sock.sendmsg((prefix, body))) < size:  # A signal has cut it short.
-            sock.sendall((prefix + body)[count:])
-        self.written += size
-        return size
-
-    def acknowledged(self) -> int:
-        unread = fcntl.ioctl(self._socket, termios.TIOCOUTQ, bytes(4))
-        return self.written - int.from_bytes(unread, sys.byteorder)
-
-    def close(self) -> None:
-        pass
-
-
-class _EncryptingWriter:
-    """A second thread writes each large record while the next is encrypted.
-
-    One thread alone needs 17 µs for a row on a virtual machine, and 10 Gbit/s leaves it 13.7.
-    """
-
-    def __init__(self, sockets: Sequence[socket.socket], encryptor: Encryptor) -> None:
-        self.written = 0
-        self._sockets = sockets
-        self._encryptor = encryptor
-        self._acknowledged_before = tcp.acknowledged_bytes(sockets)
-        self._unwritten: queue.SimpleQueue[tuple[socket.socket, memoryview, int] | None]
-        self._unwritten = queue.SimpleQueue()
-        self._spare: queue.SimpleQueue[memoryview] = queue.SimpleQueue()
-        for _ in range(RECORDS_IN_HAND):
-            self._spare.put(memoryview(bytearray(PREFIX.size + MAX_RECORD_BYTES + TAG_BYTES)))
-        self._thread = _start_thread(self._write_in_turn)
-
-    def write(self, sock: socket.socket, prefix: bytes, body: memoryview) -> int:
-        """The body is no longer needed when this returns."""
-        size = PREFIX.size + len(body) + TAG_BYTES
-        room = self._spare.get()
-        room[: PREFIX.size] = prefix
-        self._encryptor.encrypt(room[: PREFIX.size], body, room[PREFIX.size : size])
-        self.written += size
-        if size < WORTH_HANDING_BYTES and self._spare.qsize() == RECORDS_IN_HAND - 1:
-            sock.sendall(room[:size])
-            self._spare.put(room)
-        else:
-            self._unwritten.put((sock, room, size))
-        return size
-
-    def acknowledged(self) -> int:
-        return tcp.acknowledged_bytes(self._sockets) - self._acknowledged_before
-
-    def close(self) -> None:
-        self._unwritten.put(None)
-        shut_down(self._sockets)
-        self._thread.join()
-
-    def _write_in_turn(self) -> None:
-        while handed := self._unwritten.get():
-            sock, room, size = handed
-            try:
-                sock.sendall(room[:size])
-            except OSError:
-                shut_down(self._sockets)  # The agent watches them.
-            self._spare.put(room)
 
 
 class Receiver(_Thread):
