@@ -26,9 +26,6 @@ from ringserve.schedule.rounds import MAX_STEP_ROWS, step_rows
 
 TIMER_S = 0.0005
 """A shorter wait is not worth a timer."""
-CLOSING_AHEAD = 0.7
-"""How much of the usual wait for microbatches to close up is made before it is seen to be needed.
-A hole would otherwise stand idle at every stage first, and be waited for as well."""
 OWED_SHARE = 8
 """In a crowded ring, prompts that must advance get this fraction of each microbatch."""
 MAX_PREFILL_BATCHES = MAX_BATCHES_IN_FLIGHT * 3 // 4
@@ -56,8 +53,6 @@ class _Round:
     leads_s: list[float] = field(default_factory=list)
     closed_up_s: float = 0
     """How long after the first microbatch the next would start, had they left back to back."""
-    closing_s: float = 0
-    """The hold that lets the next round leave closed up."""
     planned_hold_s: float = 0
     hold_s: float = 0
     """How long after the first microbatch is back the next round begins."""
@@ -71,8 +66,6 @@ class Timetable:
         self._round: _Round | None = None
         self._prefills: deque[tuple[Step, float]] = deque()
         """The steps that are in the ring, and when each is expected back."""
-        self._slack_s = 0.0
-        """How far microbatches are expected to fall behind the first on their way round."""
         self._free_at = -math.inf
         """When a stage as slow as the slowest would have run all that was sent. A quicker first
         stage must not send more, which would only pile up."""
@@ -123,8 +116,6 @@ class Timetable:
             # A generation that was unable to run meanwhile tells nothing about hops.
             if overhead_s - (returned_at - known_at) < last.plan.target_s:
                 self._planner.observe(returned_at - known_at, overhead_s)
-                closing_s = min(last.closing_s, last.plan.target_s / 10)
-                self._slack_s += (CLOSING_AHEAD * closing_s - self._slack_s) / 10
         while self._prefills:
             step, expected_at = self._prefills[0]
             if step.returned_at is not None:
@@ -207,9 +198,7 @@ class Timetable:
             this.planned_hold_s = max(0, plan.round.period_s - first_period_s)
         behind_s = starts_at - first.starts_at - this.closed_up_s
         behind_s += (rows - first.rows) * costs.row_s
-        if step is not first.step:
-            this.closing_s = max(this.closing_s, behind_s + self._slack_s)
-        this.hold_s = max(this.hold_s, this.planned_hold_s, this.closing_s)
+        this.hold_s = max(this.hold_s, this.planned_hold_s, behind_s)
         this.closed_up_s += costs.spacing_s(rows)
 
         next_round_s = 0.0
