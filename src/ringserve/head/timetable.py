@@ -108,14 +108,19 @@ class Timetable:
             return False
         return True
 
-    def _begin(self, last: _Round | None, epochs: Sequence[Epoch], now: float) -> _Round:
-        if last and last.sent and (returned_at := last.sent[0].step.returned_at) is not None:
-            first = last.sent[0]
-            known_at = first.starts_at + last.plan.conditions.costs.trip_s(first.rows)
-            overhead_s = max(now, self._free_at) - known_at - last.planned_hold_s
-            # A generation that was unable to run meanwhile tells nothing about hops.
-            if overhead_s - (returned_at - known_at) < last.plan.target_s:
-                self._planner.observe(returned_at - known_at, overhead_s)
+    def _time(self, last: _Round, now: float) -> None:
+        """Tell the planner how long a round took beyond its known costs."""
+        if not last.sent or (returned_at := last.sent[0].step.returned_at) is None:
+            return
+        first = last.sent[0]
+        known_at = first.starts_at + last.plan.conditions.costs.trip_s(first.rows)
+        hops_s = returned_at - known_at
+        overhead_s = max(now, self._free_at) - known_at - last.planned_hold_s
+        # A generation that was unable to run meanwhile tells nothing about hops.
+        if overhead_s - hops_s < last.plan.target_s:
+            self._planner.observe(hops_s, overhead_s)
+
+    def _time_prefill(self, epochs: Sequence[Epoch]) -> None:
         while self._prefills:
             step, expected_at = self._prefills[0]
             if step.returned_at is not None:
@@ -123,6 +128,15 @@ class Timetable:
             elif step.epoch in epochs:
                 break
             self._prefills.popleft()
+
+    def _begin(self, last: _Round | None, epochs: Sequence[Epoch], now: float) -> _Round:
+        # When a head's host is replaced, the old head drains on stages that the new one schedules.
+        # Taking its waits for overhead, it would cut ever smaller microbatches and starve prefill.
+        draining = [epoch.work.draining for epoch in epochs]
+        yields = all(draining)
+        if last and not yields:
+            self._time(last, now)
+        self._time_prefill(epochs)
         for epoch in epochs:
             self._planner.refused.add(epoch.work.refused_rows, now)
             epoch.work.refused_rows = 0
@@ -131,10 +145,12 @@ class Timetable:
         assert busiest.costs
         waiting_rows = sum(epoch.work.waiting.rows for epoch in epochs)
         streams = [epoch.work.decoding for epoch in epochs]
+        if not any(draining):
+            streams += filter(None, (epoch.work.predecessor_sessions for epoch in epochs))
         flying_rows = sum(epoch.prefill_rows for epoch in epochs)
         leads_s = last.leads_s if last else []
         plan = self._planner.plan(
-            busiest.costs, busiest.limits, streams, waiting_rows, flying_rows, leads_s, now
+            busiest.costs, busiest.limits, streams, waiting_rows, flying_rows, leads_s, now, yields
         )
         for epoch in epochs:
             epoch.work.capacity = Capacity.of(plan, waiting_rows)

@@ -95,6 +95,9 @@ class Work:
         self.attachment_room = MAX_ATTACHMENT_BYTES
         """What is left for the step that is being made."""
         self.forecast = Forecast()
+        self.draining = False
+        self.predecessor_sessions = 0
+        """Those of the placement before, which drains on the same stages."""
         self._needs_block: deque[Session] = deque()
         self._leaving = 0
         """Closed and preempted sessions that hold blocks until their rows are back."""
@@ -431,6 +434,7 @@ class Work:
     def avoid(self, taken: bytes) -> None:
         seats, blocks = seats_and_blocks(taken)
         self._seats.avoid(seats)
+        self.predecessor_sessions = len(seats)
         self.cache.pool.avoid(blocks)
 
     def keep_least(self, in_flight: Iterable[Session]) -> bytes:
@@ -438,6 +442,7 @@ class Work:
 
         They keep room to grow, but at most half of what the whole cache has left.
         """
+        self.draining = True
         holders = {*self.sessions.values(), *in_flight}
         growth = sum(blocks_for(_most_rows(s)) - len(s.blocks) for s in self.sessions.values())
         spare = self.cache.shrink(min(growth, (self.cache.whole_size - self.cache.held) // 2))

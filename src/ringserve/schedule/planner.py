@@ -146,8 +146,12 @@ class Planner:
         flying_rows: int,
         leads_s: Sequence[float],
         now: float,
+        yields: bool = False,
     ) -> RoundPlan:
-        """`leads_s` is how long before its deadline each stream's last token was due back."""
+        """`leads_s` is how long before its deadline each stream's last token was due back.
+
+        A head that `yields` to another takes the longest round, which has the fewest steps.
+        """
         overhead_s = max(self._overhead_s, -costs.fixed_s / 2)
         jitter_s = max(0, overhead_s - self.hops_s)
         conditions = Conditions(costs, streams, limits, overhead_s, jitter_s)
@@ -180,7 +184,7 @@ class Planner:
         need = rate + waiting_rows / limits.first_token_s
         need = max(need, KEPT_FOR_PREFILL * fullest.prefill_rows_per_s)
         chosen = fullest
-        if not self._stretching:
+        if not self._stretching and not yields:
             chosen = conditions.quickest(need, fullest.period_s, batch_rows)
         delay_s = max(0, sorted(self._prefill_delays)[-1 - len(self._prefill_delays) // 8])
         return RoundPlan(
