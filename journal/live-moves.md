@@ -35,3 +35,31 @@ The two heads may be on different hosts, so they cannot share an allocator.
 The price is that a broken link during the drain makes the old sessions replay instead of rewinding.
 
 ## Results
+
+Chat at 3,000 tokens/s on shaped hosts at 10 Gbit/s, with a middle host replaced, in one run: none
+refused, no stream interrupted, 10 stages untouched, and exact usage. Of 1,036 requests that finished
+within the run, 1,026 were good. On a machine that was 95% busy with other work, the same run refused
+561 of 1,180: the cold prefix cache and the second schedule need room that was not there.
+
+## The head's host
+
+Two heads on one host share a timetable. On two hosts they cannot, and the first try gave 13% good on
+real processes. The model ring (`tests/agent/moving_ring.py`) showed why. The old head's microbatches
+waited behind the new head's steps, and it took that for overhead. It cut them from 96 rows to 24 to
+keep its target, and their fixed costs ate the time for prefill.
+
+Each line is two or three seeds of 90 s, with 2.2 times the usual prefill just after the move.
+
+| Change | Good | Refused |
+|---|---|---|
+| None | 23 to 30% | 300 |
+| The old head stops learning its overhead | 33% | 250 |
+| It also takes the longest round that its target allows | 71 to 85% | 0 |
+| The new head also plans for the old one's streams, which it counts in the bitmap | 91 to 98% | 0 to 26 |
+| **The new head also counts at most a fifth of the target as overhead** | 91 to 94% | 0 |
+| Instead, both take the longest round, and neither learns | 69 to 72% | 0 |
+| A middle host, for comparison | 98 to 100% | 0 |
+
+The last change was kept for its refusals: on even arrivals it took the good share from 89% to 99%.
+Nearly all that is left is late first tokens in the first 10 s. Holding the old head's microbatches at
+the first shared stage, to join the new head's round, might remove that. It was not built.
