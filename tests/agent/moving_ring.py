@@ -46,7 +46,10 @@ class MovingRing(ModelRing):
     def _call(self, host, event, *args):
         if event == "from_gateway" and isinstance(args[1], Open):
             self._opens_by_session[args[1].session] = args[1]
-            host, args = self._gateway_host, (0, replace(args[1], ring=self.loads[1].ring_id("ring")))
+            host, args = (
+                self._gateway_host,
+                (0, replace(args[1], ring=self.loads[1].ring_id("ring"))),
+            )
         super()._call(host, event, *args)
 
     def _deliver(self, message):
