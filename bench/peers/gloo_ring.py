@@ -40,16 +40,20 @@ def serve(plan: Plan, index: int, store: Path) -> None:
     torch.set_num_threads(1)
     stage, link = Stage(plan, index), Link(store, index, plan.stages + 1)
     arriving = deque(link.receive(new_buffer(plan.budget)) for _ in range(BUFFERS))
-    leaving: deque[tuple[Lanes, Future[dist.Work]]] = deque()
-    # gloo copies into the socket in the calling thread, which would hold up the next batch.
+    leaving: deque[tuple[Lanes, Future[dist.Work] | dist.Work]] = deque()
+    # gloo copies into the socket in the calling thread. A second thread keeps that from holding up
+    # the next batch, but with no compute delay its wake-ups cost a tenth of the speed.
     sender = ThreadPoolExecutor(1)
     while True:
         buffer, arrival = arriving.popleft()
         arrival.wait()
-        leaving.append((buffer, sender.submit(link.send, stage.run(buffer))))
+        frame = stage.run(buffer)
+        leaving.append(
+            (buffer, sender.submit(link.send, frame) if plan.batch_ms else link.send(frame))
+        )
         if len(leaving) > 1:
             buffer, departure = leaving.popleft()
-            departure.result().wait()
+            (departure.result() if isinstance(departure, Future) else departure).wait()
             arriving.append(link.receive(buffer))
 
 
