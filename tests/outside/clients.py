@@ -57,9 +57,11 @@ def take(seen, item):
 
 async def exchange(seen, leave_after):
     body = seen["body"]
+    heard = time.time()
 
     async def wait(step):
-        async with asyncio.timeout(SILENCE_S[body["stream"]]):
+        # Only an event counts as news. A comment that keeps the stream alive does not.
+        async with asyncio.timeout(heard + SILENCE_S[body["stream"]] - time.time()):
             return await step
 
     host, port = seen["gateway"].split(":")
@@ -93,6 +95,7 @@ async def exchange(seen, leave_after):
                 if payload == b"[DONE]":
                     seen["done"] = True
                 elif payload:
+                    heard = time.time()
                     take(seen, json.loads(payload))
             if leave_after and len(seen["text"]) >= leave_after and not seen.get("done"):
                 return "left"
@@ -137,15 +140,16 @@ async def stock_exchange(seen, leave_after):
         )
         begin(response)
         if body["stream"]:
-            async with response.parse() as chunks:
+            async with response.parse() as chunks, asyncio.timeout(SILENCE_S[True]) as limit:
                 async for chunk in chunks:
+                    limit.reschedule(asyncio.get_running_loop().time() + SILENCE_S[True])
                     take(seen, chunk.model_dump())
                     if leave_after and len(seen["text"]) >= leave_after:
                         return "left"
         else:
             take(seen, response.parse().model_dump())
         seen["done"] = True
-    except openai.APITimeoutError:
+    except (openai.APITimeoutError, TimeoutError):
         return "hung"
     except openai.APIConnectionError:
         return "broken"

@@ -4,12 +4,14 @@ judge.py FOLDER [--calm | --blackout UNIX_TIME]
 With --calm no fault ran, so a request that was sent once must show its exact rows.
 So must one with a single attempt. A whole answer must be billed with the tokens that it stated.
 At a blackout every host lost power. An incomplete report may then lack the last 10 s of answers.
-A request that a lost ledger may have booked may lack rows, if its generation's report says so.
+A lost ledger excuses rows only if a host's folder was lost too, and the report says so.
 """
 
 import functools
 import hashlib
+import itertools
 import json
+import math
 import multiprocessing
 import os
 import re
@@ -24,6 +26,7 @@ import xxhash
 LAYERS = 12
 SYLLABLES = [c + v for c in "bdfghjklmnprstvz" for v in "aeio"]
 VECTORS = Path(__file__).parents[1] / "backends/stand-in-vectors.json"
+STARTING_S = 15
 REFUSALS = {410, 422, 429, 503}
 
 
@@ -87,15 +90,27 @@ def load_of(generation):
     return loads[max(each for each in loads if each <= generation)]
 
 
+def gateway_was_down(seen):
+    """From an exit, or from an unrecorded loss of power, until it has had time to start again."""
+    port = seen["gateway"].rpartition(":")[2]
+    for node in {each["node"] for each in events if each.get("port") == port}:
+        own = [e for e in events if e["node"] == node and e["what"] in ("start", "exit")]
+        if "status" not in seen and seen["sent"] < own[0]["at"] + STARTING_S:
+            return True
+        for before, after in itertools.pairwise([*own, {"what": "end", "at": math.inf}]):
+            down = before["what"] == "exit" or after["what"] == "start"
+            if down and before["at"] < seen["end"] + 1 and seen["sent"] < after["at"] + STARTING_S:
+                return True
+    return False
+
+
 def judge_exchange(seen):
     brief = {k: v for k, v in seen.items() if k not in ("body", "text", "names", "reference")}
     how, status, error = seen["how"], seen.get("status"), seen.get("error")
     counts[f"{how} {status} {error['code'] if error else ''}"] += 1
     require(how in ("ended", "left", "broken"), "4: hung or unreadable", brief)
     if how == "broken":
-        starts = (each["at"] for each in events if each["what"] == "start" and "g" in each["node"])
-        died = any(seen["sent"] - 5 < at < seen["end"] + 15 for at in starts)
-        require(died, "4: broken with no gateway's death", brief)
+        require(gateway_was_down(seen), "4: broken with no gateway's death", brief)
     if how == "ended":
         require(bool(error) != bool(seen.get("done")), "4: neither answer nor error", brief)
         require(status == 200 or status in REFUSALS, "4: unexpected status", brief)
@@ -133,6 +148,13 @@ def judge_exchange(seen):
         require(id_of.setdefault(seen["key"], wanted) == seen["id"], "4: two answers", brief)
 
 
+def is_repeat(before, op):
+    same = all(
+        before.get(each) == op.get(each) for each in ("kind", "generation", "weights", "places")
+    )
+    return same and op.get("kind") == "rollback"
+
+
 def judge_processes():
     last = {}
     for event in events:
@@ -143,10 +165,20 @@ def judge_processes():
             require(len(set(places)) == len(places), "3: doubled stage", event)
             for generation, ring, index in places:
                 host = load_of(generation)["places"].get(f"{ring} {index}")
-                require(host == event["node"], "3: stage not in the plan", event)
+                moves = (
+                    op for op in changes if op["do"] == "replace" and op["began"] < event["at"]
+                )
+                allowed = {host, *(op["new"] for op in moves)}
+                require(event["node"] in allowed, "3: stage not in the plan", event)
             last[event["node"]] = places
     require(not any(last.values()), "3: stages after the last unload", last)
-    saved = [op["generation"] for op in changes if op["do"] == "load"]
+    saved = [op for op in changes if op["do"] == "load"]
+    # A rollback that is repeated joins the load that it made.
+    saved = [
+        op["generation"]
+        for before, op in zip([None, *saved], saved, strict=False)
+        if not (before and is_repeat(before, op))
+    ]
     require(saved == sorted(set(saved)), "3: a generation was reused", saved)
     for op in changes:
         counts[f"operator: {op['do']}"] += 1
@@ -185,15 +217,15 @@ def since_load(generation, *kinds):
 
 
 def forgotten(usage, blackout):
-    """The losses of a ledger that each generation admits. One after every loss must be complete."""
+    """The losses of a ledger that a generation admits. Only a lost folder stops a catch-up."""
     lost = any(event["what"] in ("lost ledger", "lost folder") for event in events)
     admitted = defaultdict(list)
     for number, report in usage.get("generations", {}).items():
-        later = since_load(number, "lost ledger", "lost folder")
+        later = since_load(number, "lost folder")
         counts["complete generations"] += report["complete"]
         require(report["complete"] or later or not lost, "5: a needless gap", number, report)
         judge_gaps(report, blackout)
-        if any("ledger" in gap for gap in report["gaps"]):
+        if later and any("ledger" in gap for gap in report["gaps"]):
             admitted[int(number)] = since_load(number, "lost ledger")
     return admitted
 
@@ -226,16 +258,47 @@ def judge_gaps(report, blackout):
     require(report["complete"] != bool(report["gaps"]), "5: gaps and complete disagree")
 
 
-def judge_tokens(report, admitted):
+def judge_bills(usage):
+    """What a client got is billed, unless it falls in a gap that may hide tokens."""
+    report = usage["requests"]
     billed = {(line["generation"], line["id"]): line for line in report["requests"]}
-    vouched = all(gap["rows"] is not None for gap in report["gap_details"])
-    for seen in answered if vouched else ():
-        if seen.get("done") and not admitted[seen["generation"]]:
+    sends = Counter(seen["id"] for seen in answered)
+    unbounded = [gap for gap in report["gap_details"] if gap["rows"] is None]
+    for seen in answered:
+        began = first_sent.get(seen["key"] or seen["id"], seen["sent"])
+        if any((gap["since"] or 0) <= seen["end"] and began <= gap["until"] for gap in unbounded):
+            continue
+        line = billed.get((seen["generation"], seen["id"]), defaultdict(int))
+        if seen.get("done"):
             counts["bills that were checked"] += 1
-            line = billed.get((seen["generation"], seen["id"]), {})
-            got = [line.get(each) for each in ("prompt_tokens", "completion_tokens", "tenant")]
+            got = [line[each] for each in ("prompt_tokens", "completion_tokens", "tenant")]
             require(got == [*seen["reference"][2:], seen["tenant"]], "5: a wrong bill", line, seen)
-            require(line.get("result") == "completed", "5: an answer is not billed as one", line)
+            require(line["result"] == "completed", "5: an answer is not billed as one", line)
+            if sends[seen["id"]] == 1 and line["attempts"] == 1:
+                cached = seen["usage"]["prompt_tokens_details"]["cached_tokens"]
+                require(line["cached_tokens"] == cached, "5: wrong cached tokens", line, cached)
+        elif seen["how"] != "broken":
+            counts["bills of cut answers that were checked"] += 1
+            received = seen["text"].count(" ")
+            require(line["completion_tokens"] >= received, "5: tokens not billed", line, received)
+
+
+def judge_charges(usage):
+    """Nothing is billed that no client can have got, and a tenant's total is its lines' sum."""
+    lines = usage["requests"]["requests"]
+    known = {seen["id"] for seen in answered}
+    charged = [line for line in lines if line["prompt_tokens"] or line["result"] == "completed"]
+    strangers = [line for line in charged if line["id"] not in known]
+    # A gateway that dies may take a whole answer along, before its client has seen the id.
+    nameless = [seen for seen in record if seen["how"] == "broken" and "status" not in seen]
+    require(len(strangers) <= len(nameless), "5: billed, but never answered", *strangers[:3])
+    refused = {seen["id"] for seen in record if seen.get("status", 200) != 200} - known
+    for line in strangers:
+        require(line["id"] not in refused, "5: a refusal is billed", line)
+    for total in usage["tenants"]["tenants"]:
+        for column in ("prompt_tokens", "cached_tokens", "completion_tokens", "rows"):
+            listed = sum(line[column] for line in lines if line["tenant"] == total["tenant"])
+            require(total[column] == listed, "5: a tenant's total differs", total, column, listed)
 
 
 def judge_usage(usage):
@@ -283,7 +346,8 @@ def judge_usage(usage):
                 require(exact, "5: one attempt, not exact", line, least[name])
             elif sends[name] == 1 and line["rows"] > owed[name] and name not in attempts:
                 print("Sound only if an earlier attempt ran rows that were then cached:", line)
-    judge_tokens(usage["requests"], admitted)
+    judge_bills(usage)
+    judge_charges(usage)
     for (generation, _), rows in least.items():
         floor[generation] += rows
     totals = by_layer(usage["stages"])

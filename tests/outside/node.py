@@ -52,6 +52,7 @@ def main(record, seed, gap_s, for_s, *command):
             print(json.dumps({"what": what, "at": time.time(), "node": name, **more}), file=file)
 
     name = command[command.index("--name") + 1]
+    port = command[command.index("--listen") + 1].rpartition(":")[2]
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1)  # Orphaned stages stay in sight.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     rng, now = random.Random(f"{seed}/{name}"), time.monotonic()
@@ -72,7 +73,7 @@ def main(record, seed, gap_s, for_s, *command):
                     note("kill node" if how == "SIGKILL" else "stop node")
             elif not child and now > start_at:
                 child, killed = subprocess.Popen(command), False
-                note("start", pid=child.pid)
+                note("start", pid=child.pid, port=port)
             if (running := stages()) != seen:
                 note("stages", stages=(seen := running))
             if paused and now > wake_at:

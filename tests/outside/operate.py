@@ -48,6 +48,10 @@ def draw(strategy):
 
 def change(kind, completed):
     began, plan = time.time(), folder / "plan.toml"
+    if kind == "replace":
+        old, new = rng.sample(["h1", "h2", "h3", "h4"], 2)
+        note(do="replace", began=began, new=new, result=run("replace", old, "--with", new))
+        return
     if kind == "unload":
         generation = completed[-1][0]
         note(do="unload", generation=generation, result=run("unload", generation))
@@ -89,7 +93,7 @@ def usage():
     sample = [
         each for part in (ids, hashed, short) for each in rng.sample(part, min(20, len(part)))
     ]
-    report = {"requests": lines, "stages": run("usage")}
+    report = {"requests": lines, "stages": run("usage"), "tenants": run("usage", "--by", "tenant")}
     report["sample"] = {each: run("usage", "--request", each) for each in sample}
     numbers = {int(each.split("-")[1]) for each in ids}
     report["generations"] = {each: run("usage", "--generation", each) for each in numbers}
@@ -101,7 +105,7 @@ def usage():
 def changes():
     until, completed = time.time() + float(sys.argv[4]), []
     while time.time() < until:
-        kinds = ["overlap"] * 3 + ["swap"] * 2 + ["hold", "rollback", "unload"]
+        kinds = ["overlap"] * 3 + ["swap", "replace"] * 2 + ["hold", "rollback", "unload"]
         change(rng.choice(kinds) if completed else "overlap", completed)
         time.sleep(rng.uniform(2, 14))
 

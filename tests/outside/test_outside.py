@@ -45,6 +45,8 @@ def test_the_promises_hold_through_random_faults_and_changes(tmp_path):
     verdict = subprocess.run(argv, capture_output=True, text=True)
     assert verdict.returncode == 0, f"seed {seed}\n{verdict.stdout}{verdict.stderr}"
     counts = json.loads(verdict.stdout.partition(" requests ")[2].splitlines()[0])
-    assert counts["complete answers"] > 0
+    # Faults and unloads may cost answers, but a cluster that mostly refuses has proved nothing.
+    ended = sum(count for how, count in counts.items() if how.startswith("ended "))
+    assert counts["complete answers"] > ended / 4, verdict.stdout
     assert counts["bills that were checked"] > 0
     assert counts["requests whose rows were checked"] > 0
