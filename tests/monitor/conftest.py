@@ -9,6 +9,7 @@ from ringserve.monitor import tokens
 from ringserve.monitor.server import Monitor
 from ringserve.protocol.link import advertised, bind
 
+CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")
 QUIET = [
     *("--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync"),
     *("--disable-background-networking", "--disable-component-update"),
@@ -55,11 +56,10 @@ def served(tmp_path):
 def browser():
     """Module-wide and no wider, since Playwright holds the thread's event loop while it runs."""
     playwright = pytest.importorskip("playwright.sync_api")
-    program = shutil.which("chromium") or shutil.which("google-chrome")
-    if not program:
+    if not CHROMIUM:
         pytest.skip("Chromium is not on the PATH")
     with playwright.sync_playwright() as driver:
-        yield driver.chromium.launch(executable_path=program, args=QUIET)
+        yield driver.chromium.launch(executable_path=CHROMIUM, args=QUIET)
 
 
 @pytest.fixture

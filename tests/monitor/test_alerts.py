@@ -6,6 +6,7 @@ Only the waits are shortened: each rule's `for`, the rates' window and the scrap
 import os
 import re
 import shutil
+import subprocess
 import sys
 from pathlib import Path
 
@@ -19,12 +20,22 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.mix import Mix
 from ringserve.proof.plans import ring
 from ringserve.proof.traffic import Traffic
+from tests.monitor.conftest import CHROMIUM
 from tests.monitor.statuses import fleet
 
 DOCS = Path(__file__).parents[2] / "docs"
 RULES = (DOCS / "alerts.yml").read_text()
 RINGS = ring("east", "h1 h1 h2", 12), ring("west", "h3 h4", 12)
 DELAY = {"batch_ms": 2}
+PROGRAMS = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"]])
+PROMETHEUS = shutil.which("prometheus", path=PROGRAMS)
+SYMPTOMS = {
+    "link_slow": "LinkSlow",
+    "latency_missed": "LatencyMissed",
+    "requests_refused": "RequestsRefused",
+    "streams_cut": "StreamsCut",
+    "nothing_loaded": "NoService",
+}
 
 
 def replaced(text, changes):
@@ -35,16 +46,14 @@ def replaced(text, changes):
 
 
 class Prometheus:
-    def __init__(self, program, cluster):
+    def __init__(self, cluster, loader, *, hurried=True):
         folder = cluster.root / "prometheus"
         folder.mkdir()
-        said = cluster.root / "up.log"
-        loader = wait_for(lambda: re.search(r"page: http://([^/]+)", said.read_text()), "the link")
         manual = re.search(r"```yaml\n(.*?)```", (DOCS / "monitoring.md").read_text(), re.DOTALL)
         here = {
-            "15s": "500ms",
+            r"\b5s": "500ms" if hurried else "5s",
             r" +scheme: https\n +tls_config: .*\n": "",
-            "ctl:7402": loader[1],
+            "ctl:7402": loader,
             '"gw1:8000", "gw2:8000"': cluster.gateways[0].replace("http://", '"') + '"',
         }
         for name, text in {
@@ -57,7 +66,7 @@ class Prometheus:
         options = f"--config.file={folder}/prometheus.yml", f"--storage.tsdb.path={folder}/data"
         with (folder / "log").open("wb") as log:
             self.process = cluster.spawn(
-                [program, *options, "--web.listen-address=127.0.0.1:0"], log
+                [PROMETHEUS, *options, "--web.listen-address=127.0.0.1:0"], log
             )
         port = r'(?s)Listening on" .*?address=(\S+).*ready to receive'
         started = wait_for(lambda: re.search(port, (folder / "log").read_text()), "Prometheus")
@@ -94,11 +103,12 @@ class Prometheus:
 
 @pytest.fixture
 def prometheus(cluster):
-    path = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"]])
-    if not (program := shutil.which("prometheus", path=path)):
+    if not PROMETHEUS:
         pytest.skip("Prometheus is not on the PATH")
     cluster.up(cluster.plan(*RINGS, stand_in=DELAY))
-    server = Prometheus(program, cluster)
+    said = cluster.root / "up.log"
+    loader = wait_for(lambda: re.search(r"page: http://([^/]+)", said.read_text()), "the link")
+    server = Prometheus(cluster, loader[1])
     yield server
     server.process.kill()
     server.process.wait()
@@ -132,6 +142,7 @@ def test_every_alert_fires_for_its_fault_and_none_for_maintenance(cluster, prome
     try:
         traffic.start_clients(100, Mix(prompt=4, answer=300, sigma=0, may_stop=0, next_turn=0))
         prometheus.fires("CacheNearlyFull")
+        prometheus.fires("RingNearlyFull", "by the cache")
         prometheus.fires("RefusingRequests")
     finally:
         traffic.close()
@@ -153,4 +164,17 @@ def test_every_alert_fires_for_its_fault_and_none_for_maintenance(cluster, prome
     prometheus.fires("LoadStuck", "Generation 4")
     cluster.kill("loader")
     prometheus.fires("NoLoader")
-    assert prometheus.fired == set(re.findall(r"alert: Ringserve(\w+)", RULES))
+    assert prometheus.fired | set(SYMPTOMS.values()) == set(
+        re.findall(r"alert: Ringserve(\w+)", RULES)
+    )
+
+
+@pytest.mark.skipif(
+    not (shutil.which("ip") and CHROMIUM and PROMETHEUS)
+    or subprocess.run(["unshare", "-Urn", "true"]).returncode != 0,
+    reason="it needs iproute2, user namespaces, Chromium and Prometheus",
+)
+def test_what_clients_suffer_is_named_in_status_on_the_page_and_by_an_alert(tmp_path):
+    """In a process of its own, since shaping a link takes it off the machine's network."""
+    command = [sys.executable, "-m", "tests.monitor.symptoms", tmp_path]
+    subprocess.run(command, check=True, cwd=DOCS.parent)

@@ -34,7 +34,7 @@ def test_a_log_is_synced_before_it_says_so(tmp_path, monkeypatch):
     log.append(Entry(NOW))
     assert not log.synced and not log.owed({})
     asyncio.run(log.sync())
-    assert sizes[-1] == log.synced == log.end and log.owed({})
+    assert sizes[-1:] == [log.synced] == [log.end] and log.owed({})
 
 
 def test_rows_that_run_during_a_report_are_still_owed(tmp_path):

@@ -37,7 +37,7 @@ class Books:
         self.db, self.ledger, self.now = db, Ledger(db), NOW + 5000
         self.runs = {name: number for number, name in enumerate([*HOSTS, "g"], 1)}
         self.positions, self.silent = Counter(), set()
-        self.ledger.learn([journaled()], self.now)
+        self.ledger.learn([journaled(saved_at=self.now)], self.now)
         self.checkpoint()
 
     def arrival(self, node, *parts, clock=None, skip=0, **fields):
@@ -86,6 +86,11 @@ class Books:
 
     def gaps(self, **fields):
         return " ".join(gap.cause for gap in self.ask(**fields)[1].gaps if not gap.accepted)
+
+    def only_gap(self):
+        gaps = self.ask()[1].gaps
+        assert len(gaps) == 1
+        return gaps[0]
 
     def size(self, table):
         with self.db.transaction():
@@ -202,7 +207,7 @@ def test_a_busy_hosts_loss_touches_only_unfinished_requests_and_can_be_accepted(
     if closing == "old copy":
         books.positions[books.runs["h2"]] -= 1
     books.restart("h2", closing=closing and True)
-    (gap,) = books.ask()[1].gaps
+    gap = books.only_gap()
     assert "h2 lost power" in gap.cause
     assert (gap.since, gap.until, gap.requests) == (began, began, 1) and 11 <= gap.rows <= 12
     assert books.gaps(request=request_id(2)) and books.gaps(tenant="acme")
@@ -226,7 +231,7 @@ def test_a_lost_head_may_hide_a_session_that_only_its_gateway_knows(books):
     books.outcomes(ended(1, "unknown", began=books.now, final=False))
     books.checkpoint(10)
     books.restart("h1")
-    (gap,) = books.ask()[1].gaps
+    gap = books.only_gap()
     assert (gap.requests, gap.rows) == (1, 12)
 
 
@@ -238,7 +243,7 @@ def test_a_gateway_alone_leaves_no_gap_but_with_a_head_it_may_hide_anything(book
     books.now += 10
     books.restart("h1")
     books.restart("g", closing=True)
-    (gap,) = books.ask()[1].gaps
+    gap = books.only_gap()
     assert gap.rows is None and lost_at < gap.since < gap.until == books.now
 
 
@@ -254,6 +259,19 @@ def test_a_run_whose_log_was_never_read_may_have_been_in_any_ring(books):
     books.outcomes(ended(1, "failed", began=books.now))
     books.checkpoint(10)
     assert "h9 did not report" in books.gaps()
+
+
+def test_a_silent_gateway_may_use_a_head_that_the_ledger_never_heard_of(books):
+    assigned, served = journaled(2, rings=("solo",), saved_at=books.now)
+    plan = replace(assigned.load.plan, rings=(ring("solo", "h9", [12]),))
+    books.ledger.learn([(replace(assigned, load=replace(assigned.load, plan=plan)), served)], NOW)
+    books.silent.add("g")
+    books.runs["h9"] = 99
+    books.checkpoint(10)
+    assert "earlier agent of host h9" in books.gaps(generation=2, since=books.now)
+    books.silent.clear()
+    books.checkpoint(1)
+    assert not books.gaps()
 
 
 def test_accepting_a_silent_host_closes_the_past_alone(books):

@@ -66,6 +66,9 @@ class World:
         async with self.running(reporter.run()):
             yield reporter
 
+    def gateway(self):
+        return self.agent("g", "gateway", "g")
+
     async def usage(self, column="rows", **fields):
         lines, answer = await ask(Identity(self.cluster, "operator", "o"), Query(**fields))
         return sum(each[column] for each in lines), " ".join(gap.cause for gap in answer.gaps)
@@ -138,7 +141,7 @@ def test_the_outcomes_of_100_000_requests_wait_for_the_loader(story):
 def test_only_a_loss_of_records_leaves_a_gap(story, monkeypatch, tmp_path, event):
     async def tell(world):
         async with world.loader(gateways=["g"]):
-            async with world.agent("g", "gateway", "g"), world.agent() as reporter:
+            async with world.gateway(), world.agent() as reporter:
                 path = run_stage(reporter, [(1, 0, 0, 5)])
                 assert await world.usage() == (5, "")
                 if event == "clean reboot":
@@ -153,7 +156,7 @@ def test_only_a_loss_of_records_leaves_a_gap(story, monkeypatch, tmp_path, event
                 (tmp_path / "h6").rename(tmp_path / "old")
                 if event == "old disk":
                     shutil.copytree(tmp_path / "old", tmp_path / "h6")
-            async with world.agent("g", "gateway", "g"), world.agent():
+            async with world.gateway(), world.agent():
                 rows, gaps = await world.usage()
         assert rows == 5 and ("lost power" in gaps) == (event not in ("crash", "clean reboot"))
 
@@ -195,7 +198,7 @@ def test_a_ledger_that_comes_back_with_less_catches_up(story, tmp_path, monkeypa
             assert await world.usage() == (12, "")
         world.lose_ledger()
         shutil.copytree(tmp_path / "copy", tmp_path / "store", dirs_exist_ok=True)
-        async with world.agent(), world.loader(has_a_past=True):
+        async with world.agent(), world.gateway(), world.loader(["g"], has_a_past=True):
             assert await world.usage() == (12, "")
             assert await world.usage(generation=2) == (7, "")
             assert await world.usage("completed", by=("tenant",)) == (1, "")
@@ -218,7 +221,7 @@ def test_a_restored_backup_is_incomplete_until_every_gateway_has_reported(
                 with monkeypatch.context() as patch:
                     patch.setattr(service, "COLLECT_S", 0.2)
                     assert "restored backup" in (await world.usage())[1]
-                async with world.agent("g", "gateway", "g"):
+                async with world.gateway():
                     assert await world.usage() == (0, "")
 
     story(tell)
@@ -226,7 +229,7 @@ def test_a_restored_backup_is_incomplete_until_every_gateway_has_reported(
 
 def test_a_lost_ledger_is_noticed_with_no_older_log_and_taints_no_later_load(story):
     async def tell(world):
-        async with world.loader(has_a_past=True), world.agent():
+        async with world.loader(["g"], has_a_past=True), world.agent(), world.gateway():
             assert "ledger was lost" in (await world.usage())[1]
             world.loads.append(journaled(2, rings=("solo",), saved_at=time.time() + 2))
             assert await world.usage(generation=2) == (0, "")

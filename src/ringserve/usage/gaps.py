@@ -151,8 +151,9 @@ class Gaps:
             run.had_stages_at < started_at for runs in self._nodes.values() for run in runs.values()
         )
         gateways = {("gateway", name) for name in self._collected.gateways}
+        has_gateway = any(role == "gateway" for role, _ in heard)
         # Safeguard: a new ledger trusts only logs that are older than it
-        return bool(heard) and gateways <= heard and (older or cause == RESTORED)
+        return has_gateway and gateways <= heard and (older or cause == RESTORED)
 
     def _of_host(self, host: str, duties: list[_Duty], selects: Selects) -> Iterator[Gap]:
         collected = self._collected
@@ -164,6 +165,14 @@ class Gaps:
                 began = min(duty.began for duty in duties)
                 yield make_gap(host, silent, began, min(duty_ends, self._now))
             return
+        began = min(
+            (duty.began for duty in duties if duty.is_head and duty.began), default=math.inf
+        )
+        first_known = min(run.since for run in runs.values())
+        # Safeguard: a silent gateway may use a head that the ledger has forgotten
+        if began < first_known and math.inf in self._doubt_ends(began, first_known):
+            cause = f"a gateway did not report, and may use an earlier agent of host {host}"
+            yield make_gap(cause, cause, began, self._now)
         newest_number, newest = list(runs.items())[-1]
         may_run = not newest.whole or self._doubt_ends(newest.seen, self._now)
         # Safeguard: a host in a live ring must answer

@@ -30,7 +30,7 @@ from ringserve.rows import tenant_id
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 DAY_S = 86_400
 KEPT_DAYS = 35
-KEPT_GIB = 16
+KEPT_GIB = 24
 """Or a quarter of the file system, if that is less."""
 SEGMENT_BYTES = 4 << 20
 REPORT_BYTES = 512 << 10

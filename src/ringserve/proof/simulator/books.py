@@ -174,6 +174,9 @@ class Books:
         ledger.book(arrivals)
         if ask and linked:
             answered = {self._runs[node].number for node in linked}
+            if set(self.gateways) - set(state.gateways) - {self._runs[n].name for n in linked}:
+                self._world.reached["limit: a silent gateway that the journal does not know"] += 1
+                return
             self._ask(Collected(self._now, self._now, answered, state.gateways, loads))
 
     def _reaches(self, node: Process, loader: Loader) -> bool:
