@@ -261,6 +261,16 @@ def test_a_run_whose_log_was_never_read_may_have_been_in_any_ring(books):
     assert "h9 did not report" in books.gaps()
 
 
+def test_an_old_copy_does_not_trust_that_a_run_which_was_used_later_had_no_stages(books):
+    books.runs["h9"] = 99
+    books.report("h9", through=books.now)
+    books.silent.add("h9")
+    books.checkpoint(10, peers=(("h9", 99),))
+    books.outcomes(ended(1, "unknown", began=books.now, streamed=False, final=False))
+    books.checkpoint(10)
+    assert books.only_gap().requests == 1
+
+
 def test_a_silent_gateway_may_use_a_head_that_the_ledger_never_heard_of(books):
     assigned, served = journaled(2, rings=("solo",), saved_at=books.now)
     plan = replace(assigned.load.plan, rings=(ring("solo", "h9", [12]),))

@@ -184,6 +184,7 @@ class Gaps:
                 continue
             # Safeguard: a ledger that forgot does not know which rings a run was in
             anywhere = not run.through or since < self._forgot_until
+            anywhere |= run.linked_at > run.through and not run.has_stages
             if not anywhere and not (duties and (run.has_stages or duty_ends >= since)):
                 continue
             lost = f"host {host} lost power or its disk, or came back with an old copy"
@@ -203,7 +204,9 @@ class Gaps:
                 request
                 for generation, request in self._unsure(since, until, selects)
                 # Safeguard: a lost run touches the requests that are not whole
-                if anywhere or any(_may_hide(duty, generation, request) for duty in duties)
+                if anywhere
+                or request.lacks_rows()
+                or any(_may_hide(duty, generation, request) for duty in duties)
             ]
             if touched:
                 times = [request.first for request in touched]

@@ -12,6 +12,7 @@
 import asyncio
 import hashlib
 import os
+import re
 import shutil
 import struct
 import time
@@ -36,6 +37,8 @@ SEGMENT_BYTES = 4 << 20
 REPORT_BYTES = 512 << 10
 """More than the largest entry."""
 MAX_UNWRITTEN_BYTES = 16 << 20
+RUN_FOLDER = re.compile(r"\d{10}-\d+(\.\w+)?")
+"""Its place in order, its run, and until it is closed, the page cache that it was written in."""
 LENGTH = struct.Struct("<I")
 FORMAT_1_STATE = struct.Struct("<40x?36s")
 """Whether the agent synced its records as it stopped, and its `page_cache_id`."""
@@ -96,9 +99,10 @@ class Log:
             synced, page_cache = FORMAT_1_STATE.unpack(state.read_bytes())
             whole = synced or page_cache == page_cache_id(folder)
             self.unclosed[state] = Closed(tenant_id(host), 1, whole)
-        earlier = sorted(folder.glob("[0-9]*-*"))
+        earlier = sorted(path for path in folder.glob("*") if RUN_FOLDER.fullmatch(path.name))
         for path in earlier:
-            self._inherit(path)
+            with suppress(OSError):  # That run then stays open, and the ledger says so.
+                self._inherit(path)
         serial = int(earlier[-1].name.partition("-")[0]) + 1 if earlier else 1
         self._own = folder / f"{serial:010d}-{run}.{self._stamp}"
         self._begin_segment()
@@ -106,7 +110,7 @@ class Log:
     def _inherit(self, path: Path) -> None:
         run = int(path.stem.partition("-")[2])
         end = 0
-        for file in sorted(path.glob("*.segment")):
+        for file in sorted(path.glob("[0-9]" * 20 + ".segment")):
             found = file.stat()
             start = int(file.stem)
             end = start + found.st_size

@@ -59,6 +59,7 @@ class _Node:
     link: Link
     asked: int = 0
     collected: int = 0
+    has_caught_up: bool = False
     busy_until: float = 0
     """Until then, a query waits for the node's reports to be booked."""
 
@@ -169,7 +170,8 @@ class LedgerService:
             future: asyncio.Future[wire.Booked] = asyncio.get_running_loop().create_future()
             self._waiting.append((Arrival(*node.name, time.time(), message), future))
             self._work.set()
-            if message.more:
+            node.has_caught_up |= not message.more
+            if not node.has_caught_up:
                 self._expire_at = clock.now() + EXPIRE_AFTER_S
             behind = message.collected < node.asked
             if message.more or behind or len(self._waiting) >= len(self._nodes):
