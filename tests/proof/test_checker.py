@@ -314,6 +314,12 @@ def test_a_stage_moves_only_to_a_host_that_an_operator_named(moved):
     assert (3, "misplaced stage") in rules(moved | {"replace": ReplaceCommand(30, 32, "h2", "h3")})
 
 
+def test_a_stage_that_has_moved_keeps_its_process_too(moved):
+    moved["replace"] = ReplaceCommand(20, 22, "h2", "h3")
+    moved["restarted"] = Processes(55, (NEW[0], replace(MOVED[1], pid=32)))
+    assert rules(moved) == {(2, "healthy stage disturbed")}
+
+
 def test_a_stage_moves_to_a_standby_only_after_a_fault(moved):
     moved["load 2"] = replace(moved["load 2"], rings=(ring("east", "h1 h2", 4, standby="h3"),))
     assert (3, "misplaced stage") in rules(moved)

@@ -55,10 +55,19 @@ def _current_stages_stay(facts: Facts, verdict: Verdict) -> None:
                 fault.name == stage.host and fault.kind != "slow"
                 for fault in facts.faults_during(then.at - facts.slack.stop_s, listing.at)
             )
-            # A move may be called off, and begin again.
-            moves_in = stage.host in facts.spare_hosts(stage.generation, stage.ring, listing.at)
-            if not (was_elsewhere or had_fault or moves_in):
+            if not (was_elsewhere or had_fault or _move_called_off(facts, stage, then.at)):
                 why = f"{earlier} was replaced by pid {stage.pid}, with no fault on its host"
                 verdict.convict(2, "healthy stage disturbed", why, then, listing)
     if last:
         verdict.evidence[2]["current stages"] = len(last)
+
+
+def _move_called_off(facts: Facts, stage: StageProcess, at: float) -> bool:
+    """Whether a spare host may only have been loading the stage, for a host that was down then."""
+    load = facts.first_load.get(stage.generation)
+    is_spare = stage.host in facts.spare_hosts(stage.generation, stage.ring, at)
+    plan_is_unknown = not (load and load.rings)
+    return (is_spare or plan_is_unknown) and any(
+        fault.role in ("agent", "stage") and fault.at <= at <= fault.ended_at + facts.slack.stop_s
+        for fault in facts.faults
+    )

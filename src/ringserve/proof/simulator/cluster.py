@@ -82,7 +82,8 @@ class Cluster:
 
     def _copies_in_reach(self) -> list[Tombstones]:
         """Those of the journal, and of the nodes that could give theirs back to a loader now."""
-        cut = {machine for pair in +self.site.network.cuts for machine in pair}
+        pairs = (pair for pair in +self.site.network.cuts if set(pair) & self.loaders.keys())
+        cut = {machine for pair in pairs for machine in pair}
         nodes: list[tuple[Process, Assignment | None]] = [
             *((agent, agent.core.known) for agent in self.agents.values()),
             *((gateway, gateway.core.rings.known) for gateway in self.gateways.values()),
