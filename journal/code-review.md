@@ -1,6 +1,6 @@
 # A review by reading
 
-The shells, the loader, the API, the command line and the usage service were read by someone who had
+The shells, the loader, the API, the command line and the usage service were read by a model that had
 written none of them, against what they rely on. The simulator replaces the shells, and the tests had
 only ever run on one Python, one SQLite and as root. Nearly every fault was in one of those two blind
 spots. None of them could give a wrong answer.
@@ -44,7 +44,7 @@ fault tests, which allow no traceback in any log, caught that on the run under 3
 
 ## As a newcomer
 
-`duplicates` listed 34 pairs. All but a few are lists of fields or imports of the same shape, or one
+A search for repeated lines listed 34 pairs. All but a few are lists of fields or imports of the same shape, or one
 signature and its implementations. A scan for unused names found only callbacks and names that are
 looked up. Removed: a counter that nothing read, and a second limit on `slow --factor` that disagreed
 with the loader's. The fence was in one place already. `tests/test_layers.py` now keeps I/O and clocks
@@ -98,7 +98,7 @@ leak still fails, but growth that halves each quarter can pass, and one soak's d
 
 ## As a newcomer
 
-vulture, `duplicates` and a scan of top-level names found nothing dead or doubled in the new code. The
+vulture, a search for repeated lines and a scan of top-level names found nothing dead or doubled in the new code. The
 comparison is still only in `admits`, while `protocol/signing.py` now decides which refusals count.
 `usage` and `loader` imported each other for one class, which is now in `sql_worker.py`. Left as they are:
 
@@ -185,7 +185,7 @@ size, but was not proven.
 The loader's page imported its HTTP server from `gateway`, so that server is now the package `web`.
 `usage/ledger.py` had two jobs, and booking is now `usage/booking.py`. All of the ledger's tables are
 in `usage/tables.py`. Three defaults and one method that only tests used are gone, and `cli/usage.py`
-no longer repeats the names of the counts. `duplicates` lists only fields and signatures. `admits` is still
+no longer repeats the names of the counts. A search for repeated lines lists only fields and signatures. `admits` is still
 the one comparison. The manual wrongly said that an amendment can change `context_tokens`.
 
 ## The manual, as written

@@ -23,7 +23,7 @@ shared memory, a thread for each end of each link, and stages forked from a prel
 batches straight to stages, which saves two wake-ups of seven on each host. That was not built. With
 one thread the fence needs no lock, and the simulator runs exactly the logic that ships.
 
-**A window instead of credit.** The starting design gave each hop credit. Here the head bounds the
+**A window instead of credit.** Our first plan was to give each hop credit. Here the head bounds the
 batches in the ring at 512, and every leg has a sparse buffer for each. No hop can be full, so there
 is no credit to lose on a reconnect and no cycle to deadlock. The price is address space (2.6 GiB a
 leg), and a trimmer that gives pages back after a burst.

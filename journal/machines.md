@@ -2,7 +2,7 @@
 
 Everything else in this journal was measured on one machine, where a peer always acknowledges or
 resets, a killed process keeps its page cache, and a link costs nothing. This page is the first run
-without those comforts, by someone who had written none of the system.
+without those comforts, by a model that had written none of the system.
 
 ## The machines
 

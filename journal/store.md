@@ -58,7 +58,7 @@ the journal was lost or no node remembers anything. A first load waits up to 8 s
 
 Merging believes what an authenticated node reports. Signing each load and ring with a key that only
 loaders hold would stop a stolen host credential from inventing one. That key must outlive the journal
-and survive rotation, and it has not been built.
+and survive rotation, and it had not been built then. [Signed news](signed-news.md) has it now.
 
 ## A deadlock over keys
 

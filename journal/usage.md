@@ -10,7 +10,7 @@ Each row must count once through retries, resends, dead processes and lost disks
 
 ## The record is the queue
 
-The starting design had three stores on a host: a table of seats in the stage's mapping, a log of
+Our first plan had three stores on a host: a table of seats in the stage's mapping, a log of
 ranges displaced from it, and a spool of reports in the agent. It was dropped on paper. Each
 hand-over needed its own crash argument, the spool needed an fsync, and a table for all 16,384 seats
 reserves 1 GB for 1,000 idle stages.
