@@ -48,7 +48,7 @@ MUST_BE_REACHED = [
     "agent fenced by a peer",
     "output held for want of a lease",
     "step announced",
-    "results by way of a notary",
+    "results recorded by a second host",
     "batch not started at an unset flag",
     "rows that never came",
     "loader deposed",

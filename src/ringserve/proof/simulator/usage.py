@@ -69,7 +69,7 @@ class Usage:
         for table in tables:
             if hosts := self._recorders.get(table):
                 hosts.add(host)
-                self._world.reached["results by way of a notary"] += len(hosts) > 1
+                self._world.reached["results recorded by a second host"] += len(hosts) > 1
                 alone = ring_id.unplaced in self._on_one_host
                 self._world.require(len(hosts) > 1 or alone, f"only {host} recorded a result")
 
