@@ -162,7 +162,7 @@ def test_rows_that_a_lost_disk_had_passed_on_are_still_counted(cluster, start, h
     run.assert_exact_usage()
     gaps = cluster.json("usage")["gap_details"]
     assert all(host in gap["cause"] and gap["rows"] for gap in gaps)
-    assert gaps or host != "h1", "it cannot know that it has every repeat"
+    assert gaps, "it cannot know that it has every repeat"
 
 
 def test_usage_outlives_a_loader_outage_and_the_deaths_within_it(cluster, start):

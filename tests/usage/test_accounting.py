@@ -75,6 +75,16 @@ BILLS = {
     "nor a failure that sent nothing": ([said("failed", 4, streamed=False)], ("failed", 0, 0)),
     "nor a draft that started over": ([RUNNING, said("unknown", 1, final=True)], ("unknown", 0, 0)),
     "rows show a stream that nobody ended": ([RUNNING], ("unknown", 8, 5)),
+    "a resend that got further counts": (
+        [said("cancelled", 2, final=True), said("failed", 6, exchange=2)],
+        ("failed", 8, 6),
+    ),
+    "also if nobody ended it": (
+        [said("cancelled", 2, final=True), said("unknown", 1, exchange=2)],
+        ("unknown", 8, 5),
+    ),
+    "tokens that wait for a key do not": ([said("completed", 7, held=True)], ("unknown", 0, 0)),
+    "until it is bound": ([said("completed", 7, held=True), RUNNING], ("completed", 8, 7)),
     "a refused resend takes nothing away": (
         [said("completed", 7), said("refused", 0, exchange=2, final=True)],
         ("completed", 8, 7),

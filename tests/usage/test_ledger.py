@@ -449,7 +449,9 @@ def test_files_of_the_first_format_still_open(tmp_path):
         (line,) = books.ask(by="tenant")[0]
         assert "h6" in books.gaps(), "it may have lost records since it last reported"
         books.report("h6", closed=(Closed(tenant_id("h6"), 1, True),))
-        assert not books.gaps()
+        assert not books.gaps(by="tenant")
+        books.report("h6", replace(part("solo", 0, (9, 9, 0, 5, NOW)), has_outcomes=False))
+        assert "tokens and results were lost" in books.gaps(by="tenant") and not books.gaps()
     assert (line["tenant"], line["rows"], line["repeated_rows"]) == ("acme", 20, 12)
     assert (line["prompt_tokens"], line["completion_tokens"], line["completed"]) == (8, 5, 1)
 

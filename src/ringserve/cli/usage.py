@@ -121,7 +121,7 @@ def _report(args: argparse.Namespace, query: Query, lines: list[Line], answer: A
     accepted = [_described(gap) for gap in answer.gaps if gap.accepted]
     advice = "`ringserve usage --accept GAP` accepts a gap that will not close"
     if args.require_complete and gaps:
-        raise RingserveError(f"the report may lack rows: {listed(gaps)}. {advice}")
+        raise RingserveError(f"the report may lack rows or tokens: {listed(gaps)}. {advice}")
     if args.json:
         result = {
             "complete": not gaps,
@@ -149,7 +149,7 @@ def _report(args: argparse.Namespace, query: Query, lines: list[Line], answer: A
     if accepted:
         say(f"Accepted: {listed(accepted)}.")
     if gaps:
-        say(f"Incomplete: rows may be lacking, because {listed(gaps)}. {advice}.")
+        say(f"Incomplete: rows or tokens may be lacking, because {listed(gaps)}. {advice}.")
 
 
 def _described(gap: Gap) -> str:
@@ -157,7 +157,7 @@ def _described(gap: Gap) -> str:
     which = "any request" if gap.requests is None else f"{gap.requests:,} of the requests"
     text = f"{gap.cause} (gap {gap.id}: {which} begun {times} {utc(gap.until)}"
     if gap.rows is not None:
-        text += f"; at most {gap.rows:,} rows a stage, and no tokens or results"
+        text += f"; at most {gap.rows:,} rows a stage are missing, and tokens and results are whole"
     return f"{text})"
 
 

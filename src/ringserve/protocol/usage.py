@@ -60,6 +60,8 @@ class Outcome(Struct, frozen=True, array_like=True):
     """How many sessions have been opened for this exchange, less those that a head refused."""
     final: bool = False
     """The gateway's last word on this exchange in this generation."""
+    held: bool = False
+    """Its tokens wait for its key to be bound. It counts only once some outcome says otherwise."""
 
     def advanced(self, result: Result, cached_tokens: int, new_tokens: int) -> "Outcome":
         """A head's account of the session that was opened with this outcome."""
@@ -82,6 +84,8 @@ class Part(Struct, frozen=True, array_like=True):
     ranges: bytes
     dropped: bool = False
     """The record had no room for some session."""
+    has_outcomes: bool = True
+    """False for a record of format 1, whose requests' outcomes were in no log."""
 
     def __post_init__(self) -> None:
         # What the store cannot take would fail every transaction, and so stop all hosts' usage.

@@ -10,7 +10,7 @@ Each position is credited to the attempt that took it through the most layers, a
 one that began first. Every other run of it is a repeat.
 
 Tokens and results come from outcomes, which a gateway and a head both log. The gateway's last word
-holds, and without it the head's furthest. A request that was resent counts its best ending, once.
+holds, and without it the head's furthest. A resent request counts the exchange that got most.
 
 What a request contributes is a function of the set of facts known about it, whatever their order
 and however often they came. Totals are kept right by adding the change in that contribution.
@@ -113,7 +113,9 @@ class Request(Struct, array_like=True, gc=False):
         same = [claim for claim in known if claim.exchange == outcome.exchange]
         others = [claim for claim in known if claim.exchange != outcome.exchange]
         # Safeguard: an exchange has one outcome
-        others.append(max([outcome, *same], key=_authority))
+        latest = max([outcome, *same], key=_authority)
+        held = outcome.held and all(claim.held for claim in same) and not latest.final
+        others.append(latest if held == latest.held else replace(latest, held=held))
         self.claims = sorted(others, key=_merit, reverse=True)[:MAX_CLAIMS]
 
     @property
@@ -121,16 +123,21 @@ class Request(Struct, array_like=True, gc=False):
         """The result, with the tokens that are billed for it."""
         if not self.claims:
             return self.settled
-        best = self.claims[0]
-        running = best.result == "unknown" and not best.final
-        delivered = best.streamed and (running or best.result == "failed")
+        if len(self.claims) == 1:
+            return self._billed(self.claims[0])
+        return max(map(self._billed, self.claims), key=_merit)
+
+    def _billed(self, claim: Outcome) -> Outcome:
         # Safeguard: a request that got no token has none
-        if not (best.completion_tokens and (delivered or best.result in RESULTS[:2])):
-            return replace(best, prompt_tokens=0, cached_tokens=0, completion_tokens=0)
-        if running:  # Heads log only a stream's first and last tokens. Its rows show the others.
-            made = max(map(self._end_of, self.attempts), default=0) - best.prompt_tokens + 1
-            return replace(best, completion_tokens=max(best.completion_tokens, made))
-        return best
+        if not _delivered(claim):
+            result = "unknown" if claim.held else claim.result
+            return replace(
+                claim, result=result, prompt_tokens=0, cached_tokens=0, completion_tokens=0
+            )
+        if claim.result == "unknown":  # Heads log only a stream's first and last tokens.
+            made = max(map(self._end_of, self.attempts), default=0) - claim.prompt_tokens + 1
+            return replace(claim, completion_tokens=max(claim.completion_tokens, made))
+        return claim
 
     def _end_of(self, attempt: Attempt) -> int:
         """How far the attempt is known to have come through the whole model."""
@@ -154,7 +161,7 @@ class Request(Struct, array_like=True, gc=False):
             return False
         claim = self.claims[0]
         needed = claim.prompt_tokens + claim.completion_tokens - 1
-        answered = claim.result == "completed" and claim.attempts == 1
+        answered = claim.result == "completed" and claim.attempts == 1 and not claim.held
         return answered and self._end_of(self.attempts[0]) == needed
 
     @property
@@ -227,8 +234,18 @@ def _authority(outcome: Outcome) -> tuple[int, ...]:
     return outcome.final, outcome.result == "completed", *progress
 
 
+def _delivered(outcome: Outcome) -> int:
+    """The answer's tokens that the client got, or would have, had it not left."""
+    is_running = outcome.result == "unknown" and not outcome.final
+    was_sent = outcome.streamed and (is_running or outcome.result == "failed")
+    counts = was_sent or outcome.result in ("completed", "cancelled")
+    # Safeguard: tokens that wait for a key are not billed
+    return outcome.completion_tokens if counts and not outcome.held else 0
+
+
 def _merit(outcome: Outcome) -> tuple[int, int, float, int]:
-    return _RANKS[outcome.result], outcome.completion_tokens, -outcome.began, outcome.exchange
+    # Safeguard: the exchange that got most is billed
+    return _delivered(outcome), _RANKS[outcome.result], -outcome.began, outcome.exchange
 
 
 def _credit(attempts: list[Attempt]) -> list[tuple[Attempt, int, int, int]]:

@@ -19,6 +19,7 @@ from ringserve.protocol.usage import RANGE, Booked, Closed, Entry, Outcome, Part
 from ringserve.rows import tenant_id
 from ringserve.sql import Database
 from ringserve.usage.accounting import Attempt, Measure, Request
+from ringserve.usage.gaps import NO_OUTCOMES
 from ringserve.usage.runs import Run, read_runs, write_runs
 from ringserve.usage.tables import (
     HOUR_S,
@@ -73,6 +74,7 @@ class _News(msgspec.Struct, gc=False):
     outcomes: list[tuple[Outcome, float]] = []
     arrived: float = math.inf
     last_layer: int = -1
+    has_outcomes: bool = True
 
 
 class Booking:
@@ -136,6 +138,9 @@ class Booking:
             put_ring(self._db, ring_id, ring, 0, at)
         for part in entry.parts:
             self._parts[part.ring].append((arrival, at, part))
+            if not part.has_outcomes:
+                for request in np.frombuffer(part.ranges, RANGE)["request"].tolist():
+                    self._news[request, part.ring.generation].has_outcomes = False
             # Safeguard: dropped sessions make a gap
             if part.dropped:
                 cause = f"host {run.host} had no room to record some sessions"
@@ -241,6 +246,8 @@ class Booking:
                 expired[key[1]] += self._drop_aged(request, news, is_known=key in stored)
             if news.ranges or news.outcomes:
                 self._apply(key, request, news)
+                if not (news.has_outcomes or request.outcome):
+                    add_gap(db, "", NO_OUTCOMES, key[1], request.first, request.first)
                 indexed = request.first, _unsure_until(request)
                 if key in stored and stored[key][1:] == indexed:  # Indexes are most of the cost.
                     grown.append((encode(request), *key))

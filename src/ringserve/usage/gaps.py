@@ -32,6 +32,7 @@ UNSEEN_S = 5.0
 QUIET_S = 60.0
 """A node that lives writes a checkpoint more often than this."""
 NEW_LEDGER = "the ledger was lost, and the logs have not shown that they reach back to its start"
+NO_OUTCOMES = "tokens and results were lost with the gateways' memory, before nodes kept logs"
 RESTORED = "the ledger is a restored backup, and not every gateway has reported since"
 
 Selects = Callable[[bytes, int, Request], bool]

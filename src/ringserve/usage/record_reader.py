@@ -21,7 +21,7 @@ END_BITS = np.uint64(0xFFFF_FFFF)
 class Label(msgspec.Struct, frozen=True):
     ring: RingId
     layer: int
-    version: int = 1
+    version: int = 2
 
 
 @dataclass(frozen=True)
@@ -90,7 +90,13 @@ class RecordReader:
         for field in ("session", "tenant", "began", "start"):
             ranges[field] = entries[field]
         ranges["end"] = marks & END_BITS
-        part = Part(self.label.ring, self.label.layer, ranges.tobytes(), newly_dropped)
+        part = Part(
+            self.label.ring,
+            self.label.layer,
+            ranges.tobytes(),
+            newly_dropped,
+            self.label.version > 1,
+        )
         return Ranges(self, part, slots, marks, dropped)
 
     def confirm(self, taken: Ranges) -> None:

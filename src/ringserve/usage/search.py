@@ -21,7 +21,7 @@ from ringserve.usage.accounting import (
     Request,
     by_stage,
 )
-from ringserve.usage.gaps import Collected, Gaps, make_gap
+from ringserve.usage.gaps import NO_OUTCOMES, Collected, Gaps, make_gap
 from ringserve.usage.tables import HOUR_S, decode_request, decode_ring, turn
 
 PAGE = 2000
@@ -212,6 +212,8 @@ class Search:
         requests = [request for _, _, request in self._requests] if query.request else []
         gaps = Gaps(self._db, collected)
         self._gaps += gaps.touching(query.generation, self._since, self._until, self._selects)
+        if "stage" in query.by:  # Its lines have only rows.
+            self._gaps = [gap for gap in self._gaps if gap.cause != NO_OUTCOMES]
         for request in requests:
             if request.lacks_rows():
                 cause = "the request was answered with rows that no host reported"
