@@ -147,3 +147,4 @@ def test_a_key_of_another_load_with_the_same_number_is_refused(load_id, bound_at
     rig.call("from_loader", Bound(bind.question, bind.input_hash, 1, at=bound_at, load_id=load_id))
     assert bind.load_id == 1001
     assert (client.text, client.code) == ((" t0", None) if served else ("", "generation_retired"))
+    assert not served or client.heading.id.load_id == (load_id or NO_LOAD)

@@ -15,7 +15,7 @@ from random import Random
 
 from ringserve.answer import Finish
 from ringserve.api.errors import ApiError
-from ringserve.api.ids import ID_BYTES, key_nonce, parse_completion_id
+from ringserve.api.ids import ID_BYTES, NO_LOAD, key_nonce, parse_completion_id
 from ringserve.api.prompt import Prompt, check_size, prepare
 from ringserve.api.response import Heading
 from ringserve.gateway.conversation import recognise
@@ -88,6 +88,9 @@ class Answers:
         # Safeguard: a completion id's input
         if earlier and earlier.input_hash != input_hash:
             self.fail(request, _key_reused())
+        elif earlier and earlier.load_id == NO_LOAD:
+            text = "this completion id names no load, so the same answer cannot be promised"
+            self.fail(request, ApiError("generation_retired", text))
         else:
             self._place(now, request)
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from msgspec import Struct
 
-from ringserve.api.ids import CompletionId, request_id
+from ringserve.api.ids import NO_LOAD, CompletionId, request_id
 from ringserve.api.prompt import Prompt
 from ringserve.api.request import Ask
 from ringserve.api.text import AnswerText
@@ -105,7 +105,9 @@ class Request:
 
     def completion_id(self, load: Load) -> CompletionId:
         chat = self.arrival.ask.chat
-        return CompletionId(chat, load.generation, self.nonce, self.input_hash, load.load_id)
+        # A key that was stored with no load id was first answered under an id with none.
+        load_id = NO_LOAD if self.origin and not self.origin.load_id else load.load_id
+        return CompletionId(chat, load.generation, self.nonce, self.input_hash, load_id)
 
     def outcome(self, draft: Draft, result: Result, *, final: bool) -> Outcome:
         return Outcome(
