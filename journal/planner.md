@@ -73,6 +73,8 @@ Each line changes one thing, against the line's own baseline.
 | Rows in flight count as demand | Cores, two generations from idle, late | 119 of 640 | 17 |
 | A generation's leftover batches wait a round for more | Cores, through a reload, 4,650 | 91.5% | 93.5% |
 | Streams do not skip a round to save a needed microbatch | Cores, through a reload, answers with a slow mean gap | 3.8% | 0.9% |
+| A round's empty seats taper its microbatches, so that each catches up with the one before | Cores, 0.3 ms of jitter, 5,000; through a reload, 4,650 | 97.3%; 89.9% | 98.1%; 92.4% |
+| Steps are announced 3.5 ms ahead, not 2 (the product has 3) | Real, 16 machines, a trip's overhead against the mean of four variants | 1.10 ± 0.05 | 0.86 ± 0.09 |
 | Steps stop at 16 times their fixed cost, and start short on a ring with no streams | Cores, 2-token answers beside one huge prompt, rows/s of 2,000 | 1,230 | about 1,850 |
 
 ## What gained nothing
@@ -87,6 +89,8 @@ All within a point, on the cores' model at 4,950 steady and 4,650 through a relo
 - Prefill batches of 32, 40 or 100 rows in place of 64.
 - Closing a round up ahead of time, by 0.7 of the usual wait. On real processes it was worse: in 8 of 11 pairs of runs
   on one machine each, a round's overhead was larger with it.
+- On real processes, napping for the last millisecond before a ready flag in place of the last quarter, and larger
+  prefill batches.
 - Headroom over the recent rate, a slower or quicker memory, and a reserve in streams that skip.
 
 A third prefill step a round (`TRANSIT_SHARE` 0.6) lost 9 points through a reload. A window of one period less in the

@@ -26,6 +26,8 @@ from ringserve.schedule.rounds import MAX_STEP_ROWS, step_rows
 
 TIMER_S = 0.0005
 """A shorter wait is not worth a timer."""
+TAPER = 0.04
+"""The most that a microbatch is smaller than the one before it, as a share of a full one."""
 OWED_SHARE = 8
 """In a crowded ring, prompts that must advance get this fraction of each microbatch."""
 MAX_PREFILL_BATCHES = MAX_BATCHES_IN_FLIGHT * 3 // 4
@@ -116,6 +118,9 @@ class Timetable:
         known_at = first.starts_at + last.plan.conditions.costs.trip_s(first.rows)
         hops_s = returned_at - known_at
         overhead_s = max(now, self._free_at) - known_at - last.planned_hold_s
+        # Nor are a new head's waits behind the old one overhead.
+        if any(epoch.work.predecessor_sessions and not epoch.work.draining for epoch in last.order):
+            overhead_s = min(overhead_s, last.plan.target_s / 5)
         # A generation that was unable to run meanwhile tells nothing about hops.
         if overhead_s - hops_s < last.plan.target_s:
             self._planner.observe(hops_s, overhead_s)
@@ -179,19 +184,34 @@ class Timetable:
             this.to_go.popleft()
         return None
 
+    def _microbatch_rows(self, this: _Round, epoch: Epoch) -> int:
+        """Share a round's empty seats out, so that each microbatch is smaller than the last.
+
+        A smaller one is quicker, and so catches up on its way round with what a stall has cost it.
+        """
+        most = this.plan.round.microbatch_rows
+        sent = [each.rows for each in this.sent if each.step.epoch is epoch]
+        to_come = math.ceil(epoch.work.decoding / most) - len(sent)
+        if not sent or to_come <= 1 or this.plan.round.mixed or this.plan.crowded:
+            return most
+        streams = epoch.work.decoding - sum(sent)
+        shrink = (to_come * sent[-1] - streams) / (to_come * (to_come + 1) / 2)
+        shrink = min(shrink, TAPER * most)
+        return max(1, min(most, math.ceil(max(sent[-1] - shrink, streams / to_come))))
+
     def _awaits_streams(self, this: _Round, epoch: Epoch) -> bool:
         """Whether the next microbatch should wait for its counterpart of the last round."""
         before = [each for each in this.before if each.step.epoch is epoch]
         back = sum(each.step.returned_at is not None for each in before)
         ready = len(epoch.work.ready)
-        if back == len(before) or ready >= this.plan.round.microbatch_rows:
+        if back == len(before) or ready >= self._microbatch_rows(this, epoch):
             return False
         return not ready or back <= _count(this.sent, epoch)
 
     def _microbatch(self, this: _Round, epoch: Epoch, now: float) -> Step:
         plan = this.plan
         costs = plan.conditions.costs
-        most = plan.round.microbatch_rows
+        most = self._microbatch_rows(this, epoch)
         riders = []
         if plan.crowded:
             riders = epoch.work.take_prefill(most // OWED_SHARE, Lane.DECODE, now, owed=True)

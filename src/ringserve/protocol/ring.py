@@ -22,7 +22,7 @@ MAX_BATCHES_IN_FLIGHT = 512
 """The head never has more than this in the ring. Each host has room for them all, so a full ring
 cannot deadlock."""
 
-LEAD_S = 0.002
+LEAD_S = 0.003
 """How long before its rows a batch is handed on: enough to wake an agent and then a stage."""
 
 CALIBRATING_BATCHES = 2
