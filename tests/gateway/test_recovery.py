@@ -198,6 +198,18 @@ def test_every_session_and_every_draft_leaves_an_outcome():
     assert rig.sent[Cancel][-1].outcome == outcomes[2]
 
 
+@pytest.mark.parametrize("same_input", [True, False])
+def test_a_keyed_request_is_held_from_the_bill_until_its_key_is_bound(same_input):
+    rig = Rig(load(1, a=SERVING))
+    _, opened = begun(rig, key="k")
+    [bind] = rig.sent[Bind]
+    rig.call("from_loader", Bound(bind.question, bind.input_hash if same_input else b"other", 1))
+    [outcome] = rig.sent[Outcome]
+    assert opened.outcome.held and not outcome.held
+    assert outcome.result == ("unknown" if same_input else "refused")
+    assert rig.sent[Cancel] == [Cancel(opened.ring, 0 if same_input else opened.session, outcome)]
+
+
 def test_a_request_that_every_head_refused_leaves_no_outcome():
     rig = Rig(load(1, a=SERVING))
     client = rig.ask()

@@ -206,6 +206,7 @@ class Answers:
         # Safeguard: the store's generation wins
         # Safeguard: the store's load wins
         if message.generation == load.generation and request.origin.matches(load):
+            self._note_bound(request, request.draft)
             self._release(now, request, request.draft)
         else:
             self._conclude(request, "unknown")
@@ -447,6 +448,12 @@ class Answers:
             request.question, request.nonce, request.input_hash, load.generation, load.load_id
         )
         self._out.append(ToLoader(bind))
+
+    def _note_bound(self, request: Request, draft: Draft) -> None:
+        """Only from now may a head's word bill the request. Session 0 cancels nothing."""
+        outcome = request.outcome(draft, "unknown", final=False)
+        ring = draft.last_ring
+        self._out += outcome, ToHead(ring.head, Cancel(ring.id, 0, outcome))
 
     def _release(self, now: float, request: Request, draft: Draft) -> None:
         # Safeguard: nothing leaves until the key is bound

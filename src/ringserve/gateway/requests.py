@@ -124,6 +124,7 @@ class Request:
             exchange=self.exchange,
             attempts=self.attempts,
             final=final,
+            held=self.must_bind and not final,
         )
 
     @property
