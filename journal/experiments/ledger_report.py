@@ -25,7 +25,7 @@ from ringserve.rows import tenant_id
 from ringserve.sql import Database
 from ringserve.usage.log import pack
 from ringserve.usage.service import LedgerService
-from ringserve.usage.tables import turn
+from ringserve.usage.tables import transaction
 
 RINGS, SESSIONS = map(int, sys.argv[1:3])
 KEPT = int(sys.argv[3]) if sys.argv[3:] else 0
@@ -87,7 +87,7 @@ def stubs_of(load, each, numbers):
 
 def prefill(folder):
     db = Database(folder, "ledger")
-    with turn(db):
+    with transaction(db):
         db.execute("PRAGMA cache_size = -1000000")
         db.execute(
             "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < ?) "

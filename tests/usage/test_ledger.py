@@ -1,6 +1,5 @@
 import itertools
 import shutil
-import sqlite3
 from collections import Counter
 from contextlib import closing
 from pathlib import Path
@@ -439,11 +438,17 @@ def test_a_server_that_rounds_its_floats_drops_no_request(request, monkeypatch):
         assert books.rows(since=NOW, until=NOW + 1) == 5
 
 
-def test_files_of_the_first_format_still_open(tmp_path):
+@pytest.mark.parametrize("store", ["sqlite", "postgres"])
+def test_files_of_the_first_format_still_open(tmp_path, request, store):
     kept = shutil.copytree(Path(__file__).with_name("format-1"), tmp_path / "kept")
-    with closing(sqlite3.connect(kept / "ledger.sqlite")) as file:
-        file.executescript((kept / "ledger.sql").read_text())
-    with closing(Database(kept, "ledger")) as db:
+    script = (kept / "ledger.sql").read_text()
+    if store == "postgres":
+        script = script.replace("X'", "'\\x")
+    place = kept if store == "sqlite" else request.getfixturevalue("postgres").database()
+    with closing(Database(place, "ledger")) as db:
+        with db.transaction():
+            for statement in script.split(";")[1:-2]:
+                db.execute(statement)
         books = Books(db)
         books.report("h6", RecordReader(kept / "stage.record").unlogged(FIRST).part)
         (line,) = books.ask(by="tenant")[0]

@@ -20,7 +20,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    client, token = Client(args.cluster), tokens.new()
+    client = Client(args.cluster)
+    token = tokens.new()
     client.call(GetStatus(), Status)
 
     async def status() -> Status | None:

@@ -162,7 +162,8 @@ def _rings(rings: list[RingRow], stages: list[StageRow], everything: bool) -> li
 
     summary = []
     if not everything and len(rings) > MAX_ROWS:
-        running, waiting = sum(row.running for row in rings), sum(row.waiting for row in rings)
+        running = sum(row.running for row in rings)
+        waiting = sum(row.waiting for row in rings)
         summary = [
             f"{_tally('ring', [state(row) for row in rings])}; "
             f"{count(running, 'session')} running, {waiting:,} waiting, "

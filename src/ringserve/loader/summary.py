@@ -32,7 +32,8 @@ def history(state: State) -> History:
 
 
 def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: str) -> Status:
-    state, fleet = review.state, review.fleet
+    state = review.state
+    fleet = review.fleet
     rings = list(state.rings())
     stages = [row for ring in rings if ring.state.has_stages for row in _stages(fleet, ring)]
     problems = [
@@ -181,7 +182,8 @@ def _load_problems(review: Review) -> Iterator[Problem]:
 
 
 def _node_problems(review: Review) -> Iterator[Problem]:
-    state, fleet = review.state, review.fleet
+    state = review.state
+    fleet = review.fleet
     used = dict.fromkeys(host for ring in state.rings() for host in ring.hosts)
     for host in fleet.silent(used | dict.fromkeys(state.leftovers)):
         if host in state.resting_hosts:

@@ -32,7 +32,9 @@ MAX_CONNECTIONS = 128
 MAX_REQUEST_BYTES = 64 << 10
 FRESH_S = 0.5
 """However many readers there are, each reply is made at most once in this time."""
-PAGE, STATUS, METRICS = b"/", b"/status.json", b"/metrics"
+PAGE = b"/"
+STATUS = b"/status.json"
+METRICS = b"/metrics"
 ALWAYS = (
     b"Cache-Control: no-store\r\nReferrer-Policy: no-referrer\r\n"
     b"X-Content-Type-Options: nosniff\r\n"
@@ -53,7 +55,9 @@ class Monitor:
         certificate: Path | None = None,
     ) -> None:
         """`accepted` gives the tokens, and `status` gives None while there is no leader here."""
-        self._listener, self._accepted, self._status = listener, accepted, status
+        self._listener = listener
+        self._accepted = accepted
+        self._status = status
         self._tls = _secure(listener, certificate)
         self._page_headers, self._page = _assemble_page()
         self._connections: dict[Connection, None] = {}

@@ -26,7 +26,8 @@ from msgspec.structs import replace
 
 from ringserve.protocol.usage import Outcome, Result
 
-ROWS, REPEATED = "rows", "repeated_rows"
+ROWS = "rows"
+REPEATED = "repeated_rows"
 RESULTS = ("completed", "cancelled", "failed")
 MAX_CLAIMS = 8
 """A client may resend one request without end, so only its best exchanges are kept."""

@@ -1,4 +1,4 @@
-"""Says what a report may lack. Use it inside a `turn`.
+"""Says what a report may lack. Use it inside a `transaction`.
 
 A report is complete when every run that anyone has seen is whole, or has just answered. Any other
 run may have done more after its log's last checkpoint, and the other logs say what that can touch:

@@ -14,7 +14,7 @@ from ringserve.usage import gaps, tables
 from ringserve.usage.accounting import Request
 from ringserve.usage.booking import Arrival, Booking
 from ringserve.usage.runs import read_runs
-from ringserve.usage.tables import HOUR_S, add_gap, decode_request, put_ring, turn
+from ringserve.usage.tables import HOUR_S, add_gap, decode_request, put_ring, transaction
 
 RETENTION_S = 7 * 24 * HOUR_S
 MAX_REQUESTS = 30_000_000
@@ -49,7 +49,7 @@ class Ledger:
     def learn(self, loads: Iterable[JournaledLoad], now: float) -> None:
         """Copy the journal's rings, and end the duty of every host that is in no live one."""
         db = self._db
-        with turn(db):
+        with transaction(db):
             db.execute("UPDATE usage_duties SET ended = ? WHERE ended IS NULL", (now,))
             for assigned, served in loads:
                 load = assigned.load
@@ -59,12 +59,12 @@ class Ledger:
                         put_ring(db, load.ring_id(ring.name), ring, max(load.saved_at, 1), ended)
 
     def positions(self, runs: Iterable[int]) -> Booked:
-        with turn(self._db):
+        with transaction(self._db):
             known = {run: read_runs(self._db, run).get(run) for run in runs}
         return Booked({number: run.position if run else 0 for number, run in known.items()})
 
     def book(self, arrivals: Sequence[Arrival]) -> list[Booked]:
-        with turn(self._db) as horizon:
+        with transaction(self._db) as horizon:
             booking = Booking(self._db, horizon)
             replies = [booking.take(arrival) for arrival in arrivals]
             booking.write()
@@ -72,7 +72,7 @@ class Ledger:
 
     def expected(self, *, everyone: bool) -> set[tuple[str, str]]:
         """The role and name of each host in a live ring, or else of every known node."""
-        with turn(self._db):
+        with transaction(self._db):
             live = self._db.execute("SELECT host FROM usage_duties WHERE ended IS NULL")
             runs = sorted(read_runs(self._db).values(), key=lambda run: run.since)
         stopped = {(run.role, run.host): run.whole for run in runs}
@@ -80,7 +80,7 @@ class Ledger:
         return {node for node in nodes if everyone or not stopped.get(node)}
 
     def accept(self, gap: str, now: float) -> None:
-        with turn(self._db):
+        with transaction(self._db):
             self._db.execute(
                 "INSERT INTO usage_accepted VALUES (?, ?) "
                 "ON CONFLICT (gap) DO UPDATE SET at = excluded.at",
@@ -89,7 +89,7 @@ class Ledger:
 
     def keep(self, requests: int) -> None:
         db = self._db
-        with turn(db):
+        with transaction(db):
             db.execute("DELETE FROM usage_limits")
             db.execute("INSERT INTO usage_limits VALUES (?)", (requests,))
 
@@ -110,7 +110,7 @@ class Ledger:
     def expire(self, now: float) -> bool:
         """Delete some of the details that are past the retention. Return whether more are."""
         db = self._db
-        with turn(db) as horizon:
+        with transaction(db) as horizon:
             before = self._expires_before(now)
             oldest = db.execute(
                 "SELECT request, generation, details, unsure_at FROM usage_requests "

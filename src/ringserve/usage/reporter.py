@@ -141,7 +141,8 @@ class Reporter:
 
     async def _round(self, *, last: bool = False) -> None:
         async with self._in_round:
-            link, question = self._link, self._asked
+            link = self._link
+            question = self._asked
             if await self._log.rotate(self._booked):
                 self._described.clear()
                 held = {reader.label.ring for reader in self._records.values()}
@@ -263,7 +264,8 @@ class Reporter:
             self._awaiting_reply = True
 
     async def _send(self) -> None:
-        link, logged = self._link, self._logged
+        link = self._link
+        logged = self._logged
         owed = self._log.owed(self._booked)
         if link is None or self._awaiting_reply or not (owed or logged != self._collected):
             return

@@ -22,7 +22,7 @@ from ringserve.usage.accounting import (
     by_stage,
 )
 from ringserve.usage.gaps import NO_OUTCOMES, Collected, Gaps, make_gap
-from ringserve.usage.tables import HOUR_S, decode_request, decode_ring, turn
+from ringserve.usage.tables import HOUR_S, decode_request, decode_ring, transaction
 
 PAGE = 2000
 """Requests read in one transaction, and the most in one answer."""
@@ -51,7 +51,7 @@ class Search:
     def steps(self) -> Iterator[list[Line]]:
         """Do the work, one transaction a step."""
         query = self._query
-        with turn(self._db) as horizon:
+        with transaction(self._db) as horizon:
             pass
         expired = make_gap("expired", "the requests' details have expired", 0, horizon)
         if query.request is not None:
@@ -63,7 +63,7 @@ class Search:
                 self._gaps.append(expired)
         else:
             yield from self._read_range(horizon)
-        with turn(self._db):
+        with transaction(self._db):
             self._names = dict(self._db.execute("SELECT tenant, name FROM usage_tenants"))
             lines = self._lines()
             if self._collected:
@@ -108,7 +108,7 @@ class Search:
         day = "hour / 24" if "day" in by else "0"
         tenant = "tenant" if "tenant" in by else "0"
         place = "ring, layer" if "stage" in by else "CAST('' AS TEXT), 0"
-        with turn(self._db):
+        with transaction(self._db):
             for *group, ring, layer, measure, amount in self._db.execute(
                 f"SELECT {day}, {tenant}, generation, {place}, measure, SUM(amount) "
                 "FROM usage_totals WHERE hour >= ? AND hour < ? "
@@ -122,7 +122,7 @@ class Search:
         return following[0][0] and int(following[0][0])
 
     def _read_page(self, after: Cursor, until: float) -> Cursor | None:
-        with turn(self._db):
+        with transaction(self._db):
             page = self._db.execute(
                 "SELECT began, request, generation, details FROM usage_requests "
                 "WHERE began >= ? AND began < ? AND (began, request, generation) > (?, ?, ?) "
@@ -137,7 +137,7 @@ class Search:
         return page[-1][:3] if len(page) == PAGE else None
 
     def _read_one(self, key: bytes) -> bool:
-        with turn(self._db):
+        with transaction(self._db):
             found = self._db.execute(
                 "SELECT generation, details FROM usage_requests WHERE request = ?", (key,)
             )

@@ -50,7 +50,7 @@ decode_ring = msgspec.msgpack.Decoder(Ring).decode
 
 
 @contextmanager
-def turn(db: Database) -> Iterator[float]:
+def transaction(db: Database) -> Iterator[float]:
     """A transaction that excludes any other loader's. Gives the horizon."""
     with db.transaction():
         if not db.has_table("usage_ledger"):

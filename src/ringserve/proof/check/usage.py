@@ -42,7 +42,8 @@ def check(facts: Facts, verdict: Verdict) -> None:
     totals = [report for report in reports if report.completion is None and report.complete]
     for earlier, later in pairwise(totals):
         for generation in shares if earlier.ended_at < later.at else ():
-            before, after = rows_by_layer(earlier, generation), rows_by_layer(later, generation)
+            before = rows_by_layer(earlier, generation)
+            after = rows_by_layer(later, generation)
             if fallen := [layer for layer, rows in before.items() if after.get(layer, 0) < rows]:
                 why = f"generation {generation} lost rows of layer {fallen[0]}"
                 verdict.convict(5, "count falls", why, earlier, later)
@@ -108,7 +109,8 @@ def _on_some_disk(
     losses = [fault for fault in facts.faults if fault.kind in DISK_LOSSES]
 
     def kept(share: _Share) -> bool:
-        start, end = share.request[0].at, share.request[-1].ended_at + REPORTED_S
+        start = share.request[0].at
+        end = share.request[-1].ended_at + REPORTED_S
         lost = {fault.name for fault in losses if fault.at < end and fault.ended_at > start}
         rings = load.rings if load else ()
         everywhere = any(lost.issuperset(ring.hosts) for ring in rings)
@@ -120,10 +122,13 @@ def _on_some_disk(
 def _shares(facts: Facts, generation: int) -> list[_Share]:
     load = facts.first_load.get(generation)
     born_at = load.at - facts.slack.skew_s if load else 0
-    stopped_at, retirement, shares = facts.stopped_at(generation), facts.retirement(generation), []
+    stopped_at = facts.stopped_at(generation)
+    retirement = facts.retirement(generation)
+    shares = []
     for request in _by_body(facts.requests):
         own = [each for each in request if each.generation == generation and each.chunks]
-        start, end = request[0].at, max(each.ended_at for each in request)
+        start = request[0].at
+        end = max(each.ended_at for each in request)
         # A paused gateway may pass a request on long after its client has left.
         if not own and (start > stopped_at or end + 60 < born_at):
             continue

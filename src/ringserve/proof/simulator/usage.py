@@ -39,10 +39,12 @@ class Usage:
         if ring.second_recorder is None:
             self._on_one_host.add(ring_id.unplaced)
         table = table[table["flags"] & PROBE == 0]
-        stage, generation = ring.stages[index], ring_id.generation
+        stage = ring.stages[index]
+        generation = ring_id.generation
         self._rings[generation, ring.name] = ring
         requests = table["request"].copy().view("V16").ravel().tolist()
-        positions, ends = table["position"].tolist(), {}
+        positions = table["position"].tolist()
+        ends = {}
         tenants = dict(zip(table["session"].tolist(), table["tenant"].tolist(), strict=True))
         self._runs[generation, stage.layers] += zip(requests, positions, strict=True)
         for row in zip(requests, table["session"].tolist(), positions, strict=True):
