@@ -344,6 +344,8 @@ class Shell:
         must_chat = self._core.trials.must_chat(plan.name)
 
         def problem() -> str:
+            if not plan.rings:
+                return ""  # It asks only for the dials.
             tokenizer = self._read_tokenizer(plan, question.pin)
             if isinstance(tokenizer, str):
                 return f"cannot load the tokenizer: {tokenizer}"
