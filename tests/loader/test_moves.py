@@ -5,7 +5,6 @@ from itertools import count
 import pytest
 from msgspec.structs import replace
 
-from ringserve.loader import troubles
 from ringserve.protocol import operator as op
 from ringserve.protocol.fence import RingId
 from tests.loader.world import PIN, World, plan, why
@@ -43,8 +42,7 @@ def moves(world):
 
 
 def problems(world):
-    found = *world.status().problems, *troubles.problems(world.core._review)
-    return {problem.kind: problem.text for problem in found}
+    return {problem.kind: problem.text for problem in world.status().problems}
 
 
 def lose(world, host, seconds=9):
@@ -190,6 +188,20 @@ def test_a_standby_with_other_weights_fails_the_load_and_a_silent_one_is_named(w
     assert problems(world) == {
         "standby_unfit": "standby h8 could not take over: no contact with host h8"
     }
+
+
+@pytest.mark.parametrize(("node", "host"), [("h7", "h3"), ("h2", "h7"), ("g1", "h7")])
+def test_a_standbys_broken_link_is_named_before_it_is_needed(node, host):
+    world = loaded("")
+    world[node].unreachable.add(host)
+    spared = plan("b", ONE, "h7")
+    words = f"{node} cannot reach host {host} at {host}:1"
+    assert words in world.ask(op.CheckHosts(spared, PIN)).errors["h7"]
+    assert words in world.load(spared).notes[0]
+    assert words in problems(world)["standby_unfit"]
+    world[node].unreachable.clear()
+    world.run(11)
+    assert problems(world) == {}
 
 
 def test_replace_lets_running_answers_finish_on_the_old_host(world):

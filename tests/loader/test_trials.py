@@ -2,7 +2,6 @@
 
 import pytest
 
-from ringserve.loader import troubles
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import RingState
 from tests.loader.world import PIN, Node, World, placement, plan, why
@@ -25,8 +24,7 @@ def routes_seen(world):
 
 
 def problems(world):
-    found = *world.status().problems, *troubles.problems(world.core._review)
-    return {problem.kind: problem.text for problem in found}
+    return {problem.kind: problem.text for problem in world.status().problems}
 
 
 @pytest.mark.parametrize(

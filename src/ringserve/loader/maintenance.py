@@ -184,13 +184,17 @@ def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> Host
     }
     hosts = [host for ring in plan.rings for host in ring.hosts]
     standbys = dict.fromkeys(h for ring in plan.rings for h in ring.standby if h not in hosts)
+    failed_dials = {}
     for agent in [review.fleet.agents[host] for host in standbys if host in review.fleet.agents]:
-        findings.add(
-            agent, preflight.ask_standby(review, link, plan, request.pin, agent, dial=True)
-        )
+        findings.add(agent, preflight.ask_standby(review, link, plan, request.pin, agent))
+        links = preflight.ask_standby_links(review, link, plan, request.pin, agent)
+        findings.unanswered += links.unanswered
+        failed_dials[agent.name] = links.failed_dial
     limit_s = placement_s(plan, request.pin)
     if findings.unanswered and review.waited("request", link) < limit_s:
-        return Progress(f"verifying {listed('node', [node.name for node in findings.unanswered])}")
+        return Progress(
+            f"verifying {listed('node', sorted({node.name for node in findings.unanswered}))}"
+        )
     errors = {"agent": dict.fromkeys([*hosts, *standbys], ""), "gateway": {}}
     for host in review.fleet.silent(errors["agent"]):
         known = host in review.state.agents
@@ -201,7 +205,11 @@ def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> Host
         errors[node.role][node.name] = f"did not answer within {limit_s:g} s"
     for node, answer in findings.answers:
         faults = [answer.error, *(cannot_reach(node, failed) for failed in answer.unreachable)]
-        errors[node.role][node.name] = "; ".join(filter(None, faults))
+        if node.role == "agent":
+            faults.append(failed_dials.get(node.name, ""))
+        if fault := "; ".join(filter(None, faults)):
+            errors[node.role][node.name] = fault
+        errors[node.role].setdefault(node.name, "")
     speeds = {node.name: answer.speeds for node, answer in findings.answers if answer.speeds}
     costs = _layer_costs(review, plan, request.pin)
     return HostsChecked(errors["agent"], errors["gateway"], memory, refusal, notes, speeds, costs)

@@ -37,13 +37,17 @@ class Findings:
         return next(errors, "")
 
     @property
+    def failed_dial(self) -> str:
+        failed = ((node, each) for node, answer in self.answers for each in answer.unreachable)
+        return next((cannot_reach(*failure) for failure in failed), "")
+
+    @property
     def obstacle(self) -> str:
         """Anything else that keeps the placement from passing."""
         if self.silent_hosts:
             return f"no contact with {listed('host', self.silent_hosts)}"
-        for node, answer in self.answers:
-            if answer.unreachable:
-                return cannot_reach(node, answer.unreachable[0])
+        if self.failed_dial:
+            return self.failed_dial
         if hosts := [node.name for node in self.unanswered if node.role == "agent"]:
             return f"verifying the weights and links of {listed('host', hosts)}"
         if gateways := [node.name for node in self.unanswered]:
@@ -87,7 +91,7 @@ def ask(
 
 
 def ask_standby(
-    review: Review, purpose: Hashable, plan: Plan, pin: Pin, agent: Node, *, dial: bool
+    review: Review, purpose: Hashable, plan: Plan, pin: Pin, agent: Node
 ) -> Verified | None:
     """A standby may have to take any stage of the rings that name it."""
 
@@ -95,10 +99,27 @@ def ask_standby(
         rings = [ring for ring in plan.rings if agent.name in ring.standby]
         taken = {ring.placed_on([agent.name] * len(ring.stages)).stages: ring for ring in rings}
         alone = tuple(replace(ring, stages=stages) for stages, ring in taken.items())
-        hosts = [host for ring in rings for host in ring.hosts] if dial else []
-        return _question(review, replace(plan, rings=alone), pin, hosts)
+        return Verify(0, replace(plan, rings=alone), pin)
 
     return review.verify(purpose, agent, question)
+
+
+def ask_standby_links(
+    review: Review, purpose: Hashable, plan: Plan, pin: Pin, standby: Node
+) -> Findings:
+    """A standby may have to dial any host of its rings, and be dialled by those or a gateway."""
+    fleet = review.fleet
+    hosts = {host: None for r in plan.rings if standby.name in r.standby for host in r.hosts}
+    no_stages = replace(plan, rings=())
+    outward = partial(_question, review, no_stages, pin, list(hosts))
+    inward = partial(_question, review, no_stages, pin, [standby.name])
+    purpose = (purpose, "links", standby.name, review.state.agents[standby.name])
+    findings = Findings()
+    findings.add(standby, review.verify(purpose, standby, outward))
+    agents = [fleet.agents[host] for host in hosts if host in fleet.agents]
+    for node in (*agents, *fleet.gateways.values()):
+        findings.add(node, review.verify(purpose, node, inward))
+    return findings
 
 
 def _question(

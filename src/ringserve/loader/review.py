@@ -30,6 +30,8 @@ class StandbyChecks:
     verifying: list[str] = field(default_factory=list)
     faults: dict[str, str] = field(default_factory=dict)
     """What is wrong with each that has answered."""
+    failed_dials: dict[str, str] = field(default_factory=dict)
+    """These do not rule a standby out, since the link may be to the host that it would replace."""
 
 
 class Review:

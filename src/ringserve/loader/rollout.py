@@ -170,6 +170,8 @@ class _Rollout:
         checks = self.review.standby_checks.get(self.live.generation)
         if checks and (unchecked := self.fleet.silent(sorted(checks.idle)) + checks.verifying):
             notes.append(f"{listed('standby', unchecked)} has not verified the weights yet")
+        for host, failure in checks.failed_dials.items() if checks else ():
+            notes.append(f"standby {host} could not take over: {failure}")
         return tuple(notes)
 
     def _since_tried(self) -> float:

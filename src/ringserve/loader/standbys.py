@@ -1,8 +1,8 @@
 """Which of a ring's standby hosts can take a lost host's stages.
 
 - Only a host that the plan names as a standby is chosen, in the plan's order.
-- A standby checks the weights of every stage as soon as a load names it. A spare with the wrong
-  files is then found on a quiet day, and not when it is needed.
+- A standby's weights and links are checked as soon as a load names it. A spare with the wrong
+  files or address is then found on a quiet day, and not when it is needed.
 - A standby stands in for one host at a time, since it has one host's memory.
 """
 
@@ -62,7 +62,10 @@ class Standbys:
         review = self._review
         load = self._live.load
         purpose = ("standby", load.generation)
-        answer = preflight.ask_standby(review, purpose, load.plan, load.pin, agent, dial=False)
+        answer = preflight.ask_standby(review, purpose, load.plan, load.pin, agent)
+        links = preflight.ask_standby_links(review, purpose, load.plan, load.pin, agent)
+        if links.failed_dial:
+            self._checks.failed_dials[agent.name] = links.failed_dial
         failure = agent.standby_failures.get(load.generation)
         if failure and review.now - failure.at < RETRY_FAILED_S:
             self._checks.faults[agent.name] = failure.error

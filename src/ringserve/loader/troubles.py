@@ -42,7 +42,7 @@ def _standbys(review: Review) -> Iterator[Problem]:
     for checks in review.standby_checks.values():
         for host in review.fleet.silent(sorted(checks.idle)):
             faults[host] = review.why_silent(host)
-        faults |= checks.faults
+        faults |= checks.failed_dials | checks.faults
     for host, fault in faults.items():
         if host not in review.state.resting_hosts:
             yield Problem("standby_unfit", f"standby {host} could not take over: {fault}", host)
