@@ -80,7 +80,7 @@ def measure(mix, policy):
     begun = [request for request in ring.requests.values() if request.times]
     tokens = sum(time >= began for request in begun for time in request.times)
     paused = [
-        statistics.mean(request.longest_gap > 2 for request in group)
+        statistics.fmean(request.longest_gap > 2 for request in group)
         for group in (
             [request for request in begun if request.arrived < began],
             [request for request in begun if request.arrived >= began],

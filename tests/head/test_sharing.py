@@ -93,6 +93,21 @@ def test_a_small_tenant_is_served_beside_a_flood(resource):
     assert all(request.finished for request in flood if request.tokens)
 
 
+def test_a_small_tenant_keeps_its_pace_beside_more_streams_than_the_ring_has_room_for():
+    ring = small()
+    flood = [ring.ask(1, 300, options=FIXED, tenant="flood") for _ in range(420)]
+    ring.offer(1, 10, 50, 30, tenant="quiet")
+    ring.run(10)
+    quiet = ring.offer(1, 30, 50, 30, tenant="quiet")
+    ring.run(30)
+    ring.head.check_invariants()
+    ring.run_dry()
+    assert all(request.good for request in quiet)
+    begun = [request for request in flood if request.tokens]
+    assert not any(request.good for request in begun)
+    assert all(request.finished and request.longest_gap < 2 for request in begun)
+
+
 def test_tenants_that_compete_get_prefill_by_their_weights():
     ring = small()
     light = ring.offer(10, 60, 400, 1, tenant="light")
@@ -137,7 +152,7 @@ def test_lasting_overload_is_refused_at_once_and_the_rest_is_on_time():
     assert len(accepted) * 101 > 0.85 * 20 * backlogged_rows_per_s
     assert sum(request.on_time for request in accepted) > 0.95 * len(accepted)
     assert all(request.good for request in after)
-    ring.run(5)
+    ring.run(45)
     assert not refused([ring.ask(100, 2) for _ in range(60)]), "a burst may wait again"
 
 
@@ -160,7 +175,7 @@ def test_a_fixed_set_of_clients_waits_and_is_not_refused():
         ring.run(0.1)
         clients = [ring.ask(100, 2) if each.finished else each for each in clients]
     assert not refused(ring.requests.values())
-    assert not [each for each in ring.requests.values() if each.finished][-1].on_time
+    assert ring.head.report(True, ring.now).wait_s > 2
 
 
 def test_warming_takes_only_idle_time_and_a_trial_is_never_refused():

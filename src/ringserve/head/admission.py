@@ -1,7 +1,7 @@
 """Whether a ring takes a new prompt, or refuses it at once.
 
 - A prompt is refused if it would wait too long for prefill or for room in the cache. The wait is
-  that of its own tenant, so one tenant's flood gets no other tenant refused.
+  that of its own tenant, so a flood gets no other tenant refused.
 - A burst waits, for most of `queue_s`. So do the backlog of a reload, and a fixed set of clients
   that each wait for their answers.
 - A queue that keeps growing or overflowing would make every prompt late. Its tenant is then
@@ -15,7 +15,6 @@ journal/overload.md has the measurements.
 import math
 from collections import deque
 from dataclasses import dataclass
-from itertools import pairwise
 
 from ringserve.head.session import Session
 from ringserve.head.work import Work
@@ -29,10 +28,14 @@ LATE_QUEUE = 0.75
 """A prompt that will be late anyway lets others pass until this share of `queue_s` has gone. The
 longer that is, the fewer of them a burst makes late."""
 GROWING_QUEUE = 0.2
-"""A wait past this share of `queue_s` is overload, after `GROWTHS` rises of the queue in a row."""
-GROWTHS = 4
-LEAST_GROWTH = 1.3
-"""Over all those rises. A queue that only stands also rises now and then, by chance."""
+"""A wait past this share of `queue_s` is overload, if the queue has stood and grown."""
+LEAST_GROWTH = 0.05
+"""Of `queue_s`. The queue has been this long throughout `TREND_SAMPLES`, and has grown by as much.
+A burst fails the first test, and a fixed set of clients the second."""
+TREND_SAMPLES = 6
+OWN_TIME_SHARE = 0.5
+"""How much of its own prefill time a prompt's rank allows for. With none, a passing overload makes
+mostly long prompts late, and with all of it mostly short ones."""
 WARMING_S = 30.0
 """For this long a new cache is cold, so a growing queue says little about the load."""
 BUSY_QUEUE = 0.15
@@ -42,10 +45,12 @@ RESERVED_SESSIONS = 0.25
 MEMORY_S = 2.0
 """The time over which the queue's speed and growth are judged, and that refusals must last."""
 LEAST_ACHIEVED = 0.1
-LATE_FACTOR = 0.85
+FIRST_WAIT = 0.5
+"""An overloaded tenant's longest wait begins at this share of `first_token_s`."""
+LATE_FACTOR = 0.7
 ACCEPTED_FACTOR = 1.003
-"""What a late and an accepted prompt do to an overloaded tenant's wait. They balance at 2% late."""
-CALM_S = 5.0
+"""What that wait is multiplied by when it has made a prompt late, and for each accepted prompt."""
+CALM_S = 15.0
 """While nothing is refused, that wait grows e-fold in this time."""
 
 
@@ -57,25 +62,29 @@ class _Pressure:
     refused_at: float
     longest_wait_s: float = math.inf
     """Finite while it is overloaded."""
+    shortened_at: float = 0
 
 
 class Admission:
-    def __init__(self, work: Work) -> None:
+    def __init__(self, work: Work, served_s: float) -> None:
         self._work = work
-        self._age_s = 0.0
+        self._born_at = served_s
+        self._served_s = served_s
+        """The head's clock of time served."""
         self._achieved = 1.0
         """The share of the planner's rate at which a standing queue has lately moved. The planner
         knows nothing of a full cache."""
         self._rows_served = 0
-        self._backlogs = deque([0], maxlen=GROWTHS + 1)
+        self._backlogs = deque([0], maxlen=TREND_SAMPLES)
         """The waiting rows, every `MEMORY_S`."""
+        self._shared_slot = False
         self._pressures: dict[str, _Pressure] = {}
 
     def tick(self, limits: Limits, served_s: float) -> None:
         waiting = self._work.waiting
-        if (self._age_s + served_s) // MEMORY_S > self._age_s // MEMORY_S:
+        if (self._served_s + served_s) // MEMORY_S > self._served_s // MEMORY_S:
             self._backlogs.append(waiting.rows - waiting.replay_rows)
-        self._age_s += served_s
+        self._served_s += served_s
 
         rows_per_s = self._work.capacity.prefill_rows_per_s
         moved_s = (waiting.rows_served - self._rows_served) / rows_per_s
@@ -85,8 +94,17 @@ class Admission:
         achieved = self._achieved + (moved_s - self._achieved * served_s) / MEMORY_S
         self._achieved = min(max(achieved, LEAST_ACHIEVED), 1)
 
+        if self._work.shares_slot and not self._shared_slot:
+            self._pressures.clear()  # A reload's backlog must not be blamed on an earlier spell.
+        self._shared_slot = self._work.shares_slot
+        for session in waiting if self._pressures else ():
+            pressure = self._pressures.get(session.tenant.name)
+            # A prompt from before the last change says nothing about the present wait.
+            if pressure and session.stepped_back and session.opened_at > pressure.shortened_at:
+                pressure.longest_wait_s *= LATE_FACTOR
+                pressure.shortened_at = self._served_s
         for tenant, pressure in list(self._pressures.items()):
-            if self._age_s > pressure.refused_at + MEMORY_S:
+            if self._served_s > pressure.refused_at + MEMORY_S:
                 pressure.longest_wait_s *= math.exp(served_s / CALM_S)
                 if pressure.longest_wait_s >= ACCEPTED_QUEUE * limits.queue_s:
                     del self._pressures[tenant]
@@ -94,8 +112,9 @@ class Admission:
     def set_deadlines(self, session: Session, limits: Limits, now: float) -> None:
         allowed_s = limits.first_token_s + len(session.tokens) * limits.first_token_row_ms / 1000
         session.token_due = now - session.request.waited_s + allowed_s
+        prefill_s = session.unsent_rows / self._work.capacity.prefill_rows_per_s
         # Ranks below 0 are for sessions that were interrupted.
-        session.rank = max(session.token_due, 0)
+        session.rank = max(session.token_due - OWN_TIME_SHARE * prefill_s, 0)
         session.late_rank = now + LATE_QUEUE * limits.queue_s
         if session.request.purpose == "warm":
             session.rank = session.late_rank
@@ -119,14 +138,17 @@ class Admission:
         longest_s = self._longest_wait_s(session.tenant.name, wait_s, limits)
         # Safeguard: a long wait is refused at once
         accepted = wait_s <= longest_s
+        steps = longest_s / max(trip_s, 1e-6)
         # Safeguard: a prompt that would find no room is refused at once
-        accepted = accepted and work.will_have_room(session, longest_s / max(trip_s, 1e-6))
+        accepted = accepted and work.will_have_room(session, steps)
         self._count(session.tenant.name, accepted, limits)
         return None if accepted else max(1, wait_s / 2)
 
-    def was_late(self, session: Session) -> None:
-        if pressure := self._pressures.get(session.tenant.name):
-            pressure.longest_wait_s *= LATE_FACTOR
+    def _overload(self, tenant: str, limits: Limits) -> None:
+        pressure = self._pressures.setdefault(tenant, _Pressure(self._served_s, self._served_s))
+        if pressure.longest_wait_s == math.inf:
+            pressure.longest_wait_s = FIRST_WAIT * limits.first_token_s
+            pressure.shortened_at = self._served_s
 
     def _has_seat(self, session: Session, limits: Limits) -> bool:
         tenant = session.tenant
@@ -142,19 +164,20 @@ class Admission:
     def _longest_wait_s(self, tenant: str, wait_s: float, limits: Limits) -> float:
         # A round's prefill leaves all at once, so the queue must last a round and a little.
         least_s = max(BUSY_QUEUE * limits.first_token_s, 1.5 * self._work.capacity.inter_token_s)
-        if wait_s > GROWING_QUEUE * limits.queue_s and self._keeps_growing():
-            self._pressures[tenant] = _Pressure(self._age_s, self._age_s, least_s)
+        if wait_s > GROWING_QUEUE * limits.queue_s and self._keeps_growing(limits):
+            self._overload(tenant, limits)
         pressure = self._pressures.get(tenant)
         if pressure is None:
             return ACCEPTED_QUEUE * limits.queue_s
         pressure.longest_wait_s = max(pressure.longest_wait_s, least_s)
         return min(pressure.longest_wait_s, ACCEPTED_QUEUE * limits.queue_s)
 
-    def _keeps_growing(self) -> bool:
-        if self._work.shares_slot or self._age_s < WARMING_S:
+    def _keeps_growing(self, limits: Limits) -> bool:
+        if self._shared_slot or self._served_s < self._born_at + WARMING_S:
             return False
-        rising = all(earlier < later for earlier, later in pairwise(self._backlogs))
-        return rising and self._backlogs[-1] > LEAST_GROWTH * self._backlogs[0]
+        least = LEAST_GROWTH * limits.queue_s * self._work.capacity.prefill_rows_per_s
+        backlogs = list(self._backlogs)
+        return min(backlogs) > least and min(backlogs[-2:]) > max(backlogs[:2]) + least
 
     def _count(self, tenant: str, accepted: bool, limits: Limits) -> None:
         pressure = self._pressures.get(tenant)
@@ -162,8 +185,8 @@ class Admission:
             if pressure:
                 pressure.longest_wait_s *= ACCEPTED_FACTOR
         elif pressure is None:
-            self._pressures[tenant] = _Pressure(self._age_s, self._age_s)
+            self._pressures[tenant] = _Pressure(self._served_s, self._served_s)
         else:
-            pressure.refused_at = self._age_s
-            if self._age_s > pressure.since + MEMORY_S and pressure.longest_wait_s == math.inf:
-                pressure.longest_wait_s = BUSY_QUEUE * limits.first_token_s
+            pressure.refused_at = self._served_s
+            if self._served_s > pressure.since + MEMORY_S:
+                self._overload(tenant, limits)

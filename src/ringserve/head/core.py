@@ -198,7 +198,11 @@ class Head:
             # Safeguard: the cache fits every stage
             work = Work(min(heartbeat.blocks, cache_blocks(self.limits.cache_rows)))
             self._residence = _Residence(
-                heartbeat.cache_fingerprint, number, work, Admission(work), OrderedDict()
+                heartbeat.cache_fingerprint,
+                number,
+                work,
+                Admission(work, self._served_s),
+                OrderedDict(),
             )
         timed = self._residence.costs is not None
         work = self._residence.work
@@ -299,7 +303,7 @@ class Head:
     def _refuse_overdue(self, work: Work) -> None:
         oldest = self._served_s - self.limits.queue_s
         for session in list(work.waiting):
-            if session.refusable and session.opened_at < oldest:
+            if session.refusable and session.waits_since < oldest:
                 work.close(session)
                 self._refuse(session, max(1, self.limits.queue_s / 2))
 
@@ -463,7 +467,7 @@ class Head:
             if finish:
                 self._finish(work, session, finish, now)
             elif end < work.cache.whole_size * BLOCK_ROWS:
-                work.continue_with(session, token)
+                work.continue_with(session, token, now)
             else:
                 self._record_failure(session)
                 work.close(session)
@@ -484,8 +488,6 @@ class Head:
             message.cached[session.id] = session.cached
             session.first_token_at = now
             session.first_token_late = now > session.token_due
-            if session.first_token_late and self._residence:
-                self._residence.admission.was_late(session)
             if not finish and session.request.outcome and session.request.outcome.streamed:
                 self.outcomes += session.outcome("unknown")
         session.token_due = now

@@ -97,7 +97,7 @@ class Session:
         self.passed_over_s = 0.0
         """How long its newest token has waited for a decode step, as far as ticks have seen."""
         self.rank = 0.0
-        """Its place among waiting prompts: at first `token_due`."""
+        """Its place among waiting prompts: `token_due`, less some of its prefill time."""
         self.late_rank = 0.0
         """Where it steps back to, once it cannot meet `token_due`."""
         self.stepped_back = False
@@ -123,6 +123,11 @@ class Session:
     def made(self) -> int:
         """Tokens of the answer that this session has given."""
         return self.ending.count - self.request.generated
+
+    @property
+    def waits_since(self) -> float:
+        """When it was opened, plus any time for which it has let others pass."""
+        return self.opened_at + max(0, self.rank - self.token_due)
 
     def begin_attempt(self, seat: int) -> None:
         request = self.request

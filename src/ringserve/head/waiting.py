@@ -2,7 +2,7 @@
 
 - Replays go first, shortest first, because their clients are in the middle of an answer.
 - Then the tenant that has had the fewest rows for its weight, so a flood delays only its sender.
-- A tenant's own prompts go by their first-token deadlines, which grow with their lengths.
+- A tenant's own prompts go by their first-token deadlines, brought forward for their length.
 """
 
 import bisect
@@ -102,10 +102,9 @@ class Waiting:
             del self._queues[key]
 
     def waits_since(self, tenant: Tenant) -> float:
-        """When the tenant's next new prompt was opened, plus any time that it has stepped back."""
+        """That of the tenant's next new prompt."""
         sessions = self._queues[tenant].sessions[:LOOK_AHEAD] if tenant in self._queues else []
-        since = (s.opened_at + max(0, s.rank - s.token_due) for s in sessions if s.refusable)
-        return next(since, math.inf)
+        return next((each.waits_since for each in sessions if each.refusable), math.inf)
 
     def rows_ahead(self, tenant: Tenant) -> float:
         """About how many rows would run before a new prompt of this tenant."""

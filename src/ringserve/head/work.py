@@ -3,7 +3,7 @@
 This state lasts until a stage loses its cache. Batches in flight are apart from it (see `epoch`).
 
 - A session with rows to send is in one queue: `waiting` for prefill, `ready` for a decode step,
-  `catching_up` after a loss, or `_needs_block`.
+  `catching_up` after a loss, `_needs_block` or `_resting`.
 - Blocks and seats are freed only once no row of theirs is in flight, or that row would overwrite
   the cache of their next owner.
 - After a loss, a session goes back to the start of its last returned block. Some stages may have
@@ -12,6 +12,8 @@ This state lasts until a stage loses its cache. Batches in flight are apart from
   the tenant that holds most is preempted: it gives up its blocks, waits, and is computed again. So
   each tenant's oldest session always advances.
 - A tenant within its share of the cache need not wait for one beyond it, and may preempt it.
+- All streams go round together, so too many would slow every tenant's. While tenants compete for a
+  crowded ring, the streams of those beyond their share take turns to rest.
 """
 
 import math
@@ -41,6 +43,9 @@ LATE_SHARE = 0.5
 LEAST_ROOM = 0.1
 """The share of the bottleneck's rate at which waiting prompts are taken to move, at least."""
 MOST_LEAD_S = 1.2
+REST_RISE = 0.08
+REST_FALL = 0.01
+"""The share of the streams sent to rest in each crowded second, and let back in any other."""
 _TOKEN_DUE = attrgetter("token_due")
 
 
@@ -56,6 +61,8 @@ class Capacity:
     """The target in force."""
     most_lead_s: float
     """How far ahead of that target a stream can get, and so the longest that it is left waiting."""
+    crowded: bool = False
+    """The streams leave prefill next to nothing, or cannot keep the plan's target."""
     conditions: Conditions | None = None
 
     @classmethod
@@ -68,7 +75,8 @@ class Capacity:
             Lane.PREFILL: plan.transit_s(plan.step_s(waiting_rows)) + plan.prefill_delay_s,
         }
         most_lead_s = plan.target_s + MOST_LEAD_S
-        return cls(rows_per_s, transit_s, plan.target_s, most_lead_s, plan.conditions)
+        crowded = plan.fullest.prefill_rows_per_s < rows_per_s
+        return cls(rows_per_s, transit_s, plan.target_s, most_lead_s, crowded, plan.conditions)
 
 
 class Work:
@@ -103,8 +111,9 @@ class Work:
         """Closed and preempted sessions that hold blocks until their rows are back."""
         self._most_rows = 0
         """What the sessions would need if every answer reached its `max_tokens`."""
-        self._crowded = False
-        """There are more streams than decode steps have room for."""
+        self._resting: deque[Session] = deque()
+        """Streams that sit out for a time. They do not count as `decoding`."""
+        self._to_rest = 0.0
         self._weights = 0.0
         self._seats = Pool(0, MAX_SESSIONS)
 
@@ -156,7 +165,7 @@ class Work:
         """Have the session send no more rows."""
         if session in self.waiting:
             self.waiting.remove(session)
-        for queue in (self.ready, self.catching_up, self._needs_block):
+        for queue in (self.ready, self.catching_up, self._needs_block, self._resting):
             if session in queue:
                 queue.remove(session)
         self._set_streaming(session, False)
@@ -196,17 +205,13 @@ class Work:
     def take_decodes(self, rows: int) -> list[Span]:
         """Take one row from each of the `rows` most urgent streams."""
         if len(self.ready) > rows:
-            self.ready.sort(key=self._turn_in_a_crowd if self._crowded else _TOKEN_DUE)
+            self.ready.sort(key=_TOKEN_DUE)
         taken = self.ready[:rows]
         del self.ready[:rows]
         spans = [(session, session.sent, session.sent + 1) for session in taken]
         for session in taken:
             session.sent += 1
         return spans
-
-    def _turn_in_a_crowd(self, session: Session) -> tuple[bool, float]:
-        overlooked = session.passed_over_s > self.capacity.most_lead_s
-        return not overlooked and not self._has_few_streams(session.tenant), session.token_due
 
     def _has_few_streams(self, tenant: Tenant) -> bool:
         return len(self.tenants) > 1 and tenant.streams < self.share_of(tenant) * self.decoding
@@ -229,6 +234,7 @@ class Work:
         cannot be refused, or their tenant has few streams.
         """
         spans: list[Span] = []
+        owed = owed or bool(self._resting)
         blocked_at = math.inf
         """The cache, by weight, of the tenant of a prompt that waits for room."""
 
@@ -246,11 +252,7 @@ class Work:
         while rows > 0 and (session := self.waiting.first(suits)):
             if self._must_step_back(session, lane, now):
                 session.stepped_back = True
-                # When its turn comes it must still wait for the others that have stepped back.
-                backlog_s = self.waiting.rows / self.capacity.prefill_rows_per_s
-                self.waiting.step_back(
-                    session, max(0, session.late_rank - backlog_s - session.rank)
-                )
+                self.waiting.step_back(session, max(0, session.late_rank - session.rank))
             elif session.started or self._start(session):
                 spans.append(self._take(session, rows, lane))
                 taken = session.sent - spans[-1][1]
@@ -289,7 +291,7 @@ class Work:
         if session.closed or (session.preempted and end < len(session.tokens)):
             self._release_if_settled(session)
 
-    def continue_with(self, session: Session, token: int) -> None:
+    def continue_with(self, session: Session, token: int, now: float) -> None:
         """Take a token that does not end its answer."""
         session.tokens.append(token)
         session.tenant.tokens += 1
@@ -299,10 +301,24 @@ class Work:
             return
         if not session.streaming:
             self._set_streaming(session, True)
-        if session.returned % BLOCK_ROWS or self.cache.grow(session):
-            self.ready.append(session)
-        else:
+        if not (session.returned % BLOCK_ROWS or self.cache.grow(session)):
             self._needs_block.append(session)
+        elif self._to_rest and not self._has_few_streams(session.tenant):
+            self._set_streaming(session, False)
+            # Its deadline stands still meanwhile. Old arrears go, or the planner would quicken
+            # the rounds to repay them, which leaves room for fewer streams still.
+            session.token_due = max(session.token_due - now, self.capacity.inter_token_s * 0.8)
+            self._resting.append(session)
+            self._wake(now)
+        else:
+            self.ready.append(session)
+
+    def _wake(self, now: float) -> None:
+        while len(self._resting) > self._to_rest:
+            session = self._resting.popleft()
+            session.token_due += now
+            self._set_streaming(session, True)
+            self.ready.append(session)
 
     def rewind(self, session: Session) -> None:
         """The session's rows in flight are lost."""
@@ -320,14 +336,21 @@ class Work:
             self.waiting.add(session, replay=session.resumed)
 
     def tick(self, served_s: float, now: float) -> None:
+        self.forecast.stale = True
+        self._age(served_s, now)
+        contested = self.capacity.crowded and len(self.tenants) > 1
+        streams = self.decoding + len(self._resting)
+        self._to_rest += streams * served_s * (REST_RISE if contested else -REST_FALL)
+        self._to_rest = min(max(self._to_rest, 0), streams // 2)
+        self._wake(now)
+
+    def _age(self, served_s: float, now: float) -> None:
         """Make a stream that has been passed over for too long as urgent as any.
 
         While streams outnumber the room, all fall behind their targets, and a newer one would be
         silent until it was as far behind as the others.
         """
-        self.forecast.stale = True
         first_due = min(map(_TOKEN_DUE, self.ready), default=now)
-        self._crowded = len(self.tenants) > 1 and first_due < now
         for session in self.ready:
             session.passed_over_s += served_s
             if session.passed_over_s > self.capacity.most_lead_s:
@@ -452,7 +475,7 @@ class Work:
     def check_invariants(self, in_flight: Iterable[Session]) -> None:
         away = set(in_flight)
         sessions = self.sessions.values()
-        queued = [*self.waiting, *self.ready, *self.catching_up, *self._needs_block]
+        queued = [*self.waiting, *self.ready, *self.catching_up, *self._needs_block, *self._resting]
         assert len(set(queued)) == len(queued), "a session is in two queues"
         sending = {session for session in sessions if session.unsent_rows and not session.preempted}
         assert set(queued) == sending, "a session is forgotten, or queued with nothing to send"
