@@ -47,7 +47,7 @@ MEMORY_S = 2.0
 LEAST_ACHIEVED = 0.1
 FIRST_WAIT = 0.5
 """An overloaded tenant's longest wait begins at this share of `first_token_s`."""
-LATE_FACTOR = 0.7
+LATE_FACTOR = 0.5
 ACCEPTED_FACTOR = 1.003
 """What that wait is multiplied by when it has made a prompt late, and for each accepted prompt."""
 CALM_S = 15.0
