@@ -218,6 +218,15 @@ def test_replays_run_at_the_rings_full_speed_and_are_never_refused():
     assert 600_000 / (max(request.times[0] for request in requests) - began) > 0.85 * 25_000
 
 
+def test_a_started_prompt_goes_on_behind_any_number_that_wait_for_its_room():
+    ring = small(cache_rows=4000)
+    long = ring.ask(3000, 2, resumed=True)
+    ring.run(0.2)
+    shorter = [ring.ask(1500, 2, resumed=True) for _ in range(40)]
+    ring.run_dry(100)
+    assert all(request.finished for request in (long, *shorter))
+
+
 def test_gateways_hear_of_each_conversation_once_and_a_new_gateway_of_all():
     ring = small()
     ring.ask(40, 9, conversation=7)

@@ -36,6 +36,7 @@ class Waiting:
         """Each session's queue, and the rows that it adds to `rows`."""
         self._queues: dict[Tenant | None, _Queue] = {}
         """The replays are under None. No queue here is empty."""
+        self._started: dict[Session, None] = {}
 
     def __len__(self) -> int:
         return len(self._entries)
@@ -70,7 +71,8 @@ class Waiting:
         for queue in sorted(self._queues.values(), key=_SERVED)[:LOOK_AHEAD]:
             if session := next(filter(suits, queue.sessions[:LOOK_AHEAD]), None):
                 return session
-        return None
+        # Those in front may all be waiting for the blocks that one of these holds.
+        return next(filter(suits, self._started), None)
 
     def step_back(self, session: Session, seconds: float) -> None:
         sessions = self._queue_of(session).sessions
@@ -87,12 +89,15 @@ class Waiting:
             self.remove(session)
 
     def recount(self, session: Session) -> None:
+        if session.started:
+            self._started[session] = None
         key, counted = self._entries[session]
         self._entries[session] = key, session.unsent_rows
         self._queues[key].rows += session.unsent_rows - counted
         self.rows += session.unsent_rows - counted
 
     def remove(self, session: Session) -> None:
+        self._started.pop(session, None)
         key, counted = self._entries.pop(session)
         queue = self._queues[key]
         queue.sessions.remove(session)
@@ -112,7 +117,9 @@ class Waiting:
             return self.replay_rows
         own = self._queues[tenant]
         # A long prompt that is under way but late takes only half of the room from the others.
-        late = sum(s.unsent_rows for s in own.sessions if s.stepped_back and s.started)
+        late = sum(
+            s.unsent_rows for s in self._started if s.stepped_back and self._queue_of(s) is own
+        )
         rows = own.rows - late + min(late, own.rows - late)
         turns = rows / tenant.share.weight
         queues = self._queues.items()
@@ -124,5 +131,6 @@ class Waiting:
 
     def check_invariants(self) -> None:
         assert all(rows == session.unsent_rows > 0 for session, (_, rows) in self._entries.items())
+        assert set(self._started) == {session for session in self if session.started}
         assert self.rows == sum(queue.rows for queue in self._queues.values())
         assert len(self) == sum(len(queue.sessions) for queue in self._queues.values())

@@ -43,6 +43,7 @@ LATE_SHARE = 0.5
 LEAST_ROOM = 0.1
 """The share of the bottleneck's rate at which waiting prompts are taken to move, at least."""
 MOST_LEAD_S = 1.2
+"""How far ahead of the inter-token target a stream may get."""
 REST_RISE = 0.08
 REST_FALL = 0.01
 """The share of the streams sent to rest in each crowded second, and let back in any other."""
@@ -104,6 +105,7 @@ class Work:
         """What is left for the step that is being made."""
         self.forecast = Forecast()
         self.draining = False
+        """A newer placement's head takes the new requests."""
         self.predecessor_sessions = 0
         """Those of the placement before, which drains on the same stages."""
         self._needs_block: deque[Session] = deque()
@@ -436,7 +438,7 @@ class Work:
         """Whether its tenant competes for the cache, and would keep to its share as it grows."""
         tenant = session.tenant
         share = self.share_of(tenant)
-        if len(self.tenants) == bool(tenant.sessions) or not self._may_fill(session):
+        if self.tenants.keys() <= {tenant.name} or not self._may_fill(session):
             return False
         rows = len(session.tokens)
         growth = max(0, self.forecast.curve(session).max() - rows)
