@@ -74,6 +74,7 @@ ledger answered before any node had dialled.
 |---|---|
 | Ranges that a later layer implies are dropped with numpy, 832,000 to about 130,000 | 7.2 to 8.4 s |
 | No index is touched for a request that only grew, counts are a list, and SQLite has a 64 MiB cache | 4.5 to 4.7 s |
+| The same, with 3 million older requests in the ledger | 5.3 to 5.8 s |
 | Turning the garbage collector off, which was not kept | 8% less |
 
 The target was 3 s. What is left is about 60 µs for each running request: a third in SQLite, and the rest in

@@ -190,7 +190,9 @@ def _node_problems(review: Review) -> Iterator[Problem]:
             continue
         known = host in state.agents
         text = f"no contact with host {host}" if known else f"no agent has joined as host {host}"
-        if left := [str(generation) for generation in state.leftovers.get(host, ())]:
+        if host in state.replaced and host not in used:
+            text += f", whose stages have moved to {state.replaced[host]}; mend it, or forget it"
+        elif left := [str(generation) for generation in state.leftovers.get(host, ())]:
             text += f", which may still have stages of retired {listed('generation', left)}"
         yield Problem("host_silent", text, host)
     for name in state.gateways:
