@@ -1,5 +1,6 @@
 """Promises 4 and 5 when every process lives, but the links into one host do not work."""
 
+import signal
 import time
 
 import pytest
@@ -39,3 +40,21 @@ def test_links_that_stall_or_break_lose_no_stream_and_no_row(
     assert report.complete and any(stage.repeated_rows for stage in report.stages)
     record_property("longest gaps in seconds", [round(run.longest_gap(at), 1) for at in gaps])
     record_property("seconds until work returned", returns[1:])
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["dies", "hangs"])
+def test_a_links_sender_that_fails_is_replaced_and_costs_no_stream(cluster, start, fault):
+    def senders():
+        family = cluster.node("h2").process.children(recursive=True)
+        return [each for each in family if " ".join(each.cmdline()).strip() == "ringserve sender"]
+
+    run = start(cluster.plan(EAST, stand_in=BRISK), "--encrypt-rows")
+    stages = cluster.stages()
+    run.load_up(20, ONCE)
+    [sender] = senders()
+    sender.send_signal(fault)
+    wait_for(lambda: not sender.is_running(), "the sender to be gone")
+    run.answers()
+    run.judge()
+    assert cluster.stages() == stages and len(senders()) == 1
+    assert run.assert_exact_usage().complete

@@ -96,8 +96,9 @@ def test_rows_are_encrypted_through_a_proxy_that_looks_like_the_same_machine(con
     monkeypatch.setattr(tcp, "open_socket", from_another_machine)
     hop = connect(lambda data: seen.extend(data) or data, ip="127.0.0.1")
     hop.send(100)
+    wait_for(lambda: len(seen) > 100 * ROW_BYTES or not hop.near.changes.empty(), "the rows")
+    assert hop.near.changes.empty() and b"r" * 16 not in seen
     assert (hop.rows(hop.next()) == ord("r")).all()
-    assert len(seen) > 100 * ROW_BYTES and b"r" * 16 not in seen
     assert len(hop.proxy.sockets) == 1 + SOCKETS
 
 
@@ -180,7 +181,9 @@ def test_each_link_has_its_own_secret_and_a_ticket_serves_once(connect, invitati
     assert (hop.rows(hop.next()) == ord("r")).all()
 
 
-def test_a_process_without_the_ticket_cannot_take_the_local_socket(connect, monkeypatch):
+def test_a_process_without_the_ticket_cannot_take_the_local_socket(
+    connect, monkeypatch, invitations
+):
     async def after_another_process(family, target, **how):
         if family == socket.AF_UNIX and not strangers:
             strangers.append(stranger := socket.socket(family))
@@ -192,9 +195,9 @@ def test_a_process_without_the_ticket_cannot_take_the_local_socket(connect, monk
     monkeypatch.setattr(tcp, "open_socket", after_another_process)
     connect()
     with strangers[0] as stranger:
+        assert len(invitations) == 2, "the first link should have been given up"
         stranger.settimeout(WAIT_S)
         assert stranger.recv(1) == b""
-    assert len(strangers) == 1
 
 
 def test_the_core_hears_why_a_link_cannot_be_made_and_when_it_can(connect):

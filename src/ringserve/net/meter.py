@@ -28,8 +28,9 @@ QUEUE_S = 0.001
 """How much wire time prefill may queue beyond the sender. It covers the sender's own wake-up."""
 MIN_WINDOW_BYTES = 256 << 10
 """Each socket may wait for the delayed acknowledgement of one packet of up to 64 KiB."""
-RECORD_S = 0.00025
-MIN_RECORD_BYTES = 32 << 10
+RECORD_S = 0.0005
+MIN_RECORD_BYTES = 64 << 10
+"""A record costs both ends about 60 µs, so smaller ones would make a slow host slower still."""
 FIRST_GUESS = 1.25e9
 """Bytes a second, until there are samples."""
 

@@ -1,4 +1,4 @@
-"""The two threads that move a link's records between shared memory and its sockets.
+"""The threads that move a link's records between shared memory and its sockets.
 
 - They only copy, encrypt and report. The event loop decides what is sent, and fences what arrives.
 - Between machines, records are encrypted and dealt out in turn to several TCP sockets, since many
@@ -44,6 +44,11 @@ POLL_S = 0.005
 LOCAL_BUFFER_BYTES = 4 << 20
 _INT = struct.Struct("i")
 _ZEROS = memoryview(bytes(MAX_RECORD_BYTES))
+
+
+def backlog_bytes(sock: socket.socket) -> int:
+    """What was written, and is not yet acknowledged. On a Unix socket, not yet read."""
+    return int(_INT.unpack(fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(_INT.size)))[0])
 
 
 def shut_down(sockets: Sequence[socket.socket]) -> None:
@@ -184,8 +189,7 @@ class Sender(_Thread):
 
     def _look(self, has_work: bool) -> None:
         """Ask the kernel how much is still unacknowledged."""
-        counts = (fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(_INT.size)) for sock in self.sockets)
-        self._backlog = sum(_INT.unpack(count)[0] for count in counts)
+        self._backlog = sum(map(backlog_bytes, self.sockets))
         self._unlooked = 0
         was_busy = has_work or self._backlog >= MIN_WINDOW_BYTES
         self.meter.observe(self._written - self._backlog, was_busy, clock.now())
