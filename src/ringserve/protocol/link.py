@@ -26,7 +26,6 @@ from ringserve.cluster import Standing
 from ringserve.errors import RingserveError
 from ringserve.net import tcp
 from ringserve.net.tcp import UnreachableError
-from ringserve.net.tcp import keep_alive as keep_alive
 from ringserve.protocol.control import Unreachable
 from ringserve.protocol.handshake import (
     GREETING,
