@@ -198,8 +198,9 @@ def test_a_broken_link_costs_each_stream_a_block_and_a_short_pause(fault):
     ring = Pipeline()
     system = list(range(100))
     requests = [ring.ask([*system, *[n] * 100], 120) for n in range(500)]
-    ring.run(14)
-    assert all(request.tokens for request in requests)
+    while not all(request.tokens or request.ended for request in requests):
+        ring.run(1)
+    assert len(ring.running) == 500
     rows = ring.rows_run + sum(120 - len(request.tokens) for request in requests)
     getattr(ring, fault)()
     new = ring.ask(100, 2)
