@@ -6,7 +6,7 @@ as a link was slower than a stage. It had 63 named constants. This entry overtur
 [schedule.md](schedule.md) and [schedule-reloads.md](schedule-reloads.md), whose code is in
 `experiments/two_pattern_schedule/`. Their measurements still hold for that code.
 
-Three tools were used. A quick model (`experiments/planner_model.py`, 4 s a run) had the first drafts on
+Three tools were used. A quick model (4 s a run, not kept, since it fitted only the first drafts) had
 simplified sessions. `experiments/schedule_cores.py` (25 s a run) runs the product's own cores on a model of
 stages and links. Real runs were on shaped hosts in 8-core virtual machines. Rates in the tables of options
 are nominal, and the offered load is about 6% lower. With four seeds, a difference under a point and a half
