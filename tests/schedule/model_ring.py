@@ -96,7 +96,7 @@ class ModelRing:
         self._link_free, self._position = defaultdict(float), {}
         self._stage_free, self._heard, self._opens = defaultdict(float), defaultdict(float), {0: 0}
         self._prefill, self._prefill_ends = defaultdict(deque), {}
-        self._pauses = {}
+        self._pauses, self._paused = {}, {}
         ends = list(itertools.accumulate(shape.layers))
         stages = tuple(
             Stage(f"h{index // shape.stages_per_host}", end - count, end - 1)
@@ -126,6 +126,9 @@ class ModelRing:
     @property
     def plan(self):
         return self.cores["h0"]._host.slots["ring", 0]._scheduler._timetable._round.plan
+
+    def pause(self, host, seconds):
+        self._paused[host] = self.now, self.now + seconds
 
     def load(self, generation):
         plan = Plan("model", "/model", (self.ring,), limits=self.shape.limits)
@@ -171,6 +174,9 @@ class ModelRing:
 
     def _awake(self, host, time):
         """The first time from then at which the host is not stopped."""
+        begins, ends = self._paused.get(host, (0, 0))
+        if begins <= time < ends:
+            return ends
         if not self.shape.pause_ms:
             return time
         starts = self._pauses.setdefault(host, [-1])

@@ -385,3 +385,15 @@ def test_the_reported_use_follows_the_load_and_names_the_bottleneck(shape, bottl
     assert 1.5 < reports[1].capacity_used / reports[0].capacity_used < 2.2
     assert reports[1].tokens_per_s == pytest.approx(240, rel=0.1)
     assert reports[1].bottleneck == bottleneck
+
+
+@pytest.mark.parametrize("into_round_s", [0.01, 0.04, 0.07, 0.1, 0.13])
+def test_a_pause_in_mid_round_costs_only_its_own_length(into_round_s):
+    ring = ModelRing(Shape(limits=Limits(lease_s=30), check_order=False))
+    requests = offer(ring, 100, 4, 20, 100)
+    ring.run(6 + into_round_s)
+    ring.pause("h0", 5)
+    ring.run(6)
+    counts = [request.count for request in requests]
+    ring.run(1)
+    assert all(r.count >= min(100, n + 4) for r, n in zip(requests, counts, strict=True))

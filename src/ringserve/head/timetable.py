@@ -234,7 +234,8 @@ class Timetable:
             this.planned_hold_s = max(0, plan.round.period_s - first_period_s)
         behind_s = starts_at - first.starts_at - this.closed_up_s
         behind_s += (rows - first.rows) * costs.row_s
-        this.hold_s = max(this.hold_s, this.planned_hold_s, behind_s)
+        # After a pause in mid-round, waiting to close up would double the pause.
+        this.hold_s = max(this.hold_s, this.planned_hold_s, min(behind_s, plan.target_s))
         this.closed_up_s += costs.spacing_s(rows)
 
         next_round_s = 0.0
