@@ -128,7 +128,7 @@ class ModelRing:
         return self.cores["h0"]._host.slots["ring", 0]._scheduler._timetable._round.plan
 
     def pause(self, host, seconds):
-        self._paused[host] = self.now, self.now + seconds
+        self._paused[host] = self.now + seconds
 
     def load(self, generation):
         plan = Plan("model", "/model", (self.ring,), limits=self.shape.limits)
@@ -174,9 +174,6 @@ class ModelRing:
 
     def _awake(self, host, time):
         """The first time from then at which the host is not stopped."""
-        begins, ends = self._paused.get(host, (0, 0))
-        if begins <= time < ends:
-            return ends
         if not self.shape.pause_ms:
             return time
         starts = self._pauses.setdefault(host, [-1])
@@ -245,6 +242,10 @@ class ModelRing:
         self._carry_out(host)
 
     def _call(self, host, event, *args):
+        if self.now < self._paused.get(host, 0):
+            later = self._paused[host], next(self._order), self._call, (host, event, *args)
+            heapq.heappush(self._events, later)
+            return
         getattr(self.cores[host], event)(*args, self.now + self._skew[host])
         self._carry_out(host)
 

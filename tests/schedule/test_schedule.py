@@ -387,13 +387,14 @@ def test_the_reported_use_follows_the_load_and_names_the_bottleneck(shape, bottl
     assert reports[1].bottleneck == bottleneck
 
 
-@pytest.mark.parametrize("into_round_s", [0.01, 0.04, 0.07, 0.1, 0.13])
-def test_a_pause_in_mid_round_costs_only_its_own_length(into_round_s):
+def test_a_pause_in_mid_round_costs_only_its_own_length():
     ring = ModelRing(Shape(limits=Limits(lease_s=30), check_order=False))
-    requests = offer(ring, 100, 4, 20, 100)
-    ring.run(6 + into_round_s)
-    ring.pause("h0", 5)
+    streams = offer(ring, 100, 4, 20, 1000)
     ring.run(6)
-    counts = [request.count for request in requests]
-    ring.run(1)
-    assert all(r.count >= min(100, n + 4) for r, n in zip(requests, counts, strict=True))
+    for _ in range(25):
+        ring.run(ring.rng.uniform(0, 0.2))
+        ring.pause("h0", 3)
+        ring.run(3.6)
+        counts = [stream.count for stream in streams]
+        ring.run(1)
+        assert all(each.count >= count + 3 for each, count in zip(streams, counts, strict=True))
