@@ -270,6 +270,20 @@ def test_an_old_copy_does_not_trust_that_a_run_which_was_used_later_had_no_stage
     assert books.only_gap().requests == 1
 
 
+def test_a_standby_that_lost_power_leaves_no_gap_when_it_later_takes_stages(books):
+    books.runs["h9"] = 99
+    books.report("h9", through=books.now)
+    books.report("h1", part("east", 1, (2, 2, 0, 20, books.now)))
+    books.restart("h9", closing=False)
+    assigned, served = journaled(saved_at=books.now)
+    plan = replace(assigned.load.plan, rings=(ring("east", "h1 h1 h9 h3", [3, 3, 3, 3]),))
+    books.checkpoint(60)
+    books.ledger.learn(
+        [(replace(assigned, load=replace(assigned.load, plan=plan)), served)], books.now
+    )
+    assert not books.gaps()
+
+
 def test_a_silent_gateway_may_use_a_head_that_the_ledger_never_heard_of(books):
     assigned, served = journaled(2, rings=("solo",), saved_at=books.now)
     plan = replace(assigned.load.plan, rings=(ring("solo", "h9", [12]),))

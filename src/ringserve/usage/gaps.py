@@ -201,6 +201,8 @@ class Gaps:
             elif doubts or not run.witnessed:
                 end = min(max(doubts, default=0), run.closed_at, self._now)
                 yield make_gap(number, cause, since, max(on_duty_until, end))
+            if not run.has_stages and run.linked_at <= run.through:
+                continue  # Nobody gave it work, whatever duties its host has had since.
             touched = [
                 request
                 for generation, request in self._unsure(since, until, selects)
