@@ -37,7 +37,7 @@ def test_totals_never_call_themselves_complete_without_a_replaced_machines_rows(
             wait_for(lambda: usage(since)[0] == rows, "the earlier machine's rows")
             machines.kill(old, whole_host=True)
         wait_for(lambda: usage(time.time())[1], "later totals to be complete")
-        assert not usage(since)[1]
+        assert usage(since) == ((rows, True) if fate == "reports" else (0, False))
         since = time.time()
         rows = rows_of_an_answer(2)
         assert usage(since) == (rows, True)
