@@ -6,10 +6,12 @@ Run from the repository's root: PYTHONPATH=. python journal/experiments/full_cac
 
 import itertools
 import math
+import os
 import statistics
 import sys
 from concurrent.futures import ProcessPoolExecutor
 
+from ringserve.head import forecast
 from ringserve.head.work import Work
 from tests.head.ring import Pipeline
 
@@ -62,7 +64,9 @@ def reserve(most):
 
 
 def measure(mix, policy):
-    if RESERVED[policy] is not None:
+    if RESERVED[policy] is None:
+        forecast.DEVIATIONS = float(os.environ.get("DEVIATIONS", forecast.DEVIATIONS))
+    else:
         reserve(RESERVED[policy])
     ring = Pipeline(cache_rows=CACHE_ROWS)
     clients = [None] * 400

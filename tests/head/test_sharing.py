@@ -202,11 +202,13 @@ def test_a_broken_link_costs_each_stream_a_block_and_a_short_pause(fault):
         ring.run(1)
     assert len(ring.running) == 500
     rows = ring.rows_run + sum(120 - len(request.tokens) for request in requests)
+    prompts = [ring.ask(2000, 2) for _ in range(3)]
     getattr(ring, fault)()
+    assert not ring.head.work.is_mostly_replays
     new = ring.ask(100, 2)
     ring.run_dry()
-    assert all(request.finished for request in (*requests, new))
-    assert ring.rows_run - rows < 500 * (BLOCK_ROWS + 1)
+    assert all(request.finished for request in (*requests, *prompts, new))
+    assert ring.rows_run - rows < 500 * (BLOCK_ROWS + 1) + 3 * 2000
     assert max(request.longest_gap for request in requests) < 2
 
 

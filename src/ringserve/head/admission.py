@@ -50,6 +50,7 @@ FIRST_WAIT = 0.5
 LATE_FACTOR = 0.5
 ACCEPTED_FACTOR = 1.003
 """What that wait is multiplied by when it has made a prompt late, and for each accepted prompt."""
+FLOODED_GAP = 0.97
 CALM_S = 15.0
 """While nothing is refused, that wait grows e-fold in this time."""
 
@@ -108,6 +109,16 @@ class Admission:
                 pressure.longest_wait_s *= math.exp(served_s / CALM_S)
                 if pressure.longest_wait_s >= ACCEPTED_QUEUE * limits.queue_s:
                     del self._pressures[tenant]
+
+    @property
+    def inter_token_s(self) -> float:
+        """How far a stream's deadline moves with each token.
+
+        The planner leaves streams hardly any margin, so that prefill gets the most room. That is a
+        poor trade for the other tenants while the room goes to a flood.
+        """
+        is_flooded = bool(self._pressures) and len(self._work.tenants) > 1
+        return self._work.capacity.inter_token_s * (FLOODED_GAP if is_flooded else 1)
 
     def set_deadlines(self, session: Session, limits: Limits, now: float) -> None:
         allowed_s = limits.first_token_s + len(session.tokens) * limits.first_token_row_ms / 1000

@@ -447,7 +447,8 @@ class Head:
         """Take one batch's results. Return the sessions that have outgrown the whole cache."""
         sampled = iter(tokens)
         outgrown = []
-        inter_token_s = work.capacity.inter_token_s
+        assert self._residence
+        inter_token_s = self._residence.admission.inter_token_s
         latest = now + work.capacity.most_lead_s
         for session, _, end in flight.spans:
             work.rows_returned(session, end)

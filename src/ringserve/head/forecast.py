@@ -18,13 +18,17 @@ from ringserve.head.session import Session
 from ringserve.rows import BLOCK_ROWS
 
 Curve = npt.NDArray[np.float64]
-"""Expected rows in the cache, for each interval between two `STEPS`."""
+"""The mean and the variance of the rows in the cache, for each interval between two `STEPS`."""
 
 STEPS = np.concatenate(([0.0], BLOCK_ROWS * 1.2 ** np.arange(64)))
 """Counts of tokens, up to 1.5 million. They are the times of a forecast, and classes of length."""
 _PRIOR_ANSWERS = 2.0
 _PRIOR_ENDS = np.where(STEPS[:-1] > 256, _PRIOR_ANSWERS / 6, 0)
 """Until answers have been seen, half are taken to end by 512 tokens, and a quarter past 1,024."""
+DEVIATIONS = 3.0
+_NEAR = STEPS[:-1] < 256
+"""The margin for answers that end later than expected, and the steps for which it is kept. Further
+ahead, fewer prompts can be started to make up for them."""
 _KEPT = 0.999
 """Of the past, whenever an answer ends."""
 
@@ -35,8 +39,8 @@ class Forecast:
         self._ended = np.zeros(len(STEPS) - 1)
         """For each class of length, the answers that grew beyond it, and that ended in it."""
         self._survival = np.ones(len(STEPS))
-        self._started = np.zeros(len(STEPS) - 1)
-        self._waiting = np.zeros(len(STEPS) - 1)
+        self._started = np.zeros((2, len(STEPS) - 1))
+        self._waiting = np.zeros((2, len(STEPS) - 1))
         self._unowned_rows = 0
         """Rows that are held, and that no session's curve counts, such as a shared prefix."""
         self.stale = True
@@ -85,13 +89,17 @@ class Forecast:
 
     def peak_rows(self, curve: Curve) -> float:
         """The most that will be in use while a session with this curve runs, if it starts now."""
-        return float((self._started + curve)[curve > 0].max()) + self._unowned_rows
+        return self._peak(self._started + curve, curve[0] > 0)
 
     def peak_rows_after(self, curve: Curve, steps: float) -> float:
         """The same if all waiting sessions start too, leaving out the first `steps`."""
-        counted = (curve > 0) & (STEPS[:-1] >= steps)
-        total = self._started + self._waiting + curve
-        return float(total[counted].max(initial=0)) + self._unowned_rows
+        counted = (curve[0] > 0) & (STEPS[:-1] >= steps)
+        return self._peak(self._started + self._waiting + curve, counted)
+
+    def _peak(self, total: Curve, counted: npt.NDArray[np.bool_]) -> float:
+        mean, variance = total[:, counted]
+        likely = mean + DEVIATIONS * np.sqrt(np.maximum(variance, 0)) * _NEAR[counted]
+        return float(likely.max(initial=0)) + self._unowned_rows
 
     def _total_for(self, session: Session) -> Curve:
         return self._started if session.started else self._waiting
@@ -104,8 +112,8 @@ class Forecast:
         sure = np.interp(np.maximum(made, least), STEPS, self._survival)
         running = np.minimum(np.interp(length, STEPS, self._survival) / sure, 1) * (length < most)
         last_rows = rows + np.minimum(STEPS[1:], most - made - 1)
-        curves: Curve = running * np.ceil(last_rows / BLOCK_ROWS) * BLOCK_ROWS
-        return curves
+        held = np.ceil(last_rows / BLOCK_ROWS) * BLOCK_ROWS
+        return np.stack((running * held, running * (1 - running) * held**2), axis=1)
 
 
 def _facts(session: Session) -> tuple[int, int, int, int]:

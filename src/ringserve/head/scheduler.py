@@ -66,7 +66,7 @@ def _recovery_step(epoch: Epoch, now: float) -> Step | None:
         spans = work.take_decodes(rows // 2)
         spans += work.take_catch_up(rows - len(spans))
     # Large steps would spoil sound streams, so replays get them only where they are the majority.
-    elif work.resumed > work.decoding:
+    elif work.is_mostly_replays:
         costs = epoch.costs
         rows = _replay_rows(costs)
         # Links hold steps too, and more than this would only queue.

@@ -54,6 +54,8 @@ class Session:
         """By the head's clock of time served."""
         self.resumed = request.resumed or request.generated > 0
         """It had been accepted before it came here, so it is not refused, and goes first."""
+        self.replayed = False
+        """It was `resumed`, and its rows were not in the prefix cache."""
         self.ending = Ending(request.options, request.generated, request.text)
         self.tokens = array("I", request.tokens)
         """The prompt, and each token as it is generated."""

@@ -55,6 +55,10 @@ class Waiting:
     def replay_rows(self) -> int:
         return self._queues[None].rows if None in self._queues else 0
 
+    @property
+    def replays(self) -> int:
+        return len(self._queues[None].sessions) if None in self._queues else 0
+
     def add(self, session: Session, *, replay: bool) -> None:
         key = None if replay else session.tenant
         if key not in self._queues:

@@ -94,8 +94,8 @@ class Work:
         self.catching_up: deque[Session] = deque()
         self.decoding = 0
         """How many sessions are `streaming`."""
-        self.resumed = 0
-        """How many sessions are `resumed`."""
+        self.replays = 0
+        """How many sessions are `replayed`."""
         self.preemptions = 0
         self.shares_slot = False
         """Another generation or placement runs on the same first device slot."""
@@ -139,19 +139,26 @@ class Work:
         tenant.sessions += 1
         tenant.tokens += len(session.tokens)
         self.sessions[session.id] = session
-        self.resumed += session.resumed
         self._most_rows += _most_rows(session)
         self.forecast.add(session)
         if session.resumed and session.unsent_rows <= CATCH_UP_ROWS and self._start(session):
             self.catching_up.append(session)
         else:
+            session.replayed = session.resumed
+            self.replays += session.replayed
             self.waiting.add(session, replay=session.resumed)
+
+    @property
+    def is_mostly_replays(self) -> bool:
+        """Among the sessions that were under way, as opposed to new prompts."""
+        new_prompts = len(self.waiting) - self.waiting.replays
+        return 2 * self.replays > len(self.sessions) - new_prompts
 
     def close(self, session: Session) -> None:
         """End a session. What it holds is freed once its rows have all returned."""
         tenant = session.tenant
         del self.sessions[session.id]
-        self.resumed -= session.resumed
+        self.replays -= session.replayed
         self._most_rows -= _most_rows(session)
         self.forecast.remove(session)
         self._withdraw(session)
@@ -307,9 +314,7 @@ class Work:
             self._needs_block.append(session)
         elif self._to_rest and not self._has_few_streams(session.tenant):
             self._set_streaming(session, False)
-            # Its deadline stands still meanwhile. Old arrears go, or the planner would quicken
-            # the rounds to repay them, which leaves room for fewer streams still.
-            session.token_due = max(session.token_due - now, self.capacity.inter_token_s * 0.8)
+            session.token_due -= now  # Its deadline stands still meanwhile.
             self._resting.append(session)
             self._wake(now)
         else:
@@ -441,7 +446,7 @@ class Work:
         if self.tenants.keys() <= {tenant.name} or not self._may_fill(session):
             return False
         rows = len(session.tokens)
-        growth = max(0, self.forecast.curve(session).max() - rows)
+        growth = max(0, self.forecast.curve(session)[0].max() - rows)
         expected = tenant.blocks * BLOCK_ROWS + rows + growth * (len(tenant.started) + 1)
         if session.id not in self.sessions:
             expected = tenant.tokens + rows + growth * (tenant.sessions + 1)
