@@ -71,7 +71,8 @@ Each line changes one thing, against the line's own baseline.
 | Prefill is cut finer only by the square of the spare share | Cores, 5,100 (measured with a share of 0.2 for 0.5) | 95.6% | 98.4% |
 | Prefill's measured delay is added to its transit | Cores, a passing overload, short prompts late | 525 of 840 | 221 |
 | Rows in flight count as demand | Cores, two generations from idle, late | 119 of 640 | 17 |
-| A generation's leftover batches wait a round for more | Cores, through a reload, 4,650 | 91.5% | 93.5% |
+| Among generations, a stage runs the fullest queue and not the one that reached it first | Cores, through a reload, 4,650 | 91.5% | 93.5% |
+| ... but before that, the one that left the head in an earlier round. Real runs had shown a small generation passed over at every stage | Cores, through a reload, 4,600 | 97.2% | 98.4% |
 | Streams do not skip a round to save a needed microbatch | Cores, through a reload, answers with a slow mean gap | 3.8% | 0.9% |
 | A round's empty seats taper its microbatches, so that each catches up with the one before | Cores, 0.3 ms of jitter, 5,000; through a reload, 4,650 | 97.3%; 89.9% | 98.1%; 92.4% |
 | Steps are announced 3.5 ms ahead, not 2 (the product has 3) | Real, 16 machines, a trip's overhead against the mean of four variants | 1.10 ± 0.05 | 0.86 ± 0.09 |
@@ -91,6 +92,8 @@ All within a point, on the cores' model at 4,950 steady and 4,650 through a relo
   on one machine each, a round's overhead was larger with it.
 - On real processes, napping for the last millisecond before a ready flag in place of the last quarter, and larger
   prefill batches.
+- Taking the longest round whenever prefill is delayed, or two generations run. It lost up to 2 points, since streams
+  then build no lead.
 - Headroom over the recent rate, a slower or quicker memory, and a reserve in streams that skip.
 
 A third prefill step a round (`TRANSIT_SHARE` 0.6) lost 9 points through a reload. A window of one period less in the

@@ -66,7 +66,6 @@ class Policy:
         left_s = min((forecast.due_at for forecast in expected), default=math.inf) - now
         overdue_s = now - max(queue.forecast.overdue_at for queue in ready)
         self.wake_at = min((forecast.overdue_at for forecast in expected), default=math.inf)
-        # What was left of one generation's step would cost a step of its own, so it waits a while.
         prefills.sort(key=lambda queue: _prefill_rank(queue, now))
         for queue in prefills:
             first = _first_prefill(queue)
@@ -85,9 +84,14 @@ def _prefill_rows(queue: StageQueue) -> int:
     return sum(buffer.batch.rows for buffer in queue.lanes[Lane.PREFILL])
 
 
-def _prefill_rank(queue: StageQueue, now: float) -> tuple[bool, int]:
+def _prefill_rank(queue: StageQueue, now: float) -> tuple[bool, int, int]:
+    """The generation whose prefill left the head first, or else the one that has most.
+
+    Two heads number their rounds differently, so one that has waited here for long comes first.
+    """
     first = queue.lanes[Lane.PREFILL][0]
-    return now < first.queued_at + first.batch.hint.target_s, -_prefill_rows(queue)
+    hint = first.batch.hint
+    return now < first.queued_at + hint.target_s, hint.round, -_prefill_rows(queue)
 
 
 def _first_prefill(queue: StageQueue) -> Batch:
