@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from ringserve.answer import Options
 from ringserve.cluster import Cluster
 from ringserve.net import joining
-from ringserve.net.meter import Meter
+from ringserve.net.meter import Meter, Path
 from ringserve.net.wire import Sender
 from ringserve.protocol import link as links
 from ringserve.protocol.control import AgentToLoader, Current
@@ -55,7 +55,7 @@ async def offer_rows(identity, address, ring):
     link = await links.dial(identity, address, "rows")
     sockets, secret = await joining.join(link, "")
     assert not secret
-    sender = Sender(sockets, None, None, Meter(0), lambda *sent: None, lambda why: None)
+    sender = Sender(sockets, None, None, Meter(Path()), lambda *sent: None, lambda why: None)
     sender.start()
     batch = Batch(ring, 10**6, Lane.DECODE, 0, 1, probe=True, stage=2)
     sender.send(1, batch, memoryview(bytes(frame_bytes(1, 16_384))), 0)

@@ -2,14 +2,14 @@
 
 import pytest
 
-from ringserve.net.meter import FRESH_S, MIN_WINDOW_BYTES, QUEUE_S, Meter
+from ringserve.net.meter import FRESH_S, MIN_WINDOW_BYTES, QUEUE_S, Meter, Path
 
 BUCKET_BYTES = 256 << 10
 
 
 class Wire:
     def __init__(self, round_trip_s=0):
-        self.meter, self.now, self.acknowledged = Meter(round_trip_s), 0, 0
+        self.meter, self.now, self.acknowledged = Meter(Path(round_trip_s)), 0, 0
 
     def carry(self, size, rate, times=1, pause_s=0):
         """After a rest, the shaper's bucket passes at once."""
@@ -47,3 +47,13 @@ def test_padding_is_wanted_only_while_there_is_no_fresh_sample():
     wire.carry(8 << 20, 100e6)
     assert not wire.meter.wants_padding(wire.now)
     assert wire.meter.wants_padding(wire.now + FRESH_S + 0.1)
+
+
+def test_a_tunnels_large_packets_and_jitter_do_not_shrink_the_measure():
+    """Whatever the window, an acknowledgement takes 3.5 ms, or five times the least."""
+    wire = Wire()
+    wire.meter = Meter(Path(0.0014, 8 * 60_000))
+    wire.carry(4 << 20, 40e6, 5)
+    for _ in range(100):
+        wire.carry(4 << 20, min(200e6, wire.meter.window_bytes / 0.0035))
+    assert wire.meter.byte_s == pytest.approx(1 / 200e6)

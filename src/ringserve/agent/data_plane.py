@@ -246,23 +246,23 @@ class DataPlane:
     def _start_sender(self, link: Link, joined: joining.Sockets) -> Sender | SenderProcess:
         host = link.peer.name
         sockets, secret = joined
-        round_trip_s = joined.round_trip_s
+        path = joined.path
         ended = partial(self._wire_ended, link)
 
         def sent(ticket: int, byte_s: float) -> None:
             self._sent_at[host] = clock.now()
-            self._core.links.measured(host, round_trip_s / 2, byte_s)
+            self._core.links.measured(host, path.round_trip_s / 2, byte_s)
             self._core.links.sent(host, ticket)
             self._drain()
 
         if secret:
-            start = Start(secret, round_trip_s)
+            start = Start(secret, path)
             return SenderProcess(self._children, sockets, start, self._flags, sent, ended)
 
         def sent_soon(ticket: int, byte_s: float) -> None:
             self._loop.call_soon_threadsafe(sent, ticket, byte_s)
 
-        sender = Sender(sockets, None, self._flags, Meter(0), sent_soon, ended)
+        sender = Sender(sockets, None, self._flags, Meter(path), sent_soon, ended)
         sender.start()
         return sender
 

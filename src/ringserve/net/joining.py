@@ -18,6 +18,7 @@ import msgspec
 
 from ringserve.net import tcp
 from ringserve.net.cipher import SECRET_BYTES
+from ringserve.net.meter import Path
 from ringserve.protocol.handshake import HANDSHAKE_S, ROWS, LinkError, RejectedError
 from ringserve.protocol.link import Link
 
@@ -60,8 +61,8 @@ class Sockets(NamedTuple):
     """None for a Unix socket."""
 
     @property
-    def round_trip_s(self) -> float:
-        return tcp.least_round_trip_s(self.sockets) if self.secret else 0
+    def path(self) -> Path:
+        return tcp.path_of(self.sockets) if self.secret else Path()
 
 
 OFFER = msgspec.msgpack.Decoder(Offer)

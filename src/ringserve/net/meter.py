@@ -12,6 +12,7 @@
 """
 
 from collections import deque
+from typing import NamedTuple
 
 from ringserve.net.records import MAX_RECORD_BYTES
 
@@ -35,9 +36,16 @@ FIRST_GUESS = 1.25e9
 """Bytes a second, until there are samples."""
 
 
+class Path(NamedTuple):
+    round_trip_s: float = 0
+    packet_slack_bytes: int = 0
+    """Two packets for each socket, which TCP may hold before it acknowledges them. It matters in
+    tunnels, whose packets can have 64 KiB."""
+
+
 class Meter:
-    def __init__(self, round_trip_s: float, wanted_samples: int = MIN_SAMPLES) -> None:
-        self._round_trip_s = round_trip_s
+    def __init__(self, path: Path, wanted_samples: int = MIN_SAMPLES) -> None:
+        self._path = path
         self._wanted_samples = wanted_samples
         self.byte_s = 0.0
         """What a byte costs, or 0 while there are too few samples."""
@@ -78,5 +86,7 @@ class Meter:
 
     def _size(self, rate: float) -> None:
         self.rate = rate
-        self.window_bytes = max(int(rate * (2 * self._round_trip_s + QUEUE_S)), MIN_WINDOW_BYTES)
+        # One round trip fills the path. The second lets a rate that was measured too low rise.
+        in_flight = int(rate * (2 * self._path.round_trip_s + QUEUE_S))
+        self.window_bytes = max(in_flight + self._path.packet_slack_bytes, MIN_WINDOW_BYTES)
         self.record_bytes = min(max(int(rate * RECORD_S), MIN_RECORD_BYTES), MAX_RECORD_BYTES)

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from ringserve.net.cipher import Encryptor
 from ringserve.net.joining import MAX_SOCKETS
-from ringserve.net.meter import Meter
+from ringserve.net.meter import Meter, Path
 from ringserve.net.wire import Sender
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import Batch
@@ -22,7 +22,7 @@ class Start(Struct, frozen=True, tag=True):
     """It comes with the link's sockets."""
 
     secret: bytes
-    round_trip_s: float
+    path: Path
 
 
 class Map(Struct, frozen=True, tag=True):
@@ -64,7 +64,7 @@ def main(channel: socket.socket, flags: ReadyFlags) -> None:
         [socket.socket(fileno=descriptor) for descriptor in descriptors],
         Encryptor(start.secret, "dialler"),
         flags,
-        Meter(start.round_trip_s),
+        Meter(start.path),
         sent=lambda ticket, byte_s: channel.send(_encode(Sent(ticket, byte_s))),
         ended=lambda why: channel.send(_encode(Ended(why))),
     )

@@ -9,10 +9,12 @@ import asyncio
 import errno
 import os
 import socket
+import statistics
 import struct
 from collections.abc import Iterable
 from contextlib import suppress
 
+from ringserve.net.meter import Path
 from ringserve.protocol.handshake import LinkError, split_address
 
 NEXT_ADDRESS_S = 0.25
@@ -29,8 +31,10 @@ CONGESTION_CONTROLS = b"reno", b"cubic"
 """For rows, the last of these that the system allows. Any user may choose Reno. Neither paces, so
 a decode batch leaves at the wire's speed, and the link's own window keeps queues short. BBR fills
 only 77% of a 10 Gbit/s wire (journal/links.md)."""
-_INFO = struct.Struct("148xI")
-"""`struct tcp_info`, as far as `tcpi_min_rtt`."""
+_INFO = struct.Struct("16xI48xI76xI")
+"""`tcpi_snd_mss`, `tcpi_rtt` and `tcpi_min_rtt` of `struct tcp_info`."""
+MAX_JITTER = 4
+"""A usual round trip of more than this many times the least one was a passing queue."""
 _CAUSES = {
     errno.ECONNREFUSED: "refused the connection",
     errno.EHOSTUNREACH: "has no route from here",
@@ -59,9 +63,12 @@ def is_stalled(sock: socket.socket) -> bool:
     return max(retransmissions, probes) >= 2
 
 
-def least_round_trip_s(sockets: Iterable[socket.socket]) -> float:
+def path_of(sockets: Iterable[socket.socket]) -> Path:
+    """What the handshakes of a link's fresh sockets have shown."""
     infos = (sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _INFO.size) for sock in sockets)
-    return min(float(_INFO.unpack(info)[0]) for info in infos) / 1e6
+    packets, usual, least = zip(*map(_INFO.unpack, infos), strict=True)
+    round_trip_us = min(statistics.median(usual), MAX_JITTER * min(least))
+    return Path(round_trip_us / 1e6, 2 * sum(packets))
 
 
 def hosts_of(sock: socket.socket) -> tuple[str, str]:

@@ -30,7 +30,7 @@ async def measure(
         link = await dial(identity, address, "rows", host)
         try:
             joined = await joining.join(link, "", only_timing=True)
-            return joined.round_trip_s / 2, await _pad(joined, flags)
+            return joined.path.round_trip_s / 2, await _pad(joined, flags)
         finally:
             link.abort()
     except (OSError, RingserveError):
@@ -38,7 +38,7 @@ async def measure(
 
 
 async def _pad(joined: joining.Sockets, flags: ReadyFlags) -> float:
-    meter = Meter(joined.round_trip_s, SAMPLES)
+    meter = Meter(joined.path, SAMPLES)
     encryptor = Encryptor(joined.secret, "dialler") if joined.secret else None
     sender = Sender(joined.sockets, encryptor, flags, meter, lambda *sent: None, lambda why: None)
     sender.pads = True
