@@ -63,3 +63,6 @@ Each line is two or three seeds of 90 s, with 2.2 times the usual prefill just a
 The last change was kept for its refusals: on even arrivals it took the good share from 89% to 99%.
 Nearly all that is left is late first tokens in the first 10 s. Holding the old head's microbatches at
 the first shared stage, to join the new head's round, might remove that. It was not built.
+
+On real processes, in one run on a quiet machine, the head's host then moved with 97.8% good. But 13
+requests were refused in the 5 s after the switch, which the model ring does not reproduce.
