@@ -242,6 +242,7 @@ class Receiver(_Thread):
                 else:
                     _fill(sock, body)
                 self._inbox.received(Record(kind, announces, ticket, body))
+                del body  # On an idle link it would keep a closed ring's memory mapped.
         finally:
             self._inbox.close()
 
