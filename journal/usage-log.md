@@ -57,6 +57,7 @@ It now loses the ledger, or puts an old copy back, about once a run.
 
 - A run that a successor had closed, but that a gateway still had a link to, held requests that nobody had
   logged yet. Its gap's bound was too low.
+- A head that is cut off runs on past the tokens that its gateway has seen, so a bound takes `max_tokens`.
 - A lost ledger did not know that a host which had since moved away had been in a ring, and so saw no request
   that it could touch. Such a run now touches any unfinished request.
 - A cut-off gateway went on using a replaced one-host ring, and the new ledger had heard of neither.
@@ -77,7 +78,13 @@ ledger answered before any node had dialled.
 | The same, with 3 million older requests in the ledger | 5.3 to 5.8 s |
 | Turning the garbage collector off, which was not kept | 8% less |
 
-The target was 3 s. What is left is about 60 µs for each running request: a third in SQLite, and the rest in
+On 83 real rings, with 249 agents, 32 gateways and 1,900 requests a second, a report took 21 s. The loader's
+main thread used 90% of a core there, and booking shares its interpreter lock, so reports waited behind a
+backlog. Against a loop that is 70% busy, 500 rows a statement and uncompressed outcomes gained nothing (4.4 s
+against 4.2 s, for 32,000 sessions), and a switch interval of 0.2 ms gained a tenth. The next thing to try is
+the ledger in a process of its own.
+
+The target was 3 s. On the loader alone, what is left is about 60 µs for each running request: a third in SQLite, and the rest in
 reading its details, taking its old count back and adding the new. Adding running sessions to a report without
 booking them would save only the write, since the ledger must still read what it has of each.
 

@@ -1,6 +1,6 @@
 """Times a usage report over a fleet with every session running, on the real ledger service.
 
-    python journal/experiments/ledger_report.py RINGS SESSIONS [KEPT_REQUESTS]
+    python journal/experiments/ledger_report.py RINGS SESSIONS [KEPT_REQUESTS [LOOP_BUSY]]
 
 Links are stubs and logs are packed beforehand, so the figures are the loader's alone. Each ring has
 12 stages on 6 hosts. The ledger has each stream's first token, and none of its rows.
@@ -29,6 +29,7 @@ from ringserve.usage.tables import transaction
 
 RINGS, SESSIONS = map(int, sys.argv[1:3])
 KEPT = int(sys.argv[3]) if sys.argv[3:] else 0
+LOOP_BUSY = float(sys.argv[4]) if sys.argv[4:] else 0
 REPORTS = 3
 
 
@@ -98,6 +99,17 @@ def prefill(folder):
     db.close()
 
 
+async def keep_loop_busy():
+    """As a fleet's statuses do: short stretches of Python, with a system call after each."""
+    while LOOP_BUSY:
+        for _ in range(20):
+            until = time.perf_counter() + 0.0005 * LOOP_BUSY
+            while time.perf_counter() < until:
+                pass
+            await asyncio.sleep(0)
+        await asyncio.sleep(0.01 * (1 - LOOP_BUSY))
+
+
 async def main(folder):
     prefill(folder)
     hosts = [" ".join(f"r{r}h{s // 2}" for s in range(12)) for r in range(RINGS)]
@@ -109,6 +121,7 @@ async def main(folder):
     numbers = iter(range(1, 10**6))
     stubs = [stub for each in rings for stub in stubs_of(load, each, numbers)]
     tasks = [asyncio.create_task(w) for w in (service.run(), *map(service.converse, stubs))]
+    tasks.append(asyncio.create_task(keep_loop_busy()))
     began = time.monotonic()
     while not all(stub.booked for stub in stubs):
         await asyncio.sleep(0.05)

@@ -62,6 +62,8 @@ class Outcome(Struct, frozen=True, array_like=True):
     """The gateway's last word on this exchange in this generation."""
     held: bool = False
     """Its tokens wait for its key to be bound. It counts only once some outcome says otherwise."""
+    max_tokens: Count = 0
+    """A head that is cut off may run this far, whatever the gateway has seen."""
 
     def advanced(self, result: Result, cached_tokens: int, new_tokens: int) -> "Outcome":
         """A head's account of the session that was opened with this outcome."""

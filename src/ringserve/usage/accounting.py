@@ -167,9 +167,12 @@ class Request(Struct, array_like=True, gc=False):
 
     @property
     def most_unknown_rows(self) -> int:
-        """Were every session to have run to the request's furthest known position, and one more."""
+        """Were every session to have run as far as the request allows."""
         ends = [each.steps[0][1] for each in self.attempts]
-        ends += (claim.prompt_tokens + claim.completion_tokens for claim in self.claims)
+        ends += (
+            claim.prompt_tokens + max(claim.completion_tokens, claim.max_tokens)
+            for claim in self.claims
+        )
         end = max(ends, default=0) + 1
         return end * self.unknown_attempts + sum(end - self._end_of(each) for each in self.attempts)
 
