@@ -262,6 +262,22 @@ def test_a_mistaken_replace_writes_nothing(world, old, new, words):
     assert world.disk == written
 
 
+def test_a_host_that_stages_are_moving_to_is_not_reported_as_emptied():
+    world = loaded("", {"east": "h1", "west": "h2"})
+    world["h2"].slow_models.add("a")
+    world.ask(op.Replace("h1", "h2", wait=False))
+    assert "is moving from h1 to h2" in why(world.ask(op.Replace("h2", "h7")))
+
+
+@pytest.mark.parametrize("ending", ["called off", "redirected"])
+def test_unload_names_a_silent_standby_that_had_begun_to_load(ending):
+    world = loaded("h7" if ending == "called off" else "h7 h8")
+    world["h7"].slow_models.add("a")
+    lose(world, "h2", 5)
+    lose(world, "h7", 8)
+    assert world.ask(op.Unload(1)) == op.Unloaded(1, ("h2", "h7"))
+
+
 def test_an_amendment_moves_the_stages_whose_host_it_changes():
     world = loaded("")
     lose(world, "h2")

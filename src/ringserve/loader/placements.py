@@ -82,7 +82,9 @@ def follow(review: Review, unmoved: list[LiveRing]) -> Progress | None:
     """Say what an operator's moves wait for, or raise the reason why one was called off."""
     for ring in unmoved:
         if ring.move is None or ring.move.automatic:
-            raise RingserveError(f"{ring.id} did not move: {ring.called_off or 'it lost a host'}")
+            why = ring.called_off or "another change has come between; run the command again"
+            others = "; other rings' moves go on" if any(each.move for each in unmoved) else ""
+            raise RingserveError(f"{ring.id} did not move: {why}{others}")
     for ring in unmoved:
         return Progress(f"{ring.id}: {review.move_progress.get(ring.id, 'moving')}")
     for ring in review.state.rings():
@@ -97,11 +99,15 @@ def replace_host(
     state = review.state
     old = request.old
     new = request.new
-    unmoved = [ring for ring in state.rings() if old in ring.hosts]
+    arriving = [ring for ring in state.rings() if old in ring.substitutions().values()]
+    unmoved = [ring for ring in state.rings() if old in ring.hosts] + arriving
     if not begun:
         state.guard(request)
         if old == new:
             raise RingserveError(f"host {old} cannot replace itself")
+        if arriving:
+            under_way = moves.described(arriving[0].substitutions())
+            raise RingserveError(f"{arriving[0].id} is moving {under_way}; nothing was changed")
         if not unmoved and state.replaced.get(old) != new:
             instead = f"; {state.replaced[old]} has replaced it" if old in state.replaced else ""
             raise RingserveError(f"no live ring uses host {old}{instead}")

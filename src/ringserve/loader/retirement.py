@@ -60,7 +60,11 @@ def confirm(review: Review) -> None:
     gone = []
     for host, generations in state.leftovers.items():
         if agent := review.fleet.agents.get(host):
-            left = {ring.generation for ring, _ in agent.stages if state.tombstones.covers(ring)}
+            left = {
+                ring.generation
+                for (ring, _), stage in agent.stages.items()
+                if state.tombstones.covers(ring) or stage.state == "stopping"
+            }
             gone += [(host, g) for g, at in generations.items() if agent.has(at) and g not in left]
     if gone:
         review.journal.write(records.StagesGone(tuple(gone)))

@@ -227,11 +227,12 @@ class State(Struct):
                     self._advance(self.live[record.generation].rings[name], record.state, entry.at)
             case records.MoveBegan():
                 ring = self.live[record.generation].rings[record.ring]
+                self._drop_move(ring, but_for=record.hosts)
                 ring.move = record
                 ring.called_off = ""
             case records.MoveCalledOff():
                 ring = self.live[record.generation].rings[record.ring]
-                ring.move = None
+                self._drop_move(ring)
                 ring.called_off = record.why
             case records.HandedOver():
                 self._hand_over(self.live[record.generation].rings[record.ring], entry.at)
@@ -296,6 +297,13 @@ class State(Struct):
             if ring.state != RingState.WAITING and host in set(ring.hosts) - set(ring.newcomers):
                 ring.newcomers += (host,)
 
+    def _drop_move(self, ring: LiveRing, but_for: tuple[str, ...] = ()) -> None:
+        """The hosts of a move that is not made may have started its stages."""
+        if ring.move and ring.state.has_stages:
+            for host in sorted(set(ring.move.hosts) - set(ring.hosts) - set(but_for)):
+                self.leftovers.setdefault(host, {})[ring.id.generation] = self.sequence
+        ring.move = None
+
     def _hand_over(self, ring: LiveRing, at: float) -> None:
         outgoing = LiveRing(ring.id, ring.ring, ring.hosts, RingState.DRAINING, self.sequence, at)
         if ring.move:
@@ -304,6 +312,7 @@ class State(Struct):
 
     def _place(self, ring: LiveRing, placement: int, hosts: tuple[str, ...]) -> None:
         """Put a later placement in force."""
+        self._drop_move(ring, but_for=hosts)
         for old, new in ring.ring.substitutions(hosts).items():
             if old not in hosts:
                 forwarded = {host: new for host, to in self.replaced.items() if to == old}
@@ -317,7 +326,6 @@ class State(Struct):
         ring.hosts = ring.ring.hosts
         # Safeguard: a host that a move brought silences nothing
         ring.newcomers = tuple(h for h in ring.hosts if h in ring.newcomers or h not in stayed)
-        ring.move = None
         live = self.live[ring.id.generation]
         live.describe(live.load)
 
