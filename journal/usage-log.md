@@ -57,7 +57,8 @@ It now loses the ledger, or puts an old copy back, about once a run.
 
 - A run that a successor had closed, but that a gateway still had a link to, held requests that nobody had
   logged yet. Its gap's bound was too low.
-- A head that is cut off runs on past the tokens that its gateway has seen, so a bound takes `max_tokens`.
+- A request with no known row was filed at its first outcome, so a range that began later missed its gap. I
+  first blamed a head that runs on while it is cut off. That was not the cause, but bounds now take `max_tokens`.
 - A lost ledger did not know that a host which had since moved away had been in a ring, and so saw no request
   that it could touch. Such a run now touches any unfinished request.
 - A cut-off gateway went on using a replaced one-host ring, and the new ledger had heard of neither.

@@ -284,6 +284,16 @@ def test_a_standby_that_lost_power_leaves_no_gap_when_it_later_takes_stages(book
     assert not books.gaps()
 
 
+def test_a_request_with_no_known_row_may_have_run_at_any_time_until_its_last_news(books):
+    books.silent.add("h1")
+    books.outcomes(ended(1, "unknown", began=books.now, final=False))
+    books.checkpoint(3)
+    books.outcomes(ended(1, "completed", began=books.now - 3, attempts=2))
+    books.checkpoint(10)
+    books.restart("h1")
+    assert books.gaps(since=books.now - 11) and not books.gaps(since=books.now - 9)
+
+
 def test_a_silent_gateway_may_use_a_head_that_the_ledger_never_heard_of(books):
     assigned, served = journaled(2, rings=("solo",), saved_at=books.now)
     plan = replace(assigned.load.plan, rings=(ring("solo", "h9", [12]),))

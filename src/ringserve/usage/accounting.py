@@ -146,6 +146,11 @@ class Request(Struct, array_like=True, gc=False):
         return end if layer == self.last_layer else attempt.start
 
     @property
+    def first_row_between(self) -> tuple[float, float]:
+        """When its first row may have run, if some of its rows are not known."""
+        return min(self.first, self.arrived), self.first if self.attempts else self.unsure_at
+
+    @property
     def stranded_rows(self) -> int:
         """Rows that are known to have entered the model, but not to have left it."""
         return sum(each.steps[0][1] - self._end_of(each) for each in self.attempts)

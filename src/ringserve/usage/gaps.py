@@ -36,7 +36,7 @@ NO_OUTCOMES = "tokens and results were lost with the gateways' memory, before no
 RESTORED = "the ledger is a restored backup, and not every gateway has reported since"
 
 Selects = Callable[[bytes, int, Request], bool]
-"""Whether a report counts this request of this generation."""
+"""Whether a report may count this request of this generation."""
 
 
 @dataclass(frozen=True)
@@ -71,7 +71,7 @@ def windows(db: Database) -> list[tuple[float, float]]:
 
 
 def was_under_way(request: Request, since: float, until: float) -> bool:
-    return request.unsure_at >= since and min(request.first, request.arrived) <= until
+    return request.unsure_at >= since and request.first_row_between[0] <= until
 
 
 def last_restart(db: Database) -> float:
@@ -212,7 +212,7 @@ class Gaps:
                 or any(_may_hide(duty, generation, request) for duty in duties)
             ]
             if touched:
-                times = [request.first for request in touched]
+                times = [time for request in touched for time in request.first_row_between]
                 rows = sum(request.most_unknown_rows for request in touched)
                 gap = make_gap(number, cause, min(times), max(times))
                 yield replace(gap, requests=len(touched), rows=rows)

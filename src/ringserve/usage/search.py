@@ -145,16 +145,18 @@ class Search:
             self._add(key, generation, decode_request(details))
         return bool(found)
 
-    def _selects(self, key: bytes, generation: int, request: Request) -> bool:
+    def _may_count(self, key: bytes, generation: int, request: Request) -> bool:
+        earliest, latest = request.first_row_between
         return (
             self._query.generation in (None, generation)
             and self._query.request in (None, key)
             and self._tenant in (None, request.tenant)
-            and self._since <= request.first < self._until
+            and self._since <= max(latest, request.first)
+            and earliest < self._until
         )
 
     def _add(self, key: bytes, generation: int, request: Request) -> None:
-        if self._selects(key, generation, request):
+        if self._since <= request.first < self._until and self._may_count(key, generation, request):
             day = int(request.first // (24 * HOUR_S))
             sums = self._sums[self._group(day, request.tenant, generation)]
             for measure, amount in request.counts():
@@ -211,7 +213,7 @@ class Search:
         query = self._query
         requests = [request for _, _, request in self._requests] if query.request else []
         gaps = Gaps(self._db, collected)
-        self._gaps += gaps.touching(query.generation, self._since, self._until, self._selects)
+        self._gaps += gaps.touching(query.generation, self._since, self._until, self._may_count)
         if "stage" in query.by:  # Its lines have only rows.
             self._gaps = [gap for gap in self._gaps if gap.cause != NO_OUTCOMES]
         for request in requests:
