@@ -51,11 +51,16 @@ def _current_stages_stay(facts: Facts, verdict: Verdict) -> None:
                 continue
             others = (seen for host, (_, seen) in by_host.items() if host != stage.host)
             was_elsewhere = any(seen.at >= then.at for seen in others)
+            was_replaced = any(
+                each.old == stage.host and each.at <= then.at <= each.ended_at
+                for each in facts.replaces
+            )
             had_fault = any(
                 fault.name == stage.host and fault.kind != "slow"
                 for fault in facts.faults_during(then.at - facts.slack.stop_s, listing.at)
             )
-            if not (was_elsewhere or had_fault or _move_called_off(facts, stage, then.at)):
+            moved = was_elsewhere or was_replaced or _move_called_off(facts, stage, then.at)
+            if not (moved or had_fault):
                 why = f"{earlier} was replaced by pid {stage.pid}, with no fault on its host"
                 verdict.convict(2, "healthy stage disturbed", why, then, listing)
     if last:
