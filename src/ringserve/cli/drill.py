@@ -54,7 +54,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "--soak",
         action="store_true",
-        help="only reload, and judge whether memory, descriptors and disk level off",
+        help="reload, reset and move, and judge whether memory, descriptors and disk level off",
     )
     add("--store", metavar="URL", help="an empty PostgreSQL database: adds a standby loader")
     add("--out", type=Path, metavar="DIR", help="for the results (default: a new drill-* folder)")

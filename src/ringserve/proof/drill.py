@@ -115,9 +115,15 @@ class Drill:
         self.trial.answers(clients)
 
     def soak(self, seconds: float, clients: int, tell: Callable[[int], None]) -> list[Resources]:
-        """Reload at even intervals and restart nothing, which would hide a leak. Give samples."""
+        """Reload, reset and move at even intervals, and return samples.
+
+        No node restarts, since that would hide a leak.
+        """
         cluster = self.cluster
         samples = []
+        for agent in cluster.role("agent"):
+            cluster.relay(agent)
+        settle(cluster, self._load_s)
         self.trial.traffic.start_clients(clients, SOAK_MIX)
         began_at = now()
         period_s = seconds / SOAK_RELOADS
@@ -125,11 +131,11 @@ class Drill:
             for number in range(1, SOAK_RELOADS + 1):
                 model = self._models[number % len(self._models)]
                 plan = self._write(self._plan.rings, model, self._plan.reload.strategy)
-                load = pool.submit(cluster.load, plan, "--force", within_s=self._load_s)
+                load = pool.submit(self._soak_round, plan, number)
                 while not load.done() or now() < began_at + number * period_s:
                     time.sleep(min(RESOURCES_S, period_s / 2))
                     samples.append(self._sample())
-                tell(load.result().generation or 0)
+                tell(load.result())
                 if not usage(cluster).complete:
                     raise RingserveError("with no fault, usage is incomplete")
                 if number == SOAK_RELOADS // 2:
@@ -137,6 +143,19 @@ class Drill:
         cluster.history += samples
         self.trial.answers(clients)
         return samples
+
+    def _soak_round(self, plan: PlanFile, number: int) -> int:
+        """Reload, reset the links into one host, and move it to the spare and back."""
+        cluster = self.cluster
+        generation = cluster.load(plan, "--force", within_s=self._load_s).generation or 0
+        hosts = self._plan.rings[0].hosts
+        host = hosts[number % len(hosts)]
+        with cluster.cut(host, "in"):
+            cluster.relay(host).reset()
+        for old, new in (host, SPARE), (SPARE, host):
+            if error := cluster.replace(old, new, within_s=self._load_s).error:
+                raise RingserveError(f"with no fault, a move failed: {error}")
+        return generation
 
     def _sample(self) -> Resources:
         """Less the clients' open connections, whose number would hide a few leaked descriptors."""
