@@ -18,7 +18,9 @@ TUNED_PEERS = {
     "saturate": ["ray-graph:384:12", "gloo:32:24"],
     "streams": ["ray-graph:320:12", "gloo:288:14"],
     "single": ["ray-graph:32:12", "gloo:32:12"],
+    "chat": ["gloo:130:14:24:reno"],
 }
+TUNED_FOR_LINKS = TUNED_PEERS | {"saturate": ["ray-graph:128:12", "gloo:64:24:1:reno"]}
 PEER_SETTINGS = ("budget", "in-flight", "spread", "congestion")
 COLUMNS = ("tokens_per_s", "rows_per_s", "cpu_us_per_row", "gap_p50_ms", "good_share", "failed")
 COLUMNS += ("offered_tokens_per_s", "fault_gap_p99_ms", "trouble_s", "steal")
@@ -83,7 +85,8 @@ def main() -> None:
     parser.add_argument("--cores", help="a list for taskset, such as 0-23 (default: all)")
     parser.add_argument("--out", type=Path, help="append each run's figures to this JSONL file")
     args, options = parser.parse_known_args()
-    contenders = args.of or ["ringserve", *TUNED_PEERS.get(args.workload, [])]
+    tuned = TUNED_FOR_LINKS if "--link" in options else TUNED_PEERS
+    contenders = args.of or ["ringserve", *tuned.get(args.workload, [])]
     pinned = ["taskset", "-c", args.cores] if args.cores else []
     results: dict[str, list[Figures]] = {contender: [] for contender in contenders}
     for _ in range(args.runs):
