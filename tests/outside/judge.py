@@ -94,11 +94,13 @@ def gateway_was_down(seen):
     """From an exit, or from an unrecorded loss of power, until it has had time to start again."""
     port = seen["gateway"].rpartition(":")[2]
     for node in {each["node"] for each in events if each.get("port") == port}:
-        own = [e for e in events if e["node"] == node and e["what"] in ("start", "exit")]
+        # One that is stopping takes no new connections, but must end those that it has.
+        kinds = ("start", "exit") if "status" in seen else ("start", "exit", "stop node")
+        own = [e for e in events if e["node"] == node and e["what"] in kinds]
         if "status" not in seen and seen["sent"] < own[0]["at"] + STARTING_S:
             return True
         for before, after in itertools.pairwise([*own, {"what": "end", "at": math.inf}]):
-            down = before["what"] == "exit" or after["what"] == "start"
+            down = before["what"] != "start" or after["what"] == "start"
             if down and before["at"] < seen["end"] + 1 and seen["sent"] < after["at"] + STARTING_S:
                 return True
     return False
