@@ -96,7 +96,8 @@ All within a point, on the cores' model at 4,950 steady and 4,650 through a relo
   then build no lead.
 - Headroom over the recent rate, a slower or quicker memory, and a reserve in streams that skip.
 
-A third prefill step a round (`TRANSIT_SHARE` 0.6) lost 9 points through a reload. A window of one period less in the
+Short prompts riding in the last microbatch while a queue stands gained nothing either (93.6% against 94.0%), nor did
+fourteen more changes of one constant each. A third prefill step a round (`TRANSIT_SHARE` 0.6) lost 9 points through a reload. A window of one period less in the
 ring lost 2.
 
 ## Wrong guesses
