@@ -217,12 +217,15 @@ def test_a_prompt_that_has_started_goes_on_while_streams_fill_every_round():
     long = ring.ask(30_000, 10)
     ring.run(0.5)
     requests = offer(ring, 5, 30, 400, 100)
-    crowd(ring, 300)
+    long_ones = offer(ring, 0.4, 30, 8000, 10)
+    replayed_at = max(stream.first for stream in crowd(ring, 300))
     assert ring.plan.round.microbatch_rows > 160, "smaller ones would only lengthen the wait"
     replay = ring.ask(1000, 10, generated=5)
     ring.run(35)
     assert replay.first - replay.arrived < 5
     assert all(min(r.first, r.refused) - r.arrived < 20 for r in requests)
+    # The crowd comes as replays, which rightly go first.
+    assert all(min(r.first, r.refused) - max(r.arrived, replayed_at) < 20 for r in long_ones)
     assert long.count == 10
 
 
