@@ -125,6 +125,7 @@ class Request:
             attempts=self.attempts,
             final=final,
             held=self.must_bind and not final,
+            max_tokens=draft.prompt.options.max_tokens,
         )
 
     @property
