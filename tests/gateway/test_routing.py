@@ -204,6 +204,18 @@ def test_during_a_swap_a_draining_ring_takes_what_will_not_prolong_the_drain():
     assert rig.ask(max_tokens=5).code == "no_ring"
 
 
+@pytest.mark.parametrize(("ignore_eos", "code"), [(True, "generation_retired"), (False, None)])
+def test_a_resend_that_is_sure_to_outlast_the_drain_is_refused_before_it_begins(ignore_eos, code):
+    rig, body = Rig(load(1, a=SERVING)), {"max_tokens": 500, "ignore_eos": ignore_eos}
+    first = rig.ask("hello", **body)
+    rig.give(rig.opens[0], 0)
+    rig.report(1, "a", lap_s=0.1)
+    rig.assign(load(1, a=DRAINING, drain_s=60), load(2, a=SERVING))
+    assert rig.ask("hello", key=str(first.heading.id), **body).code is None
+    rig.wait(15)
+    assert rig.ask("hello", key=str(first.heading.id), **body).code == code
+
+
 def test_a_drained_ring_is_never_used_again():
     rig = reloading()
     rig.report(2, "a", wait_s=1.5)

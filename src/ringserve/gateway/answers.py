@@ -463,6 +463,8 @@ class Answers:
                 request.asked_at = now
                 self._questions[request.question] = request
                 self._ask(request, draft)
+            if draft.finish:  # Otherwise only its head, which may be lost, would have a record.
+                self._out.append(request.outcome(draft, "unknown", final=False))
             return
         client = request.arrival.client
         load = draft.generation.load

@@ -120,7 +120,11 @@ class Router:
                 return None
         if request.fixed is not None:
             generation = self._fixed_generation(request, request.fixed)
-            return self._within(now, request, generation) if generation else None
+            ring = self._within(now, request, generation) if generation else None
+            if ring and not request.made and self._would_be_cut(now, request, ring):
+                text = f"generation {request.fixed} will be retired before this answer could end"
+                raise ApiError("generation_retired", text)
+            return ring
         draft = request.draft
         if draft and draft.tokens and (ring := self._within(now, request, draft.generation)):
             return ring
@@ -266,6 +270,14 @@ class Router:
         in_time = now + target_s + ask.max_tokens * _slow_gap_s(old) < self._last_start(old)
         return old if in_time and old.wait_s < move_s + busy * target_s else None
 
+    def _would_be_cut(self, now: float, request: Request, ring: RingView) -> bool:
+        """Whether the answer is sure to outlast the ring's drain, at the ring's present speed."""
+        ask = request.arrival.ask
+        least_tokens = (ask.max_tokens if ask.ignore_eos and not ask.stop else 0) or ask.min_tokens
+        ends_at = now + least_tokens * ring.report.lap_s
+        is_draining = ring.state == RingState.DRAINING
+        return is_draining and least_tokens > 0 and ends_at > self._drain_ends_at(ring)
+
     def _before_swap(self, now: float, request: Request) -> RingView | None:
         """With no other ring up, a draining one takes a request that will not prolong the drain."""
         ask = request.arrival.ask
@@ -315,9 +327,11 @@ class Router:
 
     def _last_start(self, ring: RingView) -> float:
         """When a prompt that has the longest wait would start just as the ring is retired."""
+        return self._drain_ends_at(ring) - ring.generation.limits.queue_s
+
+    def _drain_ends_at(self, ring: RingView) -> float:
         plans = (each.load.plan for each in self._rings.generations.values())
-        drain_s = min(plan.reload.drain_s for plan in plans)
-        return ring.draining_since + drain_s - ring.generation.limits.queue_s
+        return ring.draining_since + min(plan.reload.drain_s for plan in plans)
 
 
 def _slow_gap_s(ring: RingView) -> float:
