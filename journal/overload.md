@@ -45,18 +45,23 @@ It now reacts to the step back itself. Letting the wait grow back in 12 s left a
 
 ## A small tenant beside 2,500 long streams
 
-`ringserve bench tenant --link 10`, on real processes, one run each:
+`ringserve bench tenant --link 10`, on real processes, one or two runs each:
 
 | | The small tenant's good share | All tokens/s |
 |---|---|---|
 | Its streams go first in each microbatch | 23 to 41% | 7,800 |
 | And admission caps streams by the measured costs | 0% | 7,750 |
-| **The flood's streams take turns to rest** | 98% | 5,960 |
+| **The flood's streams take turns to rest** | 87 to 98% | 5,750 to 5,960 |
+| **And beside a flood, deadlines advance by 97% of the target** | 97% | 6,720 |
 
 Priority is no help, because all streams share one period, and the planner lengthens that for everyone.
 The cap was wrong in the way that a model is: costs without the hops promised 2,100 streams where about
 1,500 fit, and the hops cannot be measured before the burst that they should limit. Resting needs no
 estimate. It takes streams out until the planner has room again.
+
+Beside 60 prompts of 30,000 tokens, none of the small tenant's requests is refused, and 86 to 92% are good.
+The others miss the mean gap by up to 9 ms. Advancing deadlines by 94% did not help, on a busy machine. A
+short answer cannot make up its first wait for a round, which is the likely cause.
 
 Running streams cannot be ended to make room among `sessions`, and holding some back for a tenant that may
 never come would shrink every ring. So a tenant below its share may exceed the limit by a quarter.

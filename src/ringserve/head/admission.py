@@ -37,7 +37,7 @@ OWN_TIME_SHARE = 0.5
 """How much of its own prefill time a prompt's rank allows for. With none, a passing overload makes
 mostly long prompts late, and with all of it mostly short ones."""
 WARMING_S = 30.0
-"""For this long a new cache is cold, so a growing queue says little about the load."""
+"""For this long after a start or a reload the cache is cold, so a growing queue says little."""
 BUSY_QUEUE = 0.15
 """A wait of this share of `first_token_s` is always accepted, so that the ring never runs dry."""
 RESERVED_SESSIONS = 0.25
@@ -70,6 +70,7 @@ class Admission:
     def __init__(self, work: Work, served_s: float) -> None:
         self._work = work
         self._born_at = served_s
+        self._warm_at = served_s + WARMING_S
         self._served_s = served_s
         """The head's clock of time served."""
         self._achieved = 1.0
@@ -98,6 +99,8 @@ class Admission:
         if self._work.shares_slot and not self._shared_slot:
             self._pressures.clear()  # A reload's backlog must not be blamed on an earlier spell.
         self._shared_slot = self._work.shares_slot
+        if self._shared_slot:
+            self._warm_at = self._served_s + WARMING_S
         for session in waiting if self._pressures else ():
             pressure = self._pressures.get(session.tenant.name)
             # A prompt from before the last change says nothing about the present wait.
@@ -145,6 +148,8 @@ class Admission:
         if not self._has_seat(session, limits):
             return 1
         wait_s = work.waiting.rows_ahead(session.tenant) / rows_per_s
+        if work.predecessor_sessions and self._served_s < self._born_at + limits.queue_s:
+            wait_s = 0  # Its few rounds beside the old head's are no basis for an estimate.
         wait_s = max(wait_s, session.opened_at - work.waiting.waits_since(session.tenant))
         longest_s = self._longest_wait_s(session.tenant.name, wait_s, limits)
         # Safeguard: a long wait is refused at once
@@ -184,7 +189,7 @@ class Admission:
         return min(pressure.longest_wait_s, ACCEPTED_QUEUE * limits.queue_s)
 
     def _keeps_growing(self, limits: Limits) -> bool:
-        if self._shared_slot or self._served_s < self._born_at + WARMING_S:
+        if self._served_s < self._warm_at:
             return False
         least = LEAST_GROWTH * limits.queue_s * self._work.capacity.prefill_rows_per_s
         backlogs = list(self._backlogs)
