@@ -76,6 +76,7 @@ Each line changes one thing, against the line's own baseline.
 | Streams do not skip a round to save a needed microbatch | Cores, through a reload, answers with a slow mean gap | 3.8% | 0.9% |
 | A round's empty seats taper its microbatches, so that each catches up with the one before | Cores, 0.3 ms of jitter, 5,000; through a reload, 4,650 | 97.3%; 89.9% | 98.1%; 92.4% |
 | Steps are announced 3.5 ms ahead, not 2 (the product has 3) | Real, 16 machines, a trip's overhead against the mean of four variants | 1.10 ± 0.05 | 0.86 ± 0.09 |
+| An agent and its children take time slices of 0.3 ms, not the kernel's 3 | Real, 13 machines, the same measure against the mean of three variants. Short slices for stages and event loops alone gave 0.91 ± 0.06 | 1.13 ± 0.06 | 0.97 ± 0.07 |
 | Steps stop at 16 times their fixed cost, and start short on a ring with no streams | Cores, 2-token answers beside one huge prompt, rows/s of 2,000 | 1,230 | about 1,850 |
 
 ## What gained nothing

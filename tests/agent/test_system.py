@@ -3,6 +3,8 @@
 import asyncio
 import os
 import resource
+import subprocess
+import sys
 from contextlib import contextmanager
 from unittest.mock import Mock
 
@@ -88,3 +90,16 @@ def test_a_check_of_weights_that_cannot_start_is_answered():
 
     answer = asyncio.run(ask())
     assert (answer.question, "Too many open files" in answer.error) == (7, True)
+
+
+def test_short_time_slices_are_inherited_and_leave_the_nice_value():
+    program = (
+        "import os; from ringserve.stage.linux import take_short_time_slices as take; "
+        "os.nice(3); take(); print(os.nice(0), flush=True); os.system('cat /proc/self/sched')"
+    )
+    printed = subprocess.check_output([sys.executable, "-c", program], text=True).splitlines()
+    assert int(printed[0]) == min(os.nice(0) + 3, 19)
+    slices = [int(line.split()[-1]) for line in printed if line.startswith("se.slice")]
+    if not slices or tuple(map(int, os.uname().release.split(".")[:2])) < (6, 12):
+        pytest.skip("this kernel has no time slices of a process's own")
+    assert slices == [300_000]

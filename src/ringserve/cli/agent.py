@@ -10,6 +10,7 @@ from ringserve.node import raise_file_limit, run_node
 from ringserve.protocol.handshake import Identity, split_address
 from ringserve.protocol.link import advertised, bind
 from ringserve.stage import spawner
+from ringserve.stage.linux import take_short_time_slices
 
 SWITCH_INTERVAL_S = 0.0005
 """How long a thread that carries rows may wait for the event loop to yield the interpreter."""
@@ -26,6 +27,7 @@ def run(args: argparse.Namespace) -> None:
     identity = Identity(Cluster(args.cluster), "agent", args.name)
     state_dir = options.state_dir(args, "agent")
     raise_file_limit()
+    take_short_time_slices()
     stages = spawner.start()
     identity.cluster.tls("agent", server=True)  # A missing credential fails here, by name.
     listener = bind(args.listen)

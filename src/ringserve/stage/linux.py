@@ -17,6 +17,8 @@ _PR_SET_CHILD_SUBREAPER = 36
 _SYS_PIDFD_SEND_SIGNAL = 424
 _SYS_PIDFD_OPEN = 434
 _SYS_FUTEX = {"x86_64": 202, "ppc64le": 221, "s390x": 238}.get(os.uname().machine, 98)
+_SYS_SCHED_SETATTR = {"x86_64": 314, "ppc64le": 355, "s390x": 345}.get(os.uname().machine, 274)
+_SHORT_SLICE_NS = 300_000
 _FUTEX_WAIT, _FUTEX_WAKE = 0, 1
 _MFD_CLOEXEC = 1
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -55,6 +57,21 @@ def adopt_orphans() -> None:
 def wake_on_time() -> None:
     """Stop the kernel from adding up to 50 µs to each sleep."""
     _prctl(_PR_SET_TIMERSLACK, 1)
+
+
+def take_short_time_slices() -> None:
+    """Have this process and its descendants get a busy core sooner, though for no larger share.
+
+    A token otherwise waits up to a slice of 3 ms at each wake-up. Before Linux 6.12 this does
+    nothing. journal/planner.md has the measurements.
+    """
+    if os.sched_getscheduler(0) != os.SCHED_OTHER:
+        return
+    nice = os.getpriority(os.PRIO_PROCESS, 0)
+    request = struct.pack("IIQiIQQQ", 48, os.SCHED_OTHER, 0, nice, 0, _SHORT_SLICE_NS, 0, 0)
+    attributes = ctypes.create_string_buffer(request)
+    with suppress(OSError):  # A sandbox may forbid the call.
+        _syscall(_SYS_SCHED_SETATTR, 0, ctypes.addressof(attributes), 0)
 
 
 def memory_file(name: str) -> int:
