@@ -126,6 +126,34 @@ decode batches of 113 rows at 10 Gbit/s:
 
 Hosts that stop for 15 ms add 0.3 ms to a link's mean, and set off no timeout in TCP.
 
+## On six separate machines
+
+Six virtual machines of 4 cores held one ring, and a seventh the loader, gateway and client. Their
+tunnels have an MTU of 60,000, and a test of 83 rings used the same network for most of the time. Plain
+TCP on four sockets carried 128 to 382 MB/s, by pair.
+
+The first window was twice the *least* round trip plus 1 ms. Here the least was 0.8 ms, and an
+acknowledgement under load took 3 to 6. So the window sat at its floor, and the slowest links ran and
+measured at 72 to 81 MB/s, while plain TCP beside them got 137 or more. The window now uses the usual
+round trip of the handshakes, and adds two packets a socket. The same links then measured 145 to 199.
+
+These are all the runs of chat, with 60 s each of warm-up, window and tail. No answer was wrong. A
+token needs about 51 KB of each link, and "can carry" divides the sender's own measure by that.
+
+| | Run | Offered tokens/s | Good | Slowest link, MB/s | It can carry | Rows moved, MB/s |
+|---|---|---|---|---|---|---|
+| First window | Steady | 2,235 | 31.0% | 72 | 1,420 | 63 |
+| **Built** | Steady | 1,726 | 95.3%; none refused | 145 | 2,850 | 83 |
+| | Steady | 2,403 | 64.5% | 112 | 2,200 | 95 |
+| | Through a reload | 1,583 | 74.6% | 81 | 1,590 | 71 |
+| 0.4.0 | Through a reload | 1,502 | 33.6% | not timed | | 76 |
+
+The aim was goodput of 80% of what the slowest link can carry, and it was not shown. The one run under
+the knee was at 61%, and 19 of its 30 misses were answers that outlasted the short tail. The others were
+offered all that the link could carry, or more, because it had slowed meanwhile. They filled 85 to 88% of
+it with rows. We do not know whether that link had really slowed, or whether the window held it back
+again. A wide window now and then would tell the two apart.
+
 ## What was dropped
 
 - **Lent huge pages** helped only agents in one kernel. Without them `saturate` on loopback fell from
@@ -139,5 +167,6 @@ Hosts that stop for 15 ms add 0.3 ms to a link's mean, and set off no timeout in
 - That overlapping encryption with writing would pay. The receiver was nearly as full.
 - That `SO_RCVLOWAT` could be left on during `MSG_WAITALL`. The tail of a record is then under the mark, and
   the reader slept until the next batch, for up to 0.9 s.
+- That the least round trip sizes a window. It does on a cable, and not in a tunnel.
 - That a socket stays blocking. Asking the event loop to watch one makes it non-blocking, for every
   process that shares it, and links broke under their first real backlog.
