@@ -26,7 +26,8 @@ of later turns that went to a ring without their cache, steady and then in the 1
 | A gateway gives a draining ring up as soon as it has no session there | 0.2%; 4.7% | 0.0%; 4.8% |
 
 On real processes, with 8 gateways, 4 rings and one system prompt of 1,500 tokens, no later turn lost
-its cache among 701 requests, in one short run at 2,400 tokens/s.
+its cache among 701 requests, in one short run at 2,400 tokens/s. On [83 uneven machines](83-rings-again.md)
+near their knee, 6.4% did.
 
 What is left in a reload are turns whose `max_tokens` might outlast the drain. They must move.
 

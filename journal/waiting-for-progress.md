@@ -27,3 +27,9 @@ Long waits need comments in the stream, since proxies commonly cut a connection 
 The gateway had sent such requests to other rings at once, where nothing is cached. It now dials again
 without a pause and holds them for up to a second. A dial that fails ends the hold, so a dead head
 delays failover only by one refused connection.
+
+At 3,000 tokens/s on shaped hosts, one run each, the p99 longest gap was 2.2 s at first, though every
+stream had caught up within 0.9 s. We blamed the timetable, and a cap on its wait changed nothing. The
+head had counted streams that were catching up as replays, and so gave the few reopened prompts the large
+steps that suit a whole ring's replay. All streams queued behind those. Without that it is 0.8 s, with
+none refused.
