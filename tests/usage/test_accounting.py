@@ -101,3 +101,18 @@ def test_outcomes_give_one_bill_in_any_order(outcomes, bill):
             request.learn_outcome(outcome, 0)
         billed = request.outcome
         assert (billed.result, billed.prompt_tokens, billed.completion_tokens) == bill
+
+
+def test_a_resent_request_is_whole_once_every_sending_is():
+    request = Request(0, 0, 0)
+    for sending in (1, 2):
+        request.learn_outcome(said("completed", 5, exchange=sending, attempts=1, final=True), 0)
+        request.last_layer = 11
+        assert not request.is_whole
+        request.learn(sending, "east", 5, 0, 12, began=sending)
+        assert not request.is_whole
+        request.learn(sending, "east", 11, 0, 12, began=sending)
+        assert request.is_whole
+    request.learn_outcome(said("cancelled", 1, exchange=3, attempts=1, final=True), 0)
+    request.learn(3, "east", 11, 0, 8, began=3)
+    assert not request.is_whole

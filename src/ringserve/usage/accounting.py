@@ -162,13 +162,15 @@ class Request(Struct, array_like=True, gc=False):
 
     @property
     def is_whole(self) -> bool:
-        """It was answered in one attempt whose every row is known, so no lost log can hold more."""
-        if len(self.claims) != 1 or len(self.attempts) != 1:
+        """Each sending was answered in one attempt whose every row is known, so no lost log can
+        hold more."""
+        if not 0 < len(self.claims) == len(self.attempts) < MAX_CLAIMS:
             return False
-        claim = self.claims[0]
-        needed = claim.prompt_tokens + claim.completion_tokens - 1
-        answered = claim.result == "completed" and claim.attempts == 1 and not claim.held
-        return answered and self._end_of(self.attempts[0]) == needed
+        for claim in self.claims:
+            if claim.result != "completed" or claim.attempts != 1 or claim.held:
+                return False
+        needed = sorted(claim.prompt_tokens + claim.completion_tokens - 1 for claim in self.claims)
+        return sorted(map(self._end_of, self.attempts)) == needed
 
     @property
     def most_unknown_rows(self) -> int:
