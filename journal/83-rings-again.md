@@ -43,7 +43,7 @@ These are the only two runs, and `bench/results/rings-across-gateways.jsonl` has
   on rings too slow to finish in 180 s. 114 were later turns.
 - **A ring stopped decoding three times**, for up to 75 s, once with no reload under way. Its new requests
   still got their first token, and all its streams resumed at one instant. No request was called stalled.
-  The records do not show the cause.
+  The records do not show the cause. [The planner's entry](planner.md#wrong-guesses) has the likely one, which is fixed.
 - `load` took 12.7 s when idle, with 2,656 trial chats. In the reload, traffic moved after 22 s, which
   includes 10 s of loading and up to 9 s of warming.
 

@@ -112,6 +112,11 @@ ring lost 2.
 - **That a wait for rows is a stage's hand-over.** Decode steps are given out early and wait at a ready flag. That
   made the slowest stage look 0.7 ms slower a step, and the head left 5 ms of each round unused.
 - **That skipping is a buffer for bursts.** It spends the lead that the next stall needs.
+- **That a plan may stand for its whole round.** In a fleet on busy machines, a ring three times gave its streams nothing
+  for 10 to 75 s while prefill went on. On the model, 6 s in which every stage was 18 times slower gave a round of 21 s,
+  which outlived the spell by 12 s. A round past its target now ends when the costs have halved, or when no prefill is
+  left to time them. Over 66 such spells, the worst wait after one fell from 12.4 to 3.0 s, and refusals from 2,246 to
+  1,312. The fleet was not run again, so that this was its cause is an inference.
 - Every wake-up cleared the slot's timer, so that replaced timers each set another. The simulator hung on it.
 
 ## Overload: targets or throughput

@@ -150,6 +150,22 @@ def test_the_timetable_recovers_from_a_stage_that_stalls():
     assert all(request.good for request in requests[-100:])
 
 
+@pytest.mark.parametrize("prompts_go_on", [True, False])
+def test_a_round_that_was_planned_in_a_slow_spell_ends_with_it(prompts_go_on):
+    ring = ModelRing(Shape(stages_per_host=4))
+    requests = offer(ring, 18, 30 if prompts_go_on else 11, 400, 100)
+    ring.run(8)
+    ring.slowdown = [18] * 12
+    ring.run(6)
+    ring.slowdown = [1] * 12
+    running = [request for request in requests if 0 < request.count < 50]
+    ring.run(1.5)
+    for _ in range(8):
+        counts = [request.count for request in running]
+        ring.run(1.5)
+        assert all(r.count > n or r.count == 100 for r, n in zip(running, counts, strict=True))
+
+
 seconds = st.floats(1e-6, 10)
 times = st.floats(0.001, 86_400)
 link_times = st.just(0) | st.floats(1e-9, 1)

@@ -8,6 +8,7 @@
 - A microbatch that fell behind could never catch up, so the next round waits for it to close up.
 - Streams can only drift towards a round's end. Where that leaves one microbatch more than they
   need, its streams skip to the front of the next round, if their deadlines allow it.
+- A round that was planned in a slow spell ends with it, or its streams would wait on a quick ring.
 - The ring holds only enough prefill to keep it busy. The rest waits here, in order of urgency.
 """
 
@@ -31,6 +32,8 @@ TAPER = 0.04
 OWED_SHARE = 8
 """In a crowded ring, prompts that must advance get this fraction of each microbatch."""
 MAX_PREFILL_BATCHES = MAX_BATCHES_IN_FLIGHT * 3 // 4
+OUTDATED_SHARE = 0.5
+"""A round's plan is outdated once a trip costs less than this share of what it assumed."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,6 +62,10 @@ class _Round:
     hold_s: float = 0
     """How long after the first microbatch is back the next round begins."""
 
+    @property
+    def stated_gap_s(self) -> float:
+        return self.plan.conditions.limits.token_gap_ms / 1000
+
 
 class Timetable:
     def __init__(self) -> None:
@@ -75,7 +82,13 @@ class Timetable:
     def next_step(self, epochs: Sequence[Epoch], now: float) -> Step | None:
         """Take the next step's rows from one of `epochs`, which are those that may run now."""
         self.wake_at = math.inf
-        if self._round is None or self._is_over(self._round, epochs, now):
+        if self._round and _is_outdated(self._round, epochs):
+            self._free_at = min(self._free_at, now)
+            self._prefills.clear()
+            self._planner.forget_trips()
+            self._round.sent.clear()
+            self._round = self._begin(self._round, epochs, now)
+        elif self._round is None or self._is_over(self._round, epochs, now):
             self._round = self._begin(self._round, epochs, now)
         this = self._round
         step = self._decode(this, epochs, now)
@@ -105,6 +118,8 @@ class Timetable:
         ends_at = self._next_round_at(this)
         if this.sent[0].step.returned_at is None:
             ends_at += this.plan.target_s  # It may be lost, or another generation's stage may hang.
+        elif this.hold_s > this.stated_gap_s and not _has_prefill(epochs):
+            return True  # With no prefill to time, nothing would show that the plan is outdated.
         if now < ends_at - TIMER_S:
             self.wake_at = ends_at
             return False
@@ -145,8 +160,7 @@ class Timetable:
         for epoch in epochs:
             self._planner.refused.add(epoch.work.refused_rows, now)
             epoch.work.refused_rows = 0
-        # Generations that share device slots cost much the same, and the busiest is measured best.
-        busiest = max(epochs, key=lambda epoch: epoch.work.decoding)
+        busiest = _busiest(epochs)
         assert busiest.costs
         waiting_rows = sum(epoch.work.waiting.rows for epoch in epochs)
         streams = [epoch.work.decoding for epoch in epochs]
@@ -229,8 +243,8 @@ class Timetable:
         first = this.sent[0]
         first_period_s = plan.conditions.period_for(first.rows)
         this.leads_s += (due - starts_at - first_period_s for due in deadlines)
-        has_prefill = any(each.work.waiting.rows or each.prefill_rows for each in this.order)
-        if step is first.step and has_prefill and not (plan.round.mixed or plan.crowded):
+        own_steps = not (plan.round.mixed or plan.crowded)
+        if step is first.step and own_steps and _has_prefill(this.order):
             this.planned_hold_s = max(0, plan.round.period_s - first_period_s)
         behind_s = starts_at - first.starts_at - this.closed_up_s
         behind_s += (rows - first.rows) * costs.row_s
@@ -285,6 +299,24 @@ class Timetable:
                 self._prefills.append((step, now + transit_s))
                 return step
         return None
+
+
+def _busiest(epochs: Sequence[Epoch]) -> Epoch:
+    """Generations that share device slots cost much the same, and this one is measured best."""
+    return max(epochs, key=lambda epoch: epoch.work.decoding)
+
+
+def _is_outdated(this: _Round, epochs: Sequence[Epoch]) -> bool:
+    if this.plan.target_s <= this.stated_gap_s:
+        return False
+    rows = this.plan.round.microbatch_rows
+    planned_s = this.plan.conditions.costs.trip_s(rows)
+    costs = _busiest(epochs).costs
+    return bool(costs and costs.trip_s(rows) < OUTDATED_SHARE * planned_s)
+
+
+def _has_prefill(epochs: Sequence[Epoch]) -> bool:
+    return any(epoch.work.waiting.rows or epoch.prefill_rows for epoch in epochs)
 
 
 def _count(microbatches: list[_Microbatch], epoch: Epoch) -> int:

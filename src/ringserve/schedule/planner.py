@@ -134,6 +134,14 @@ class Planner:
         # The worst is left out, since a single pause says nothing about the next round.
         self._overhead_s = statistics.fmean(sorted(self._overheads)[:-1] or [0])
 
+    def forget_trips(self) -> None:
+        """They were timed against costs that have proved wrong."""
+        self._hops.clear()
+        self._overheads.clear()
+        self._prefill_delays.clear()
+        self._prefill_delays.append(0)
+        self.hops_s = self._overhead_s = 0
+
     def observe_prefill(self, delay_s: float) -> None:
         self._prefill_delays.append(delay_s)
 
