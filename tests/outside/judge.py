@@ -249,6 +249,14 @@ def judge_gaps(report, blackout):
             # Only one that lost power or was replaced starts again with no record of an exit.
             lost = blackout or seen[host[1], "start"] > seen[host[1], "exit"] + 1
             lost = lost or seen[host[1], "lost folder"]
+        elif gap.startswith("a gateway's log is missing"):
+            nodes = {node for node, _ in seen if node.startswith("g")}
+            lost = blackout or any(
+                seen[node, "start"] > seen[node, "exit"] + 1 or seen[node, "lost folder"]
+                for node in nodes
+            )
+        elif "before nodes kept logs" in gap:
+            lost = any(what == "upgraded" for _, what in seen)
         elif load := re.match(r"neither the journal nor the ledger knows generation (\d+)", gap):
             lost = since_load(load[1], "lost ledger")
         else:

@@ -234,6 +234,18 @@ def test_a_lost_head_may_hide_a_session_that_only_its_gateway_knows(books):
     assert (gap.requests, gap.rows) == (1, 12)
 
 
+@pytest.mark.parametrize("closing", [None, False, True])
+def test_an_answer_that_waited_for_its_key_needs_its_gateways_log(books, closing):
+    books.silent.add("g")
+    books.report("h1", part("east", 3, (1, 1, 0, 10, books.now)))
+    books.outcomes(ended(1, "completed", began=books.now, final=False, held=True), node="h1")
+    books.checkpoint(10)
+    assert "keys" in books.gaps(by="tenant")
+    assert not books.gaps() and not books.gaps(by="tenant", tenant="beta")
+    books.restart("g", closing=closing)
+    assert bool(books.gaps(by="tenant")) != bool(closing)
+
+
 def test_a_gateway_alone_leaves_no_gap_but_with_a_head_it_may_hide_anything(books):
     lost_at = books.now
     books.silent.add("g")

@@ -147,7 +147,7 @@ class Booking:
                 add_gap(self._db, run.host, cause, part.ring.generation, run.through - HOUR_S, at)
         if at > run.closed_at + SKEW_S:  # A second process on its folder took it for dead.
             run.closed_at = math.inf
-            run.whole = False
+            run.whole = run.log_is_booked = False
         if entry.through:
             run.through = max(run.through, arrival.exact(entry.through))
             run.has_stages = entry.has_stages
@@ -170,10 +170,11 @@ class Booking:
             self._note_hole(run, at)
             run.position = closed.length
             run.whole = True
-        # A gateway that was killed has not logged the requests that it held.
-        elif run.role == "agent":
+        else:
             # Safeguard: an old disk is noticed
-            run.whole |= closed.whole and run.position == closed.length
+            run.log_is_booked |= closed.whole and run.position == closed.length
+            # A gateway that was killed has not logged the requests that it held.
+            run.whole |= run.log_is_booked and run.role == "agent"
 
     def _take_outcome(self, arrival: Arrival, outcome: Outcome, logged_at: float) -> None:
         if outcome.tenant not in self._tenants:

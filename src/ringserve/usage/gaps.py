@@ -8,6 +8,7 @@ run may have done more after its log's last checkpoint, and the other logs say w
   gap, which is why an idle host's loss leaves none.
 - If a gateway is in doubt at the same time as a head, requests may be unknown altogether. The gap
   then takes in all of that time.
+- Only its gateway knows whether an answer that waited for its key was given out.
 """
 
 import hashlib
@@ -33,6 +34,7 @@ QUIET_S = 60.0
 """A node that lives writes a checkpoint more often than this."""
 NEW_LEDGER = "the ledger was lost, and the logs have not shown that they reach back to its start"
 NO_OUTCOMES = "tokens and results were lost with the gateways' memory, before nodes kept logs"
+HELD = "a gateway's log is missing, and only it shows whether answers with keys were given out"
 RESTORED = "the ledger is a restored backup, and not every gateway has reported since"
 
 Selects = Callable[[bytes, int, Request], bool]
@@ -67,7 +69,7 @@ def make_gap(key: object, cause: str, since: float, until: float) -> Gap:
 def windows(db: Database) -> list[tuple[float, float]]:
     """The times of requests whose details are the evidence for some gap."""
     runs = read_runs(db).values()
-    return [_window(run) for run in runs if run.role == "agent" and not run.whole]
+    return [_window(run) for run in runs if not (run.whole or run.log_is_booked)]
 
 
 def was_under_way(request: Request, since: float, until: float) -> bool:
@@ -107,6 +109,7 @@ class Gaps:
         for host in sorted(hosts):
             own = [duty for duty in self._duties[host] if generation in (None, duty.generation)]
             found += self._of_host(host, own, selects)
+        found += self._of_held_answers(selects)
         accepted = dict(self._db.execute("SELECT gap, at FROM usage_accepted"))
         gaps: dict[str, Gap] = {}
         for gap in found:
@@ -128,6 +131,21 @@ class Gaps:
                     yield run.through, min(run.closed_at, *later, run.seen + QUIET_S)
             if name in collected.gateways and not any(n in collected.answered for n in runs):
                 yield max((run.through for run in runs.values()), default=0), math.inf
+
+    def _of_held_answers(self, selects: Selects) -> Iterator[Gap]:
+        for (role, _), runs in self._nodes.items():
+            for number, run in runs.items() if role == "gateway" else ():
+                if run.whole or run.log_is_booked or number in self._collected.answered:
+                    continue
+                later = [each.since for each in runs.values() if each.since > run.seen]
+                until = min(run.closed_at, self._now, *later)
+                times = [
+                    request.first
+                    for _, request in self._unsure(run.through - UNSEEN_S, until, selects)
+                    if any(claim.held for claim in request.claims)
+                ]
+                if times:
+                    yield make_gap((HELD, number), HELD, min(times), max(times))
 
     def _doubt_ends(self, since: float, until: float) -> list[float]:
         doubts = self._gateway_doubts
@@ -225,7 +243,12 @@ class Gaps:
             "SELECT request, generation, details FROM usage_requests WHERE unsure_at >= ?", (since,)
         ):
             request = decode_request(details)
-            if was_under_way(request, since, until) and selects(key, generation, request):
+            if not was_under_way(request, since, until):
+                continue
+            if not request.attempts and request.claims and request.claims[0].result != "completed":
+                # A head that was cut off may have begun it after its gateway had given it up.
+                request.unsure_at = max(request.unsure_at, until)
+            if selects(key, generation, request):
                 yield generation, request
 
 

@@ -27,6 +27,8 @@ class Run(msgspec.Struct, array_like=True):
     """The nodes that gave it work kept logs too."""
     linked_at: float = 0
     """When a peer last had a link to it at a checkpoint."""
+    log_is_booked: bool = False
+    """A later run found its log undamaged, and all of that is booked."""
 
 
 _decode = msgspec.msgpack.Decoder(Run).decode

@@ -21,7 +21,7 @@ from ringserve.usage.accounting import (
     Request,
     by_stage,
 )
-from ringserve.usage.gaps import NO_OUTCOMES, Collected, Gaps, make_gap
+from ringserve.usage.gaps import HELD, NO_OUTCOMES, Collected, Gaps, make_gap
 from ringserve.usage.tables import HOUR_S, decode_request, decode_ring, transaction
 
 PAGE = 2000
@@ -206,7 +206,7 @@ class Search:
             "began": utc(request.first),
             "result": outcome.result if outcome else "unknown",
             **_summary(request.counts(), ROWS, REPEATED, *TOKENS),
-            "attempts": len(request.attempts),
+            "attempts": len(request.attempts) + bool(request.shed),
         }
 
     def _read_gaps(self, collected: Collected) -> None:
@@ -215,7 +215,7 @@ class Search:
         gaps = Gaps(self._db, collected)
         self._gaps += gaps.touching(query.generation, self._since, self._until, self._may_count)
         if "stage" in query.by:  # Its lines have only rows.
-            self._gaps = [gap for gap in self._gaps if gap.cause != NO_OUTCOMES]
+            self._gaps = [gap for gap in self._gaps if gap.cause not in (NO_OUTCOMES, HELD)]
         for request in requests:
             if request.lacks_rows():
                 cause = "the request was answered with rows that no host reported"

@@ -129,10 +129,15 @@ def _settle(cluster: Cluster) -> None:
 
 
 def _abort_forgotten_canary(cluster: Cluster) -> None:
-    """Its other rings rightly wait for an operator, whom a lost journal told that it was gone."""
+    """Its other rings rightly wait for an operator, who was told that its load had failed."""
     status = cluster.status()
     operator = cluster.operator
-    if status and cluster.site.limits.journal_forgot and not operator.open:
+    if status and not operator.open:
+        undrain = {
+            event.generation
+            for event in cluster.world.history
+            if isinstance(event, LoadCommand) and "waits for `ringserve undrain`" in event.error
+        }
         serving = {ring.generation for ring in status.rings if ring.healthy}
         others = {
             (ring.generation, ring.state)
@@ -141,9 +146,10 @@ def _abort_forgotten_canary(cluster: Cluster) -> None:
         }
         for load in status.loads:
             held = load.share is not None and load.generation in serving
-            waits = held and others == {(load.generation, "waiting")}
+            told = cluster.site.limits.journal_forgot or load.generation in undrain
+            waits = told and held and others == {(load.generation, "waiting")}
             if waits and operator.generations[load.generation].reload.rings_at_a_time:
-                cluster.world.reached["limit: canary forgotten with the journal"] += 1
+                cluster.world.reached["limit: canary left by its operator"] += 1
                 operator.ask(Abort(load.generation))
 
 
