@@ -117,6 +117,9 @@ ring lost 2.
   which outlived the spell by 12 s. A round past its target now ends when the costs have halved, or when no prefill is
   left to time them. Over 66 such spells, the worst wait after one fell from 12.4 to 3.0 s, and refusals from 2,246 to
   1,312. The fleet was not run again, so that this was its cause is an inference.
+- **That a round's streams are those it was planned for.** A round that was planned for two streams had one row in a
+  microbatch. 290 first tokens came back during it, and it served them all, one a step, for 14 s. A fault test caught
+  that once. A round now ends at twice its planned microbatches and two more, which took the model's case from 10.3 to 0.7 s.
 - Every wake-up cleared the slot's timer, so that replaced timers each set another. The simulator hung on it.
 
 ## Overload: targets or throughput

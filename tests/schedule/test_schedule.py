@@ -1,6 +1,7 @@
 """The schedule, with real cores on a model ring. All times are simulated, so they are exact."""
 
 import math
+from dataclasses import replace
 
 import pytest
 from hypothesis import given
@@ -13,7 +14,7 @@ from ringserve.rows import MAX_BATCH_ROWS
 from ringserve.schedule.capacity import use
 from ringserve.schedule.costs import RingCosts
 from ringserve.schedule.planner import Planner
-from ringserve.schedule.rounds import MAX_STEP_ROWS
+from ringserve.schedule.rounds import MAX_STEP_ROWS, Conditions
 from tests.schedule.model_ring import ModelRing, Shape
 
 
@@ -164,6 +165,21 @@ def test_a_round_that_was_planned_in_a_slow_spell_ends_with_it(prompts_go_on):
         counts = [request.count for request in running]
         ring.run(1.5)
         assert all(r.count > n or r.count == 100 for r, n in zip(running, counts, strict=True))
+
+
+def test_a_round_that_was_planned_for_few_streams_does_not_serve_a_crowd(monkeypatch):
+    def one_row_for_a_few(conditions, *args):
+        planned = quickest(conditions, *args)
+        return replace(planned, microbatch_rows=1) if sum(conditions.streams) < 9 else planned
+
+    quickest = Conditions.quickest
+    monkeypatch.setattr(Conditions, "quickest", one_row_for_a_few)
+    ring = ModelRing(Shape(layers=(3,) * 4, batch_ms=16))
+    ring.ask(30, 200)
+    ring.run(2)
+    crowd = offer(ring, 440 / 0.3, 0.3, 10, 5)
+    ring.run(12)
+    assert all(request.count == 5 and request.longest_gap < 2 for request in crowd)
 
 
 seconds = st.floats(1e-6, 10)

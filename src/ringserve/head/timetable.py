@@ -269,6 +269,9 @@ class Timetable:
         # On a ring so short that streams are back within their own round, it would never end.
         if not deadlines or sent >= needed + 2:
             return False
+        # Small microbatches that were planned for a few streams would take a crowd for ever.
+        if sent >= 2 * sum(this.plan.conditions.streams) / this.plan.round.microbatch_rows + 2:
+            return False
         if sent < needed:
             return True
         return min(deadlines) < self._next_round_at(this) + this.plan.round.period_s
