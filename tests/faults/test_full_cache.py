@@ -1,5 +1,7 @@
 """Promise 4 with too little cache, and with a link that breaks, on both back ends."""
 
+import time
+
 import pytest
 
 from ringserve.proof.plans import ring
@@ -42,16 +44,13 @@ def test_answers_that_outgrow_the_cache_pause_and_finish(cluster, start):
 def test_a_link_that_is_reset_costs_no_stream_more_than_a_block(cluster, start, model):
     run = start(cluster.plan(THREE, **model))
     relay = cluster.relay("h2")
-    # A reset rightly repeats nothing if it finds every stream at the start of a block.
-    for first in range(0, 32, 8):
-        settle(cluster)
-        seeds = range(first, first + 8)
-        answers = [run.send(completion(10, 400, seed=n) | {"seed": n}) for n in seeds]
-        run.streams(8)
+    settle(cluster)
+    answers = [run.send(completion(10, 400, seed=n) | {"seed": n}) for n in range(8)]
+    run.streams(8)
+    with cluster.cut("h2", "in"):  # So that the reset finds a batch on the link, and loses it.
+        time.sleep(0.2)
         assert relay.reset()
-        assert {answer.result().outcome for answer in answers} == {"complete"}
-        if repeated_rows(cluster):
-            break
+    assert {answer.result().outcome for answer in answers} == {"complete"}
     assert 0 < repeated_rows(cluster) <= 8 * 16 * 3 * 2
     run.judge()
     run.assert_exact_usage(layers=3)

@@ -83,6 +83,19 @@ def test_every_fault_and_fence_is_reached(models):
     assert [name for name in MUST_BE_REACHED if not reached[name]] == []
 
 
+ONCE_BROKEN = {
+    "a keyed answer whose gateway died": 168211136858,
+    "a cancelled request that a head began late": 427994245070,
+    "a clock that seemed to run back": 558515502544,
+    "a preempted prompt that found more of itself cached": 154607005912,
+}
+
+
+@pytest.mark.parametrize("case", ONCE_BROKEN)
+def test_rare_runs(case, models):
+    assert not simulate(ONCE_BROKEN[case], models).failure
+
+
 def test_a_seed_replays_exactly():
     def summary(hash_seed):
         command = [sys.executable, "-m", "ringserve", "simulate", "--json", "--processes", "1"]

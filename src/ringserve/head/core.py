@@ -283,7 +283,7 @@ class Head:
         """`served_s` is how much of the time since the last tick the ring had a lease for."""
         epoch = self.epoch
         if epoch is None or self._residence is None:
-            self._grace_s -= served_s
+            self._grace_s -= max(served_s, 0)
             return
         self._quiet_s = 0 if epoch.moved else self._quiet_s + served_s
         epoch.moved = False

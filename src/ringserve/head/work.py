@@ -382,6 +382,7 @@ class Work:
         session = max(tenant.started, key=attrgetter("opened_at"))
         self._withdraw(session)
         session.preempted = True
+        session.reached = max(session.reached, session.sent)
         self.preemptions += 1
         self._release_if_settled(session)
 
@@ -410,6 +411,8 @@ class Work:
         self.cache.allocate(session, prefix)
         if not session.attempt:
             session.cached = session.sent
+        elif not session.made:  # While it was preempted, another prompt may have got further.
+            session.cached += max(0, session.sent - session.reached)
         session.begin_attempt(self._seats.take())
         session.tenant.started[session] = None
         self.forecast.add(session)
