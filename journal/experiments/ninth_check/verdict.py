@@ -161,7 +161,7 @@ def processes():
 
 def bills(final):
     report = final["request"]
-    lines = {line["id"]: line for line in report["requests"]}
+    lines = {(line["generation"], line["id"]): line for line in report["requests"]}
     require(len(lines) == len(report["requests"]), "5: two lines for one id")
     print("  usage complete:", report["complete"], *report["gaps"])
     require(
@@ -179,7 +179,7 @@ def bills(final):
         by_id[seen["id"]].append(seen)
     resent = {op["id"] for op in of("resent")}
     for name, tries in by_id.items():
-        first, line = tries[0], lines.get(name)
+        first, line = tries[0], lines.get((tries[0]["generation"], name))
         if first["sent"] < upgraded and not line:
             counts["old answers with no line"] += 1
             require(not report["complete"], "5: lost tokens under complete", brief(first))
@@ -217,7 +217,7 @@ def bills(final):
     unheard = sum(seen["how"] == "broken" and not seen.get("status") for seen in record)
     strangers = [
         line
-        for name, line in lines.items()
+        for (_, name), line in lines.items()
         if name not in by_id and name not in resent
         if datetime.fromisoformat(line["began"]).timestamp() > upgraded
         if any(line[each] for each in TOKENS) or line["result"] == "completed"
