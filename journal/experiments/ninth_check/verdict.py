@@ -68,7 +68,9 @@ def outage(seen, *prefixes):
 def exchanges():
     first_sent, id_of, text_of = {}, {}, {}
     known = {seen[each] for seen in answered for each in ("key", "id")} - {None}
-    known.update(seen["key"] for seen in record if seen["how"] == "broken" and seen["key"])
+    # The manual says that such a key may be bound, though nothing was answered.
+    unsure = (s for s in record if s["how"] == "broken" or code(s) == "store_unavailable")
+    known.update(seen["key"] for seen in unsure if seen["key"])
     for seen in record:
         first_sent.setdefault((seen["tenant"], seen["key"] or seen.get("id")), seen["sent"])
     for seen in record:
@@ -117,6 +119,11 @@ def windows():
         for seen in inside:
             sound = seen.get("status") in (410, 422, 429) or not code(seen)
             sound = sound or (code(seen) == "no_ring" and op.get("may_refuse"))
+            # The manual says that a resend may be tried on a draining ring, and cut at `drain_s`.
+            at_the_end = any(0 < each["end"] - seen["end"] < 6 for each in of("complete"))
+            if seen["kind"] == "resend" and code(seen) == "generation_retired" and at_the_end:
+                counts["resends that a drain's end cut"] += not sound
+                sound = True
             keyless = code(seen) == "store_unavailable" and (outage(seen, "l") or loader_cut(seen))
             require(sound or keyless, f"4: failed in: {op['name']}", brief(seen))
 
