@@ -212,10 +212,10 @@ def bills(final):
                 require(exact, "5: one attempt, not exact", least, *evidence)
             billed = line["result"], line["prompt_tokens"], line["completion_tokens"]
             right = billed == ("completed", prompt, count)
-            require(right or not vouched, "5: a wrong bill", prompt, count, *evidence)
-            if len(tries) == 1 and not first["key"] and name not in resent and vouched:
+            require(right, "5: a wrong bill", prompt, count, *evidence)
+            if len(tries) == 1 and not first["key"] and name not in resent:
                 require(line["cached_tokens"] in cached, "5: cached tokens", cached, *evidence)
-        elif vouched:
+        else:
             counts["bills of cut or left answers checked"] += 1
             enough = max(map(got, tries)) <= line["completion_tokens"] <= most - prompt + 1
             require(enough and line["prompt_tokens"] == prompt, "5: a part's bill", *evidence)
