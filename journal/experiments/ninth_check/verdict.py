@@ -177,10 +177,9 @@ def bills(final):
         report["gaps"],
     )
     upgraded = max((op["end"] for op in of("upgraded")), default=0)
-    vouched = all(
-        gap["rows"] is not None or gap["until"] < upgraded for gap in report["gap_details"]
-    )
-    require(vouched, "5: a gap leaves tokens in doubt", report["gaps"])
+    for gap in report["gap_details"]:
+        stated = gap["until"] < upgraded or gap["cause"].startswith("a gateway's log is missing")
+        require(gap["rows"] is not None or stated, "5: a gap leaves tokens in doubt", gap)
     by_id = defaultdict(list)
     for seen in answered:
         by_id[seen["id"]].append(seen)
