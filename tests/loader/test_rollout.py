@@ -177,6 +177,17 @@ def test_a_silent_gateway_holds_a_drain_only_while_the_head_has_sessions():
     assert world.answer(waiting, 1) == Settled(2)
 
 
+def test_a_recovering_ring_is_not_idle_while_a_gateway_is_silent():
+    world = World(gateways="g1 g2")
+    world.load(plan("a", {"east": "h1 h2"}))
+    world["g2"].up, world["h1"].busy = False, True
+    waiting = world.begin(Wait(world.save(plan("b", {"east": "h3 h4"})).generation))
+    assert world.answer(waiting, 20) is None
+    world["h2"].up = world["h1"].busy = False
+    world.answer(waiting, 1.5)
+    assert world.routes(RingState.DRAINING) == {(1, "east")}
+
+
 def test_a_load_is_not_complete_while_a_cut_off_gateway_and_ring_may_still_answer():
     world = World(gateways="g1 g2")
     world.load(plan("a", {"east": "h1 h2"}))

@@ -86,6 +86,8 @@ def test_every_fault_and_fence_is_reached(models):
 ONCE_BROKEN = {
     "a keyed answer whose gateway died": 168211136858,
     "a cancelled request that a head began late": 427994245070,
+    "a silent host of a placement that the ledger never saw": 592864608222,
+    "silent hosts after a lost journal": 774235330382,
     "a clock that seemed to run back": 558515502544,
     "a preempted prompt that found more of itself cached": 154607005912,
 }

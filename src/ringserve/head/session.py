@@ -63,9 +63,9 @@ class Session:
 
         # Its rows in the KV cache.
         self.cached = 0
+        """Rows that it found in the prefix cache, before its first token."""
         self.reached = 0
         """How far it had been sent when it was preempted."""
-        """Rows that its first attempt found in the prefix cache."""
         self.sent = 0
         """Positions below this are cached or in a batch. Until it starts, an estimate."""
         self.returned = 0

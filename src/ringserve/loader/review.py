@@ -14,6 +14,8 @@ from ringserve.protocol.control import StageStatus, Unreachable, Verified, Verif
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Progress
 
+RETURN_S = 2.0
+"""After a ring's recovery, its streams are back from their gateways within this long."""
 NAMES_SHOWN = 5
 VERIFY_AGAIN_S = 10.0
 """A node that lacked the weights or a link is asked again after this long."""
@@ -114,7 +116,9 @@ class Review:
             return True
         # A silent gateway may still be streaming, and only the head can tell.
         report = self.fleet.report(ring)
-        return report is not None and report.running + report.waiting == 0
+        # A head that is recovering has no sessions, although its streams wait at the gateways.
+        settled = bool(report and report.healthy) and self.waited("settled", ring.id) >= RETURN_S
+        return settled and report is not None and report.running + report.waiting == 0
 
 
 def placement_s(plan: Plan, pin: Pin) -> float:

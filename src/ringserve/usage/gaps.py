@@ -197,6 +197,7 @@ class Gaps:
         # Safeguard: a host in a live ring must answer
         if duty_ends == math.inf and may_run and not any(n in collected.answered for n in runs):
             yield make_gap(newest_number, silent, _window(newest)[0], self._now)
+        last_duty_ended = max((duty.ended for duty in self._duties[host]), default=0)
         for number, run in runs.items():
             since, until = _window(run)
             if run.whole or number in collected.answered:
@@ -204,6 +205,8 @@ class Gaps:
             # Safeguard: a ledger that forgot does not know which rings a run was in
             anywhere = not run.through or since < self._forgot_until
             anywhere |= run.linked_at > run.through and not run.has_stages
+            # Nor does one that missed a brief placement, or whose journal was lost.
+            anywhere |= run.linked_at > max(run.through, last_duty_ended)
             if not anywhere and not (duties and (run.has_stages or duty_ends >= since)):
                 continue
             lost = f"host {host} lost power or its disk, or came back with an old copy"
