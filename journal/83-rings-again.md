@@ -19,7 +19,7 @@ the earlier ones.
 
 ## Results
 
-These are the only two runs, and `bench/results/rings-across-gateways.jsonl` has them. **None of
+These are the only two runs, and `rings-across-gateways.jsonl` has them. **None of
 1,390,661 answers was wrong.**
 
 | | Steady | A reload, and a machine destroyed 5 s after the switch |

@@ -1,5 +1,7 @@
 # The data path
 
+> Partly overturned: [agent structure](agent-structure.md) and [links](links.md) replaced its structure and its sockets.
+
 A row is 16 KiB, and the user's ring moves about 14,000 of them a second through 12 stages and five
 links. With no compute delay the same path has to beat pipelines that have no HTTP and no agents.
 

@@ -1,5 +1,7 @@
 # Epochs and leases
 
+> Partly overturned: a broken link no longer loses the cache: see [rewinds](rewinds.md).
+
 ## Losing a batch must never give a wrong answer
 
 The first idea was that a stage's position check would catch any lost batch. It would not. Cache

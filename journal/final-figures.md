@@ -1,6 +1,6 @@
 # Taking the reported figures
 
-[performance.md](../docs/performance.md) has the results. This is how they were chosen, and what is
+[figures-of-0.4.0.md](figures-of-0.4.0.md) has the results. This is how they were chosen, and what is
 doubtful about them.
 
 ## 0.4.0
@@ -147,4 +147,4 @@ at 3,062, and 90% at 3,174. `saturate` gave 16,563 tokens/s, and `streams` 2,992
   any in its window, so its time to refuse rests on little.
 
 The runs of `peers` also had `streams --tail 3` of ringserve and `first-working` on gloo's 16 cores.
-`bench/results/` holds chosen fields of each run, copied from the suite's printed lines.
+`results-of-0.4.0/` holds chosen fields of each run, copied from the suite's printed lines.

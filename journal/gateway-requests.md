@@ -1,5 +1,7 @@
 # Resends, failover and routing in the gateway
 
+> Partly overturned: [ids](ids-and-loads.md), [routing](routing-across-gateways.md) and [waiting](waiting-for-progress.md) replaced those parts.
+
 ## A completion's id
 
 The id holds the generation, a nonce and a hash of the input, so a resend by id needs no store.

@@ -263,7 +263,7 @@ runs 1 and 2: `CannotAnswer`, `NoLoader`, `RingDown`, `StageFailed`, `StageSlow`
 
 At `7d2381d`, on six machines of 2 cores. One socket carried 224 to 274 MB/s in TCP and 138 to 186 in
 TLS, and four sockets 294 to 404 in TLS. A message of 2 MB took 6 to 11 ms however it was striped, and
-a round trip 1.3 to 2.2 ms. `docs/performance.md` has the runs, which reach about 1,600 tokens/s.
+a round trip 1.3 to 2.2 ms. `figures-of-0.4.0.md` has the runs, which reach about 1,600 tokens/s.
 
 A link there costs about 100 µs a row, against a stage's 40, so the ring stays spread. The misses show
 a weakness of that pattern. Its cars are sized so that a trip just meets the aim, and unlike a convoy
@@ -324,7 +324,7 @@ Shorter runs with a trace of the head showed more:
 
 ## Chat on six machines, at 0.4.0
 
-[The manual](../docs/performance.md#separate-machines) has the nine runs. Our mistake was to take the first three
+[The figures of 0.4.0](figures-of-0.4.0.md#separate-machines) have the nine runs. Our mistake was to take the first three
 groups in the order of the machines' numbers. A matrix of all links then showed two sets of nine, mostly at 80 to
 270 MB/s within a set and about 55 between them, and three machines that were slow to everyone.
 
@@ -349,7 +349,7 @@ One SQLite loader had a machine of its own, as did each gateway (2 cores, and on
 machines of 8 cores ran `bench chat --shard`, and each request chose a gateway at random. Speeds vary
 between runs, and processors by up to a factor of 2 between machines.
 
-Each line is one full run on a fresh seed, and these are all that we took. `bench/results/rings.jsonl` has
+Each line is one full run on a fresh seed, and these are all that we took. `results-of-0.4.0/rings.jsonl` has
 them in order. **No request failed, and none of 2,407,188 answers was wrong.**
 
 | Run | Gateways | Offered tokens/s | Delivered | Good | Worst 10 s | Sessions | At the run's peak |

@@ -89,6 +89,9 @@ All four are narrowed. It then raised three false alarms, which are mended.
 | `replace` says "did not move" and exits with 1 after it has moved, if the standby that it freed begins to take another host's stages. Run again, it succeeds. | Separate machines, f28c0f9 |
 | A standby that lost power together with a gateway, and later becomes a head, leaves a gap although nothing is missing. | Separate machines, f28c0f9 |
 
+The first was fixed afterwards, in `504e351`, with a test of the loader's core. The check was not repeated on that
+commit. The manual states the other three as limits.
+
 A seed fixes the draws but not the timing, so it may not bring its fault back.
 
 ## Limits that one fault or an ordinary action reaches

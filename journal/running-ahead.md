@@ -1,11 +1,13 @@
 # Running ahead of the stages
 
+> Partly overturned: lent pages are gone, and the notice is 3 ms: see [links](links.md) and [planner](planner.md).
+
 **The problem.** Chat stopped near 3,600 tokens/s, where the same scheduling code reached 4,790 in
 simulation. Traces showed why: of the 100 ms that a trip has for rows, 21 to 32 went to links and
 wake-ups, at about 25 tokens/s each. A car woke seven threads on each host, one after the other.
 
 All figures here are from a 32-core virtual machine with other work on it, mostly single runs.
-`docs/performance.md` has the careful ones.
+`figures-of-0.4.0.md` has the careful ones.
 
 ## What a wake-up costs
 

@@ -1,5 +1,7 @@
 # Why `saturate` is not twice Ray
 
+> Partly overturned: its figures are of loopback; [links](links.md) has shaped hosts.
+
 **The problem.** With no compute delay, 800 closed loops get about 20,000 tokens/s, or 100,000 rows/s.
 Ray's graph gets 17,500, so the target is 35,000. By Little's law that is a lap of 22 ms, with 4,000
 rows in the ring. The target was missed, and this page has every attempt.

@@ -1,5 +1,7 @@
 # The schedule through a reload, and past the knee
 
+> Partly overturned: [planner](planner.md) and [overload](overload.md) replaced its design.
+
 The problem: with [the convoy](schedule.md), chat through a reload turned at about 4,070 tokens/s,
 against a target of 4,000, and just past that it fell to 82% good or less. Steady chat turned at about
 4,550, against 4,500.

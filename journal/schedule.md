@@ -1,5 +1,7 @@
 # The schedule
 
+> Partly overturned: [planner](planner.md) replaced its design.
+
 The problem: carry as much chat as possible on one Tessaly ring (12 stages, each 8 ms a turn plus
 40 µs a row) with a mean gap of 200 ms and a first token within 2 s. Equal batches pay the fixed cost
 twelve times a trip, which is half of every stage's time.
@@ -237,4 +239,4 @@ prompts it failed requests outside the window. The median gap at light load was 
 With 48 stages it was 281 ms against 258: such a ring takes about 14 cores, and had not been measured
 on a quiet machine.
 
-The manual has [the default schedule on these mixes today](../docs/performance.md#other-mixes).
+The figures of 0.4.0 have [its default schedule on these mixes](figures-of-0.4.0.md#other-mixes).

@@ -1,5 +1,7 @@
 # Sealed rows
 
+> Partly overturned: [links](links.md) replaced its keys and framing.
+
 **The problem.** Between machines, rows travelled in Python's TLS at 19 to 26 µs a row, three times
 a plain socket. A car crosses five links in series, and each millisecond of a trip costs about 25
 tokens/s. That TLS also never changed its key. RFC 8446 allows one AES-GCM key about 24 million full

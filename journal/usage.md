@@ -1,5 +1,7 @@
 # Usage: exact counts without a log of rows
 
+> Partly overturned: [the usage log](usage-log.md) replaced its gaps and its token counts.
+
 Figures are from a 32-core machine that other work kept at a load of 10 to 75, so they are
 pessimistic and vary by a few tens of percent.
 
