@@ -206,5 +206,6 @@ fifths of the disk's. The rest was not traced.
 | Source | Fresh seeds | Failed | What came of them |
 |---|---|---|---|
 | `f28c0f9` | 22,000 | 6 | Two keyed answers were unbilled in a complete report, and two gaps' bounds were low: fixed. One was the simulated operator's. One is a stated limit, of two machines with one name |
-| `7eb25c0` | 16,000 were read | 4 | A preempted prompt's cached tokens, a clock that rounding ran back, and a gap's bound: fixed. One is a stated limit, of a request that ran after its client had left |
+| `7eb25c0` | 20,000 | 4 | A preempted prompt's cached tokens, a clock that rounding ran back, and a gap's bound: fixed. One is a stated limit, of a request that ran after its client had left |
 | `40ec680` | 20,400 | 6 | Three were silent hosts whose rings the ledger did not know: fixed. Open: 326857008150 (rows missing with no gap, in a ledger that knew no gateway), 78642107065 (one row of a failed request) and 844101770200 (a stage on two hosts 0.1 s after a hand-over) |
+| `504e351` | 27,000 | 2 | Open: 989914555638 and 337846676595. In both a second machine took a host's name, and a complete report lacked rows of the first |
