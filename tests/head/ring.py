@@ -14,7 +14,7 @@ from random import Random
 
 import numpy as np
 
-from ringserve.answer import Options
+from ringserve.answer import Finish, Options
 from ringserve.attachments import samplers
 from ringserve.backends.registry import backend_for
 from ringserve.head.core import Head
@@ -36,6 +36,8 @@ class Request:
     arrived: float
     fields: dict
     natural_length: float = math.inf
+    retries: int = 0
+    """How often the last stage will say that its grammar is not ready."""
     session: int = 0
     tokens: list = field(default_factory=list)
     times: list = field(default_factory=list)
@@ -253,6 +255,10 @@ class Pipeline:
         ):
             assert not flags & HAS_SAMPLER or self._samplers[seat] == session, "no sampler came"
             request = self.requests.get(number)
+            if request and request.retries:
+                request.retries -= 1
+                tokens.append((0, b"", Finish.RETRY))
+                continue
             ends = request and position + 2 - len(request.prompt) >= request.natural_length
             tokens.append((position, b"", bool(ends and flags & MAY_END)))
         return tokens

@@ -83,3 +83,13 @@ def test_every_attempt_brings_its_sampler_and_no_batch_has_too_many(seed):
     play(ring, random, lambda: {"sampler": bytes(random.choice([0, 9, MAX_SAMPLER_BYTES]))})
     assert all(request.finished or request.ended for request in burst)
     assert MAX_SAMPLER_BYTES < max(sizes) <= MAX_ATTACHMENT_BYTES
+
+
+@pytest.mark.parametrize("prompt", [32, 33, 300])
+def test_a_row_whose_grammar_is_not_ready_runs_again_unseen(prompt):
+    ring = Pipeline(checks=True)
+    request = ring.ask(prompt, 3)
+    request.retries = 2
+    ring.run_dry()
+    assert not request.retries
+    assert (request.tokens, request.cached) == ([prompt - 1, prompt, prompt + 1], 0)

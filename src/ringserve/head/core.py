@@ -451,10 +451,16 @@ class Head:
         inter_token_s = self._residence.admission.inter_token_s
         latest = now + work.capacity.most_lead_s
         for session, _, end in flight.spans:
-            work.rows_returned(session, end)
             if end < len(session.tokens):
+                work.rows_returned(session, end)
                 continue
             token, text, ends = next(sampled)
+            if ends == Finish.RETRY:
+                # The last stage is still compiling this session's grammar. Its row must run again.
+                work.rows_returned(session, end - 1)
+                work.rewind(session)
+                continue
+            work.rows_returned(session, end)
             if session.closed:
                 continue
             message = messages[session.gateway]
@@ -494,7 +500,7 @@ class Head:
         session.token_due = now
 
     def _finish(self, work: Work, session: Session, finish: Finish, now: float) -> None:
-        if finish in (Finish.FAILED, Finish.RETRY):
+        if finish == Finish.FAILED:
             self._record_failure(session)
         else:
             self.outcomes += session.outcome("completed")
