@@ -25,6 +25,16 @@ PROBE = 4
 HAS_SAMPLER = 8
 """Flag: the token must be picked by the sampler that came in the session's attachment."""
 
+STAMP = np.dtype(
+    [
+        ("digest", "V16"),  # Of the tenant, its salt and every token up to the block's end.
+        ("parent_digest", "<u8"),  # The start of the digest of the block before.
+        ("parent", "<u4"),  # The block before, or 0 for a sequence's first.
+        ("serial", "<u4"),  # Higher for a session that started later.
+    ]
+)
+"""What a whole block holds. From the stamps alone, a new head can rebuild the prefix cache."""
+
 ENTRY = np.dtype(
     [
         ("request", "<u8", (2,)),  # The same for every attempt at a request.
@@ -39,6 +49,7 @@ ENTRY = np.dtype(
         ("slot", "<u4"),  # Block * BLOCK_ROWS + offset: where this row's cache entry goes.
         ("previous", "<u4"),  # The slot of the position before. Unused at position 0.
         ("flags", "<u4"),
+        ("stamp", f"V{STAMP.itemsize}"),  # Zeros, but in the row that fills a block.
     ]
 )
 MAX_SESSIONS = 16_384

@@ -9,6 +9,7 @@ from ringserve.protocol.fence import RingId
 from ringserve.rows import BLOCK_ROWS, ENTRY
 from ringserve.stage.core import StageCore, StepError
 from ringserve.stage.messages import Done, NotStarted, Run
+from ringserve.stage.seals import Seals, seals_bytes
 
 RING = RingId(7, 1234, "east")
 
@@ -18,7 +19,7 @@ class Stage:
 
     def __init__(self):
         self.ran, self.recorded = [], []
-        self.core = StageCore(RING, self, 8, self)
+        self.core = StageCore(RING, self, Seals(bytearray(seals_bytes(8))), self)
         self.record = self.recorded.append
         self.lease_until = lambda: 11
         self.cancel_announcement = lambda: None

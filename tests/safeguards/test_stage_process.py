@@ -26,6 +26,7 @@ from ringserve.stage.arena import Arena
 from ringserve.stage.flags import Outcome, ReadyFlags
 from ringserve.stage.linux import memory_file
 from ringserve.stage.messages import Done, Failed, Held, Launch, NearlyDone, NotStarted, Ready, Run
+from ringserve.stage.seals import seals_bytes
 from ringserve.usage import record
 
 RING = RingId(7, 1234, "east")
@@ -74,7 +75,8 @@ class Slot:
         self.channel, theirs = socket.socketpair()
         self.stack.enter_context(self.channel).settimeout(WAIT_S)
         with theirs, (self.folder / "job").open("rb") as file:
-            given = theirs.fileno(), file.fileno(), self.descriptor, self.flags.descriptor
+            os.ftruncate(seals := memory_file("seals"), seals_bytes(8))
+            given = theirs.fileno(), file.fileno(), self.descriptor, self.flags.descriptor, seals
             argv, pipe = [sys.executable, "-c", script, *map(str, given)], subprocess.PIPE
             self.process = subprocess.Popen(argv, pass_fds=given, stdin=pipe, stdout=pipe)
         self.stack.enter_context(self.process)

@@ -33,6 +33,7 @@ from ringserve.protocol.fence import Refused, RingId, admits
 from ringserve.protocol.ring import Alarm, Ask, Heartbeat, PeerMessage, Returned
 from ringserve.protocol.sessions import Cancel, Confirm, GatewayToHead, Open
 from ringserve.stage.messages import Done, NearlyDone, NotStarted, StageMessage
+from ringserve.stage.seals import Seals
 
 TICK_S = 0.25
 
@@ -314,8 +315,10 @@ class AgentCore:
 
     # Stages, whose `ring` is without a placement
 
-    def stage_spawned(self, ring: RingId, index: int, pid: int) -> None:
-        self.rings[ring].stages[index].pid = pid
+    def stage_spawned(self, ring: RingId, index: int, pid: int, seals: Seals) -> None:
+        stage = self.rings[ring].stages[index]
+        stage.pid = pid
+        stage.seals = seals
 
     def stage_said(self, ring: RingId, index: int, message: StageMessage, now: float) -> None:
         stage = self.rings[ring].stages[index]

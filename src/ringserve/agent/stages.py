@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import mmap
 from collections.abc import Callable
 from pathlib import Path
 
@@ -18,7 +19,9 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity
 from ringserve.rows import ENTRY
 from ringserve.stage.flags import ReadyFlags
+from ringserve.stage.linux import memory_file
 from ringserve.stage.messages import Failed, Launch, StageMessage
+from ringserve.stage.seals import Seals, seals_bytes
 from ringserve.usage.record import Record
 from ringserve.usage.reporter import Reporter
 
@@ -102,7 +105,7 @@ class Stages:
             self._drain()
 
         def spawned(pid: int) -> None:
-            self._core.stage_spawned(ring, index, pid)
+            self._core.stage_spawned(ring, index, pid, seals)
 
         try:
             self.pools[ring] = self._data_plane.open(ring, load.pin.row_bytes)
@@ -121,8 +124,12 @@ class Stages:
                 load.plan.settings,
                 str(record),
             )
-            shared = (self.pools[ring].descriptor, self._flags.descriptor)
-            self._running[ring, index] = self._children.spawn(job, shared, spawned, said, exited)
+            with open(memory_file("ringserve-seals"), "r+b") as file:
+                file.truncate(seals_bytes(order.blocks))
+                seals = Seals(memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)))
+                shared = (self.pools[ring].descriptor, self._flags.descriptor, file.fileno())
+                child = self._children.spawn(job, shared, spawned, said, exited)
+            self._running[ring, index] = child
         except OSError as error:
             loop = asyncio.get_running_loop()
             loop.call_soon(said, Failed(f"cannot start the stage: {error}"))

@@ -22,6 +22,7 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import CALIBRATING_BATCHES, Lane
 from ringserve.rows import cache_blocks
 from ringserve.schedule.costs import Cost
+from ringserve.stage.seals import Seals, seals_bytes
 
 if TYPE_CHECKING:
     from ringserve.agent.slot import StageQueue
@@ -144,6 +145,8 @@ class Supervisor:
         self.cost = Cost()
         self.blocks = 0
         self.pid: int | None = None
+        self.seals = Seals(bytearray(seals_bytes(0)))
+        """Those of its process's cache. They count only while it is `loaded`."""
         self.error = ""
         self._out = out
         self._bad_model = False

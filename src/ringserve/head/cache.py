@@ -2,15 +2,14 @@
 
 - A block joins the prefix cache once it is full and its rows have returned. Every stage then has
   it, and nothing writes to it again, so a rewind cannot change it under another session.
-- A prefix is found by its parent's number and its own tokens, in full. No hash collision can lend a
-  session another's rows. The root is the tenant and its salt, so tenants share nothing.
+- A block is found by a digest of the tenant, its salt and all tokens so far, so tenants share
+  nothing.
 - Two sessions may compute one prefix at once. Stages link each block to the one before it, so both
-  copies are kept, under one number. Otherwise all that follows the second copy could not be found.
+  copies are kept, under one digest. Otherwise all that follows the second copy could not be found.
 - Whoever uses a block uses its parent too, and releases the child first. The least recently used
   block is therefore always a leaf, and no block outlives its parent.
 """
 
-import itertools
 from collections import Counter, OrderedDict
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -25,8 +24,6 @@ class _Shared:
     """A block in the prefix cache."""
 
     key: bytes
-    prefix: int
-    """Stands for the tokens from the root to the end of this block. It is never reused."""
     parent: int
     users: int = 1
 
@@ -43,7 +40,7 @@ class KvCache:
         """The blocks that have each key, which is nearly always one."""
         self._idle: OrderedDict[int, None] = OrderedDict()
         """Shared blocks with no user, least recently used first."""
-        self._prefixes = itertools.count()
+        self._serial = 0
 
     @property
     def size(self) -> int:
@@ -52,14 +49,13 @@ class KvCache:
 
     def find(self, session: Session) -> list[int]:
         """The session's cached blocks, short of its last row, which must run to give a token."""
-        prefix = block = count = 0
+        block = count = 0
         # Safeguard: a prompt's last row always runs
         while count < (len(session.tokens) - 1) // BLOCK_ROWS:
-            copies = self._copies.get(_key(session, count, prefix))
+            copies = self._copies.get(session.digest(count))
             if copies is None:
                 break
             block = copies[0]
-            prefix = self._shared[block].prefix
             count += 1
         # Safeguard: a prefix's blocks are those that the stages have linked
         chain = [block] * count
@@ -85,6 +81,7 @@ class KvCache:
         new = blocks_for(len(session.tokens)) - len(prefix)
         session.blocks = prefix + [self._take() for _ in range(new)]
         session.shared_blocks = len(prefix)
+        session.serial = self._serial = (self._serial + 1) % 2**32
         session.sent = session.returned = len(prefix) * BLOCK_ROWS
         session.tenant.blocks += len(session.blocks)
 
@@ -101,12 +98,12 @@ class KvCache:
         for index in range(session.shared_blocks, session.returned // BLOCK_ROWS):
             block = session.blocks[index]
             parent = session.blocks[index - 1] if index else 0
-            key = _key(session, index, self._shared[parent].prefix if index else 0)
-            copies = self._copies.get(key, ())
-            prefix = self._shared[copies[0]].prefix if copies else next(self._prefixes)
-            self._shared[block] = _Shared(key, prefix, parent)
-            self._copies[key] = (*copies, block)
+            self._add(block, _Shared(session.digest(index), parent))
             session.shared_blocks += 1
+
+    def _add(self, block: int, shared: _Shared) -> None:
+        self._shared[block] = shared
+        self._copies[shared.key] = (*self._copies.get(shared.key, ()), block)
 
     def release(self, session: Session) -> None:
         """Take back the blocks of a session that has no row in flight."""
@@ -155,10 +152,3 @@ class KvCache:
         assert len(self._copies) <= len(self._shared), "a key has outlived its block"
         assert self.held == len(private) + len(users) <= self.size
         assert self.held + self.pool.free + len(self._idle) == self.size, "a block is lost"
-
-
-def _key(session: Session, index: int, parent: int) -> bytes:
-    tokens = session.tokens[index * BLOCK_ROWS : (index + 1) * BLOCK_ROWS].tobytes()
-    # Safeguard: a block's key has its parent
-    # Safeguard: a block's key has all its tokens
-    return tokens + (b"b%d" % parent if index else session.cache_root)

@@ -7,6 +7,7 @@ positions are run again: usage records count each attempt's positions once, in r
 import struct
 from array import array
 from dataclasses import dataclass, field
+from hashlib import blake2b
 
 import numpy as np
 import numpy.typing as npt
@@ -18,10 +19,12 @@ from ringserve.attachments import attachment
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open, Share
 from ringserve.protocol.usage import Outcome, Result
-from ringserve.rows import HAS_SAMPLER, PROBE, SAMPLE, tenant_id
+from ringserve.rows import BLOCK_ROWS, HAS_SAMPLER, PROBE, SAMPLE, tenant_id
 
 _CONSTANT = struct.Struct("<16sQQQffI")
 """The leading fields of `rows.ENTRY`, which are the same for all of an attempt's rows."""
+_STAMP = struct.Struct("<16s8sII")
+"""The fields of `rows.STAMP`."""
 NO_SEAT = -1
 
 
@@ -49,7 +52,9 @@ class Session:
         self.tenant = tenant
         # Safeguard: a block's key has its tenant
         # Safeguard: a block's key has the cache salt
-        self.cache_root = b"t" + msgpack.encode((request.tenant, request.options.cache_salt))
+        root = msgpack.encode((request.tenant, request.options.cache_salt))
+        self._digests = [blake2b(root, digest_size=16, person=b"root").digest()]
+        """Of the tenant and salt, and then of each whole block with all that is before it."""
         self.opened_at = served_s
         """By the head's clock of time served."""
         self.resumed = request.resumed or request.generated > 0
@@ -73,6 +78,8 @@ class Session:
         self.blocks: list[int] = []
         self.shared_blocks = 0
         """How many of `blocks`, from the first, are in the prefix cache."""
+        self.serial = 0
+        """Counts the times that the ring has given a session blocks."""
         self.borrowed_rows = 0
         """Rows of its prefix that another session was using already."""
         self.expected_rows: npt.NDArray[np.float64] | None = None
@@ -132,6 +139,20 @@ class Session:
     def waits_since(self) -> float:
         """When it was opened, plus any time for which it has let others pass."""
         return self.opened_at + max(0, self.rank - self.token_due)
+
+    def digest(self, index: int) -> bytes:
+        """Names the contents of one whole block. It is cryptographic, so it cannot be forged."""
+        digests = self._digests
+        while (known := len(digests) - 1) <= index:
+            tokens = self.tokens[known * BLOCK_ROWS : (known + 1) * BLOCK_ROWS].tobytes()
+            # Safeguard: a block's key has its parent
+            # Safeguard: a block's key has all its tokens
+            digests.append(blake2b(digests[-1] + tokens, digest_size=16).digest())
+        return digests[index + 1]
+
+    def stamp(self, index: int) -> bytes:
+        parent = self.blocks[index - 1] if index else 0
+        return _STAMP.pack(self.digest(index), self._digests[index], parent, self.serial)
 
     def begin_attempt(self, seat: int) -> None:
         request = self.request

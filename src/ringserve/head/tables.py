@@ -11,8 +11,8 @@ from ringserve.rows import BLOCK_ROWS, ENTRY, MAY_END, PROBE, SAMPLE
 Span = tuple[Session, int, int]
 """A session, and the first and past-the-last positions of its rows in one batch."""
 
-_VARYING = struct.Struct("<5I")
-"""The trailing fields of `rows.ENTRY`: position, token, slot, previous and flags."""
+_VARYING = struct.Struct("<5I32s")
+"""The trailing fields of `rows.ENTRY`: position, token, slot, previous, flags and stamp."""
 _PREFIX_WORDS = (ENTRY.itemsize - _VARYING.size) // 4
 _OFFSETS = np.arange(BLOCK_ROWS, dtype=np.uint32)
 
@@ -49,7 +49,9 @@ def table_of(spans: Sequence[Span]) -> bytes:
         slot = session.blocks[index] * BLOCK_ROWS + offset
         previous = slot - 1 if offset else (session.blocks[index - 1] + 1) * BLOCK_ROWS - 1
         if end - start == 1:
-            parts += session.entry_prefix, pack(start, session.tokens[start], slot, previous, flags)
+            stamp = b"" if end % BLOCK_ROWS else session.stamp(index)
+            varying = pack(start, session.tokens[start], slot, previous, flags, stamp)
+            parts += session.entry_prefix, varying
         else:
             parts.append(_run_of_rows(session, start, end, previous, flags))
     return b"".join(parts)
@@ -78,6 +80,8 @@ def _run_of_rows(session: Session, start: int, end: int, previous: int, flags: i
     table["previous"][1:] = slots[:-1]
     table["flags"] = session.flags
     table["flags"][-1] = flags
+    stamps = b"".join(map(session.stamp, range(start // BLOCK_ROWS, end // BLOCK_ROWS)))
+    table["stamp"][(-start - 1) % BLOCK_ROWS :: BLOCK_ROWS] = np.frombuffer(stamps, ENTRY["stamp"])
     return table.tobytes()
 
 

@@ -13,13 +13,12 @@ simulator they wait for simulated time.
 
 from typing import Protocol
 
-import numpy as np
-
 from ringserve.backends.interface import Slice, Token
 from ringserve.errors import RingserveError
 from ringserve.protocol.fence import RingId, admits
-from ringserve.rows import BLOCK_ROWS, Rows, Table
+from ringserve.rows import Rows, Table
 from ringserve.stage.messages import Done, Held, NotStarted, Ready, Run, StageMessage
+from ringserve.stage.seals import Seals
 
 
 class StepError(RingserveError):
@@ -57,14 +56,13 @@ class StageIO(Protocol):
 
 
 class StageCore:
-    def __init__(self, ring: RingId, layers: Slice, blocks: int, io: StageIO) -> None:
+    def __init__(self, ring: RingId, layers: Slice, seals: Seals, io: StageIO) -> None:
         self._ring = ring
         self._layers = layers
+        self._seals = seals
         self._io = io
         self._epochs: dict[int, int] = {}
         """The newest of each placement."""
-        self._next_position = np.zeros(blocks, np.uint32)
-        """For each block, the position after the last row that was written in it."""
         self._lost_device = False
         """It was held after an announcement, so another generation may have taken the device."""
 
@@ -125,7 +123,8 @@ class StageCore:
         batches = [self._io.batch(buffer, rows) for buffer, rows, _ in step.batches]
         for table, _ in batches:
             # Safeguard: each row's position
-            self._advance(table)
+            if not self._seals.advance(table):
+                raise StepError("a stage was handed a row at the wrong position")
         for buffer, rows, attachment_bytes in step.batches:
             if attachment_bytes:
                 self._layers.attach(self._io.attachment(buffer, rows, attachment_bytes))
@@ -134,15 +133,3 @@ class StageCore:
             # Safeguard: rows are recorded before they leave
             self._io.record(table)
         return tokens
-
-    def _advance(self, table: Table) -> None:
-        """Require each row to continue the row before it, or else the cache."""
-        position = table["position"]
-        slot = table["slot"]
-        previous = table["previous"]
-        after = position + 1
-        expected = self._next_position[previous // BLOCK_ROWS]
-        np.copyto(expected[1:], after[:-1], where=previous[1:] == slot[:-1])
-        if np.logical_and(expected != position, position).any():
-            raise StepError("a stage was handed a row at the wrong position")
-        self._next_position[slot // BLOCK_ROWS] = after

@@ -6,6 +6,7 @@
 """
 
 import hashlib
+import mmap
 import queue
 import socket
 import threading
@@ -40,6 +41,7 @@ from ringserve.stage.messages import (
     SendRows,
     StageMessage,
 )
+from ringserve.stage.seals import Seals
 from ringserve.usage.record import Record
 
 LOCK_WAIT_S = 5.0
@@ -60,7 +62,14 @@ def main(channel_descriptor: int, job_descriptor: int, *shared: int) -> None:
             setproctitle("ringserve sender")
             sender_main.main(socket.socket(fileno=shared[0]), ReadyFlags(shared[1]))
         else:
-            _serve(job, channel, Arena(shared[0], job.pin.row_bytes), ReadyFlags(shared[1]))
+            arena = Arena(shared[0], job.pin.row_bytes)
+            _serve(
+                job,
+                channel,
+                arena,
+                ReadyFlags(shared[1]),
+                Seals(memoryview(mmap.mmap(shared[2], 0))),
+            )
     except Exception as error:
         if isinstance(error, RingserveError | OSError):
             text = str(error)
@@ -84,7 +93,9 @@ def _inspect(job: Inspect) -> Ready:
     return Ready(needs_bytes)
 
 
-def _serve(job: Launch, channel: socket.socket, arena: Arena, flags: ReadyFlags) -> None:
+def _serve(
+    job: Launch, channel: socket.socket, arena: Arena, flags: ReadyFlags, seals: Seals
+) -> None:
     # Safeguard: the device slot's lock
     _lock_slot(job)
     setproctitle(f"ringserve stage {job.ring.generation} {job.ring.ring} {job.index}")
@@ -101,7 +112,7 @@ def _serve(job: Launch, channel: socket.socket, arena: Arena, flags: ReadyFlags)
     io = _BlockingIO(channel, arena, flags, layers, record)
     with suppress(StopIteration):
         # No call of `io` ever suspends, so the loop needs no event loop to drive it.
-        StageCore(job.ring, layers, job.blocks, io).serve().send(None)
+        StageCore(job.ring, layers, seals, io).serve().send(None)
 
 
 class _BlockingIO:

@@ -75,7 +75,7 @@ def _serve(requests: socket.socket) -> NoReturn:
 
 
 def _spawn(requests: socket.socket, selector: selectors.BaseSelector) -> None:
-    message, descriptors, _, _ = socket.recv_fds(requests, 1, 4)
+    message, descriptors, _, _ = socket.recv_fds(requests, 1, 5)
     if not message:
         os._exit(0)
     try:

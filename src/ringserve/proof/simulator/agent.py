@@ -151,7 +151,7 @@ class Agent(Process):
         if self.listed:
             self._site.stages[stage.listed] = None
             self._site.list_processes()
-        self.core.stage_spawned(ring, index, stage.listed.pid)
+        self.core.stage_spawned(ring, index, stage.listed.pid, stage.seals)
 
     def end_stage(self, key: tuple[RingId, int]) -> None:
         if stage := self.stages.pop(key, None):

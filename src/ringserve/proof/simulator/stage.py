@@ -17,6 +17,7 @@ from ringserve.rows import Rows, Table
 from ringserve.stage.core import StageCore, StepError
 from ringserve.stage.flags import PATIENCE_S, Outcome
 from ringserve.stage.messages import Done, Failed, Held, NearlyDone, NotStarted, Run, StageMessage
+from ringserve.stage.seals import Seals, seals_bytes
 
 POLL_S = 0.1
 
@@ -42,6 +43,7 @@ class Stage(Process):
     ) -> None:
         super().__init__(site.world, agent.machine)
         self.after_notice: Action | None = None
+        self.seals = Seals(bytearray(seals_bytes(order.blocks)))
         self._site = site
         self._agent = agent
         self._order = order
@@ -76,7 +78,7 @@ class Stage(Process):
             self.world.reached["other weights refused"] += 1
             self._say(Failed(str(error), bad_model=True))
         else:
-            self._loop = StageCore(self._id, layers, blocks, self).serve().__await__()
+            self._loop = StageCore(self._id, layers, self.seals, self).serve().__await__()
             self._wake()
 
     def _wake(self) -> None:

@@ -1,0 +1,66 @@
+"""What a stage knows of each block of its KV cache. This lives as long as the cache does.
+
+- The row that fills a block carries the block's stamp (see `rows.STAMP`), and every other row a
+  blank one. A block has the stamp of the last row written in it, so only a whole block is sealed.
+- The head trusts a block only if every stage has it under the same stamp. That one rule covers a
+  restarted stage, a restarted head, a rival head and a copy on a standby: see `head.survey`.
+- The stage writes this memory, and its agent reads it.
+"""
+
+import numpy as np
+import numpy.typing as npt
+
+from ringserve.rows import BLOCK_ROWS, STAMP, Table
+
+SEAL = np.dtype(
+    [
+        ("stamp", f"V{STAMP.itemsize}"),
+        ("next_position", "<u8"),  # The position after the last row that was written in the block.
+        ("checksum", "<u8"),
+    ]
+)
+_HEADER_BYTES = 64
+
+
+def seals_bytes(blocks: int) -> int:
+    return _HEADER_BYTES + blocks * SEAL.itemsize
+
+
+class Seals:
+    """A view of `seals_bytes` of memory, which is all zeros for an empty cache."""
+
+    def __init__(self, memory: bytearray | memoryview) -> None:
+        self.records = np.frombuffer(memory, SEAL, offset=_HEADER_BYTES)
+        self._used = np.frombuffer(memory, "<u8", 1)
+        self._stamps = self.records["stamp"]
+        self._next_position = self.records["next_position"]
+
+    @property
+    def used(self) -> int:
+        """No block from this one on was ever written. Reading those would touch their pages."""
+        return min(int(self._used[0]), len(self.records))
+
+    @used.setter
+    def used(self, blocks: int) -> None:
+        self._used[0] = blocks
+
+    @property
+    def stamps(self) -> npt.NDArray[np.void]:
+        """A copy of the stamps of the blocks that have been used."""
+        return self._stamps[: self.used].copy().view(STAMP)
+
+    def advance(self, table: Table) -> bool:
+        """Note rows that are about to run. Each must continue the row before it, or the cache."""
+        position = table["position"]
+        slot = table["slot"]
+        previous = table["previous"]
+        after = position + 1
+        expected = self._next_position[previous // BLOCK_ROWS]
+        np.copyto(expected[1:], after[:-1], where=previous[1:] == slot[:-1])
+        if np.logical_and(expected != position, position).any():
+            return False
+        blocks = slot // BLOCK_ROWS
+        self.used = max(self.used, int(blocks.max()) + 1)
+        self._next_position[blocks] = after
+        self._stamps[blocks] = table["stamp"]
+        return True
