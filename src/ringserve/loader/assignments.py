@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from ringserve.loader import staging
 from ringserve.loader.records import NodeRole
 from ringserve.loader.state import LiveLoad, LiveRing, State
 from ringserve.protocol.control import AssignedLoad, Assignment, Completion, RingState
@@ -30,6 +31,7 @@ class Assignments:
             for generation, live in state.live.items()
             if live.completion
         }
+        self._staging = staging.by_host(state)
         self._for_gateways = self._gateway()
 
     def of(self, role: NodeRole, name: str) -> Assignment:
@@ -50,7 +52,10 @@ class Assignments:
         retired = {(r.id.generation, r.id.ring) for r in own if r.state == RingState.RETIRED}
         tombstones = replace(state.tombstones, rings=self._unplaced_tombstones | retired)
         hosts = [other for ring in rings if ring.state.has_stages for other in ring.all_hosts]
-        assignment = self._assignment(rings, hosts, tombstones, host)
+        hosts += filter(None, map(self._mirror, rings))
+        staged = (self._staging[host],) if host in self._staging else ()
+        hosts += (other for each in staged for ring in each.rings for other in ring.hosts)
+        assignment = replace(self._assignment(rings, hosts, tombstones, host), staging=staged)
         slowdowns = tuple(
             (name, index, factor)
             for (name, index), factor in state.slowdowns.items()
@@ -58,6 +63,18 @@ class Assignments:
         )
         order = state.rest_orders.get(("host", host))
         return replace(assignment, slowdowns=slowdowns, rest_orders=(order,) if order else ())
+
+    def _mirror(self, ring: LiveRing) -> str | None:
+        """The first standby that is idle, and so stages the ring's generation."""
+        live = self._state.live[ring.id.generation]
+        if ring.state.has_stages and live.load.plan.limits.mirror_rows:
+            for host in ring.ring.standby:
+                staged = self._staging.get(host)
+                ours = staged and staged.load.generation == live.generation
+                named = staged and ours and ring.ring in staged.rings
+                if named and host in self._state.agents and host not in ring.hosts:
+                    return host
+        return None
 
     def _assignment(
         self, rings: list[LiveRing], hosts: list[str], tombstones: Tombstones, agent: str | None
@@ -73,7 +90,8 @@ class Assignments:
                 assigned = replace(assigned, outgoing=outgoing)
                 if agent:
                     incoming = {ring.id.ring: to for ring in own if (to := ring.incoming)}
-                    assigned = replace(assigned, incoming=incoming)
+                    mirrors = {ring.id.ring: at for ring in own if (at := self._mirror(ring))}
+                    assigned = replace(assigned, incoming=incoming, mirrors=mirrors)
                 else:
                     on_trial = frozenset(ring.id.ring for ring in own if live.on_trial(ring))
                     assigned = replace(assigned, on_trial=on_trial)

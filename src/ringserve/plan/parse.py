@@ -34,6 +34,7 @@ BOUNDS: dict[str, tuple[float, float]] = {
     "dead_rings": (0, MAX_STAGES),
     "context_tokens": (2, 1 << 21),
     "cache_rows": (2 * BLOCK_ROWS, 1 << 30),
+    "mirror_rows": (0, 1 << 30),
     "sessions": (1, MAX_SESSIONS),
     "lease_s": (0.5, 600),
 }

@@ -95,6 +95,13 @@ class Limits(Struct, frozen=True):
     """A stage whose batch stays overdue for this long is restarted."""
     lost_s: float = 5
     """A host is missed for at least this long before a standby takes its stages."""
+    mirror_rows: int = 600_000
+    """The most rows of the ring's cache that its standby holds in host memory. 0 is no mirror."""
+
+    @property
+    def mirrored_rows(self) -> int:
+        """A mirror is never larger than the cache."""
+        return min(self.mirror_rows, self.cache_rows)
 
 
 class Plan(Struct, frozen=True):

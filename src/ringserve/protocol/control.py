@@ -89,6 +89,19 @@ class AssignedLoad(Struct, frozen=True):
     and takes no new ones, until the move's tombstone retires it."""
     on_trial: frozenset[str] = frozenset()
     """For a gateway: the rings through which it is to send a chat of its own. See `Trial`."""
+    mirrors: dict[str, str] = {}
+    """For an agent: the standby that holds a mirror of each ring's KV cache."""
+
+
+class Staging(Struct, frozen=True):
+    """Weights that an agent is to hold in host memory, verified, before a stage needs them."""
+
+    load: Load
+    """Its plan has no rings."""
+    rings: tuple[Ring, ...]
+    """The rings that the host stands by for or is about to run, in the placement in force."""
+    slices: tuple[tuple[int, int], ...]
+    """The first and the last layer of each."""
 
 
 class RestOrder(Struct, frozen=True):
@@ -126,6 +139,7 @@ class Assignment(Struct, frozen=True, tag=True):
     notices: tuple[Notice, ...] = ()
     """The proof of each tombstone."""
     seal: Seal | None = None
+    staging: tuple[Staging, ...] = ()
 
 
 class Join(Struct, frozen=True, tag=True):
@@ -152,6 +166,17 @@ class StageStatus(Struct, frozen=True):
     fixed_s: float = 0
     row_s: float = 0
     """What a step and each of its rows cost. Both are 0 until they have been measured."""
+
+
+class Staged(Struct, frozen=True):
+    """How far an agent is with the slices of one `Staging`."""
+
+    generation: int
+    ready: int
+    total: int
+    error: str = ""
+    bad_model: bool = False
+    """The failure was a `ModelError`."""
 
 
 class Unreachable(Struct, frozen=True):
@@ -185,6 +210,11 @@ class AgentStatus(Struct, frozen=True, tag=True):
     """Something wrong with the host itself, such as a full disk."""
     unreachable: tuple[Unreachable, ...] = ()
     """The peers whose last dial failed."""
+    staged: tuple[Staged, ...] = ()
+    device_bytes: int = 0
+    """The most that one of its devices holds in weights and caches, as the back end counts them."""
+    host_bytes: int = 0
+    """Weights that wait in the host's memory, counted likewise."""
 
 
 class GatewayStatus(Struct, frozen=True, tag=True):

@@ -16,7 +16,7 @@ from ringserve import __version__
 from ringserve.cluster import Cluster, Role
 from ringserve.errors import RingserveError
 
-WIRE_VERSION = 2
+WIRE_VERSION = 3
 MESSAGES, ROWS = b"M", b"R"
 HANDSHAKE_S = 10.0
 MAX_HELLO_BYTES = 4096
