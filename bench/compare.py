@@ -23,7 +23,9 @@ TUNED_PEERS = {
 TUNED_FOR_LINKS = TUNED_PEERS | {"saturate": ["ray-graph:128:12", "gloo:64:24:1:reno"]}
 PEER_SETTINGS = ("budget", "in-flight", "spread", "congestion")
 COLUMNS = ("tokens_per_s", "rows_per_s", "cpu_us_per_row", "gap_p50_ms", "good_share", "failed")
-COLUMNS += ("offered_tokens_per_s", "fault_gap_p99_ms", "trouble_s", "steal")
+COLUMNS += ("offered_tokens_per_s", "fault_gap_p50_ms", "fault_gap_p99_ms", "trouble_s")
+COLUMNS += ("refused", "lost", "named_after_s", "moves", "silence_s", "swap_good_share", "steal")
+HARMS = ("trouble_s", "refused", "lost", "named_after_s", "silence_s")
 
 Figures = dict[str, Any]
 
@@ -55,10 +57,12 @@ def columns(figures: Figures) -> Figures:
     figures = figures | figures["machine"]
     if "peer" in figures:
         return figures
-    fault = figures.get("fault", {})
+    fault = figures.get("fault") or figures.get("swap", {})
     return figures | {
+        "fault_gap_p50_ms": (fault.get("longest_gap_ms") or {}).get("p50"),
         "fault_gap_p99_ms": (fault.get("longest_gap_ms") or {}).get("p99"),
-        "trouble_s": fault.get("trouble_s"),
+        "swap_good_share": fault.get("good_share"),
+        **{name: fault.get(name) for name in HARMS},
         "cpu_us_per_row": figures.get("cpu_us_per_row", {}).get("total"),
         "gap_p50_ms": (figures["gap_ms"] or {}).get("p50"),
         "good_share": figures["good_share"] if figures["traffic"]["rate"] else None,

@@ -45,4 +45,4 @@ def test_each_hop_takes_at_least_the_delay(tmp_path):
 def test_a_fault_loses_no_stream_and_no_usage(tmp_path, fault):
     figures = bench(tmp_path, "fault", *BRIEF, "--event-at", 1, "--fault", *fault)
     assert figures["fault"]["lost"] == 0
-    assert figures["fault"]["usage_wrong"] == []
+    assert figures["usage"]["wrong"] == []

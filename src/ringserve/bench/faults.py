@@ -1,17 +1,20 @@
 """The one fault of a run. Each acts from outside, as a network, a crash or an operator would."""
 
 import re
+import signal
 import time
 from collections.abc import Sequence
+from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from ringserve.bench.hosts import speed_of
 from ringserve.bench.shape import SPARE
 from ringserve.bench.target import Setup
 from ringserve.bench.verify import spooled
 from ringserve.errors import RingserveError
-from ringserve.proof import history
+from ringserve.proof import history, sickness
 from ringserve.proof.check import Slack, Verdict
 from ringserve.proof.check import usage as check_usage
 from ringserve.proof.check.facts import Facts
@@ -20,7 +23,11 @@ from ringserve.proof.machines import Network, tool
 from ringserve.proof.oracle import Oracle
 from ringserve.proof.watch import usage
 
-KINDS = ("reset", "kill-stage", "kill-agent", "kill-host", "lose-host", "replace")
+SICKNESSES = (*sickness.LOST_PACKETS, "hang-stage", "unkillable-stage", "slow-stage", "slow-link")
+KINDS = ("reset", "replace", "kill-stage", "kill-agent", "kill-host", "lose-host", *SICKNESSES)
+WITH_STANDBY = ("lose-host", *SICKNESSES)
+NEED_LINKS = ("reset", "slow-link", *sickness.LOST_PACKETS)
+SLOWDOWN = 5
 REPLACE_LIMIT_S = 900
 RESTART_S = 1
 """The deployment guide's `RestartSec`."""
@@ -44,9 +51,9 @@ def aim(
     middle = hosts.index(shape.rings[0].stages[shape.middle].host)
     known = [host for ring in shape.rings for host in ring.hosts]
     usual = [hosts[middle]]
+    if kind in NEED_LINKS and not setup.links:
+        raise RingserveError(f"--fault {kind} needs --link")
     if kind == "reset":
-        if not setup.links:
-            raise RingserveError("--fault reset needs --link")
         known += ["loader", *(f"gw{number + 1}" for number in range(setup.gateways))]
         usual.append(hosts[(middle + 1) % len(hosts)])
     victims = victims or usual
@@ -55,24 +62,44 @@ def aim(
     return Fault(kind, tuple(victims), connection)
 
 
-def strike(cluster: LocalCluster, fault: Fault) -> dict[str, Any]:
-    """Do it, and return what the report should say of it."""
+def strike(cluster: LocalCluster, setup: Setup, fault: Fault, lasting: ExitStack) -> dict[str, Any]:
+    """Do it, and return what the report should say of it. A sickness ends with `lasting`."""
     victim = fault.victims[0]
-    if fault.kind == "reset":
-        return _reset(cluster, fault)
-    if fault.kind == "replace":
-        return _replace(cluster, victim)
-    if fault.kind == "lose-host" and cluster.machines:
-        cluster.machines.unplug(victim)
-    if fault.kind == "kill-stage":
-        cluster.signal_stage(next(stage for stage in cluster.stages() if stage.host == victim))
-    elif fault.kind == "kill-agent":
-        cluster.kill(victim)
-        time.sleep(RESTART_S)
-        cluster.restart(victim)
-    else:
-        cluster.kill(victim, whole_host=True)
+    match fault.kind:
+        case "reset":
+            return _reset(cluster, fault)
+        case "replace":
+            return _replace(cluster, victim)
+        case "kill-stage":
+            cluster.signal_stage(_first_stage(cluster, victim))
+        case "hang-stage":
+            cluster.signal_stage(_first_stage(cluster, victim), signal.SIGSTOP)
+        case "unkillable-stage":
+            lasting.enter_context(sickness.unkillable(cluster, _first_stage(cluster, victim)))
+        case "kill-agent":
+            cluster.kill(victim)
+            time.sleep(RESTART_S)
+            cluster.restart(victim)
+        case "kill-host" | "lose-host":
+            if fault.kind == "lose-host" and cluster.machines:
+                cluster.machines.unplug(victim)
+            cluster.kill(victim, whole_host=True)
+        case "slow-stage":
+            lasting.enter_context(sickness.noted(cluster, victim, "slow"))
+            stage = _first_stage(cluster, victim)
+            cluster.run("slow", "--ring", stage.ring, "--stage", stage.index, "--factor", SLOWDOWN)
+        case "slow-link":
+            assert cluster.machines and setup.links
+            lasting.enter_context(sickness.noted(cluster, victim, "slow"))
+            number = cluster.role("agent").index(cluster.node(victim))
+            cluster.machines.shape(victim, speed_of(number, setup.links.speeds) / SLOWDOWN)
+        case _:
+            lasting.enter_context(sickness.losing_packets(cluster, victim, fault.kind))
     return {}
+
+
+def _first_stage(cluster: LocalCluster, host: str) -> history.StageProcess:
+    return next(stage for stage in cluster.stages() if stage.host == host)
 
 
 def _replace(cluster: LocalCluster, victim: str) -> dict[str, Any]:
@@ -95,7 +122,7 @@ def judge_usage(cluster: LocalCluster, spools: Sequence[Path]) -> dict[str, Any]
     verdict = Verdict(facts.began_at)
     check_usage.check(facts, verdict)
     wrong = [f"{each.rule}: {each.explanation}" for each in verdict.violations]
-    return {"usage_complete": report.complete, "usage_wrong": wrong}
+    return {"complete": report.complete, "wrong": wrong}
 
 
 def _reset(cluster: LocalCluster, fault: Fault) -> dict[str, Any]:

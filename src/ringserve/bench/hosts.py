@@ -28,9 +28,13 @@ class Links:
     """Seconds into the window, and the speeds from then on."""
 
 
+def speed_of(host_number: int, speeds: Speeds) -> float:
+    return speeds[min(host_number, len(speeds) - 1)]
+
+
 def shape(network: Network, hosts: Sequence[str], speeds: Speeds) -> None:
     for number, host in enumerate(hosts):
-        network.shape(host, speeds[min(number, len(speeds) - 1)])
+        network.shape(host, speed_of(number, speeds))
 
 
 class LinkMeter:
@@ -53,9 +57,17 @@ class LinkMeter:
 def make_noise(agent: Node, seed: int, stop: threading.Event) -> None:
     """Stop all of a host's processes at random, as a busy hypervisor does."""
     random = Random(f"{seed}/noise/{agent.name}")
-    while not stop.wait(random.expovariate(1 / (1 / NOISES_PER_S - NOISE_S))):
-        group = agent.process.pid  # Each node leads a process group, which holds its stages.
+    groups = set()
+    for process in agent.family():
         with suppress(ProcessLookupError):
-            os.killpg(group, signal.SIGSTOP)
-            time.sleep(NOISE_S)
-            os.killpg(group, signal.SIGCONT)
+            groups.add(os.getpgid(process.pid))
+    while not stop.wait(random.expovariate(1 / (1 / NOISES_PER_S - NOISE_S))):
+        _signal_groups(groups, signal.SIGSTOP)
+        time.sleep(NOISE_S)
+        _signal_groups(groups, signal.SIGCONT)
+
+
+def _signal_groups(groups: set[int], number: int) -> None:
+    for group in groups:
+        with suppress(ProcessLookupError):
+            os.killpg(group, number)

@@ -155,6 +155,11 @@ def add_hosts_and_faults(parser: argparse.ArgumentParser) -> None:
         metavar="NODE[,NODE]",
         help="the fault's host, or a reset's two nodes (default: the middle of the first ring)",
     )
+    add(
+        "--standby",
+        action=argparse.BooleanOptionalAction,
+        help="give the rings a standby host (default: if the fault is a lost or sick host)",
+    )
     add("--connection", type=_count, metavar="N", help="reset only their N-th busiest connection")
 
 
@@ -223,7 +228,7 @@ def settings_from(args: argparse.Namespace) -> Settings:
         shard=args.shard[0],
         shard_count=args.shard[1],
         start_at=args.start_at,
-        reload=args.reload or bool(args.reload_plan),
+        reload=args.reload or bool(args.reload_plan) or args.workload == "swap",
         fault=faults.aim(args.fault, args.victim, args.connection, setup) if args.fault else None,
         event_s=min(20, args.window / 3) if args.event_at is None else args.event_at,
         noisy=args.noisy,
@@ -238,7 +243,8 @@ def _check(args: argparse.Namespace) -> None:
     placed = args.rings or args.stages or args.layers or args.split or args.stages_per_host
     shaped = any(vars(args)[name] is not None for name in (*_DELAYS, "gateways", "plan", "link"))
     shaped = shaped or placed or args.set or args.tenants > 1 or args.encrypt_rows or args.noisy
-    linked = args.link or args.workload == "fault"
+    linked = args.link or args.workload in ("fault", "swap")
+    own_only = ("failover", "fault", "swap", "fleet")
     for wrong, message in (
         (args.rate and args.sessions, "give --rate or --sessions, not both"),
         (args.trace and args.sessions, "give --trace or --sessions, not both"),
@@ -251,8 +257,7 @@ def _check(args: argparse.Namespace) -> None:
         (args.url and not args.weights, "--url needs --weights, to check the answers"),
         (args.url and shaped, "the cluster at --url has its own plan and keys; drop those options"),
         (
-            args.url
-            and (args.workload in ("failover", "fault", "fleet") or args.fault or args.slow != 1),
+            args.url and (args.workload in own_only or args.fault or args.slow != 1),
             "only a cluster started for the run is killed, slowed or unloaded; drop --url",
         ),
         (args.url and args.reload and not args.reload_plan, "--url reloads with --reload-plan"),
@@ -272,7 +277,7 @@ def _check(args: argparse.Namespace) -> None:
 
 def _setup(args: argparse.Namespace) -> Setup:
     links = args.link and Links(args.link, args.link_delay_ms / 1000, args.link_change)
-    spares = (SPARE,) if args.fault == "replace" else ()
+    spares = (SPARE,) if args.fault == "replace" and not args.standby else ()
     tenants = args.tenants + bool(args.small_tenant)
     return Setup(_shape(args), links, args.gateways, tenants, args.encrypt_rows, spares)
 
@@ -292,13 +297,15 @@ def _shape(args: argparse.Namespace) -> Shape:
     else:
         splits = [args.split or even_split(args.layers, args.stages)] * args.rings
         rings = place(splits, args.stages_per_host)
-    if args.fault == "lose-host" and not args.plan:
+    standby = args.fault in faults.WITH_STANDBY if args.standby is None else args.standby
+    if standby and not args.plan:
         rings = tuple(replace(ring, standby=(SPARE,)) for ring in rings)
     delays = {name: vars(args)[name] for name in _DELAYS if vars(args)[name] is not None}
     tables: dict[str, dict[str, Any]] = {}
     for document in (
         *documents,
         {"stand_in": delays} if delays else {},
+        {"reload": {"strategy": "swap"}} if args.workload == "swap" else {},
         parse_toml("\n".join(args.set)),
     ):
         for name, table in document.items():

@@ -21,6 +21,7 @@ import uvloop
 from ringserve.bench import traffic as generate
 from ringserve.bench.record import (
     GAP_BUCKETS_PER_E,
+    MOMENT_S,
     SMALL_TENANT,
     UNFINISHED,
     Load,
@@ -246,6 +247,7 @@ class _Player:
             request.longest_gap_from = float(times[longest])
         inside = (times >= self._traffic.warm_s) & (times < self._traffic.end_s)
         self._seconds.update(times.astype(int).tolist())
+        self._load.moments.update((times / MOMENT_S).astype(int).tolist())
         self._gaps.update(_buckets(gaps[inside[1:]]))
         self._load.tokens += int(inside.sum())
         self._load.rows += int(inside[1:].sum())

@@ -13,6 +13,7 @@ from ringserve.errors import RingserveError
 GAP_BUCKETS_PER_E = 200
 """Gaps are counted in buckets that are each 0.5% wider than the last."""
 SMALL_TENANT = -1
+MOMENT_S = 0.05
 UNFINISHED = "unfinished"
 """The error of a request that the benchmark itself hung up on, at the end of a run."""
 
@@ -66,7 +67,7 @@ class Request(Struct, array_like=True, gc=False):
 
 
 class Load(Struct):
-    """What one client process saw. All but `requests` and the timeline is of the window only."""
+    """What one client process saw. All but `requests` and the timelines is of the window only."""
 
     requests: list[Request] = []
     tokens_by_second: dict[int, int] = {}
@@ -76,6 +77,8 @@ class Load(Struct):
     lags: dict[int, int] = {}
     """How late the process's event loop ran a timer, in the same buckets as gaps."""
     cpu_s: float = 0
+    moments: set[int] = set()
+    """The spans of `MOMENT_S` in which any token came."""
 
 
 class Record(Struct):

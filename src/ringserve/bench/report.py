@@ -14,7 +14,11 @@ STEAL_SHARE = 0.05
 
 _ALWAYS = ("failed", "checked", "wrong", "machine.steal", "traffic.seed")
 _CHAT = ("offered_tokens_per_s", "good_share", "tokens_per_s")
-_FAULT = ("fault.longest_gap_ms.p99", "fault.refused", "fault.lost", "fault.trouble_s")
+_COUNTED = ("counted_gb.device", "counted_gb.host")
+_FAULT = (
+    *("fault.longest_gap_ms.p50", "fault.longest_gap_ms.p99", "fault.refused", "fault.lost"),
+    *("fault.trouble_s", "fault.named_after_s", "moves", *_COUNTED),
+)
 _HEADLINES = {
     "chat": (*_CHAT, "worst_10_s.good_share", "reload.took_s"),
     "saturate": ("tokens_per_s", "rows_per_s", "cpu_us_per_row.total"),
@@ -22,6 +26,10 @@ _HEADLINES = {
     "single": ("mean_gap_ms.p50", "gap_ms.p99"),
     "failover": (*_CHAT, *_FAULT, "fault.first_resumed_after_s"),
     "fault": (*_CHAT, *_FAULT),
+    "swap": (
+        *("offered_tokens_per_s", "swap.good_share", "swap.silence_s", "swap.refused", "swap.lost"),
+        *("reload.took_s", *_COUNTED),
+    ),
     "overload": ("rows_per_s", "possible_share", "refusal_ms.p99", "memory_mib.total"),
     "tenant": ("small_tenant.good_share", "small_tenant.misses.refused", "rows_per_s"),
     "fleet": (
@@ -112,18 +120,29 @@ def _events(figures: Figures) -> Iterator[tuple[str, str]]:
             f" {fault['lost']:,} lost; {fault['refused']:,} requests refused",
         )
         yield "  longest gap", f"{_listed(fault['longest_gap_ms'] or {})} ms"
+        yield "  later ones", f"{_listed(fault['later_gap_ms'] or {})} ms"
         length = f"{fault['trouble_s']} s" if fault["recovered"] else "until the window's end"
         shares = " ".join(f"{share:.0%}" for share in fault["good_shares"])
         yield "  trouble", f"{length}; good in each 5 s: {shares}"
         if "took_s" in fault:
             untouched = f"{fault['untouched_stages']} stages kept their processes"
             yield "  command", f"took {fault['took_s']:.1f} s; {untouched}"
-        if "usage_wrong" in fault:
-            complete = "complete" if fault["usage_complete"] else "INCOMPLETE"
-            yield (
-                "  usage",
-                f"{complete}; {'; '.join(fault['usage_wrong']) or 'agrees with clients'}",
-            )
+    if swap := figures.get("swap"):
+        yield (
+            "swap",
+            f"{_percent(swap['good_share'])} good; misses: {_listed(swap['misses'])};"
+            f" {swap['silence_s']:.1f} s of silence; {swap['lost']:,} streams lost",
+        )
+        yield "  first token", f"{_listed(swap['first_token_ms'] or {})} ms"
+    for problem in figures.get("problems", ()):
+        yield "status", f"after {problem['after_s']:.1f} s: {problem['text']}"
+    if "moves" in figures:
+        yield "moves", str(figures["moves"])
+    if counted := figures.get("counted_gb"):
+        yield "most GB held", _listed(counted, ",.1f")
+    if usage := figures.get("usage"):
+        complete = "complete" if usage["complete"] else "INCOMPLETE"
+        yield "usage", f"{complete}; {'; '.join(usage['wrong']) or 'agrees with clients'}"
     if "start_s" in figures:
         size = _listed({name: figures[name] for name in ("rings", "stages", "hosts")})
         yield "cluster", f"{size}; serving after {figures['start_s']:.1f} s"

@@ -1,10 +1,12 @@
 """One run: the traffic, what is done to the cluster meanwhile, and the check of the answers."""
 
 import json
+import math
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -18,11 +20,17 @@ from ringserve.bench.record import Load, Record, Traffic
 from ringserve.bench.shape import Shape
 from ringserve.bench.target import Setup, Target
 from ringserve.bench.verify import verify
+from ringserve.bench.watcher import PERIOD_S, Watcher
 from ringserve.errors import RingserveError
 from ringserve.proof.history import now
+from ringserve.proof.plans import PlanFile
 
 IDLE_SETTLE_S = 2
 COMMAND_LIMIT_S = 3600
+AFTER_SWAP_S = 30
+"""The load stays on for this long after a swap, so that its aftermath is counted too."""
+READ_AT_ONCE = 2
+"""How many stages' weights the stand-in reads at a time when it stages them."""
 
 
 @dataclass(frozen=True)
@@ -46,6 +54,8 @@ class Settings:
 
 
 class Run:
+    """`measure` needs the cluster. `check` comes after it has gone, since it takes every core."""
+
     def __init__(self, settings: Settings, target: Target, work: Path) -> None:
         self._settings = settings
         self._target = target
@@ -54,6 +64,8 @@ class Run:
         self._hosts = [node.name for node in target.cluster.role("agent")]
         self._cluster: dict[str, Any] = {}
         self._abandoned = threading.Event()
+        self._watcher = Watcher(target.cluster)
+        self._lasting = ExitStack()
 
     def measure(self) -> None:
         settings = self._settings
@@ -61,9 +73,14 @@ class Run:
             self._prepare(settings.setup.shape)
         if settings.workload == "fleet":
             self._measure_idle()
-        self._loads = self._play()
-        if settings.fault:
-            self._cluster["fault"] |= faults.judge_usage(self._target.cluster, self._spools)
+        with self._lasting:
+            self._loads = self._play()
+            if settings.setup:
+                self._cluster |= self._watcher.figures()
+        if fault := settings.fault:
+            self._cluster["fault"]["named_after_s"] = self._watcher.named_after_s(fault.victims[0])
+        if settings.fault or settings.workload == "swap":
+            self._cluster["usage"] = faults.judge_usage(self._target.cluster, self._spools)
         if settings.workload == "fleet":
             generation = str(self._target.serving())
             self._cluster["unload_s"], _ = self._timed("unload", generation)
@@ -101,6 +118,19 @@ class Run:
             place = ["--ring", shape.rings[0].name, "--stage", str(shape.middle)]
             self._target.cluster.run("slow", *place, "--factor", slowdown)
             self._cluster["slowdown"] = slowdown
+        if self._settings.fault:
+            # Staging that outlasts the warm-up gets a head start.
+            reads = math.ceil(len(shape.rings[0].stages) / READ_AT_ONCE)
+            staging_s = reads * shape.delays.get("load_s", math.inf)
+            warm_s = self._settings.traffic.warm_s + self._settings.event_s
+            self._wait_for_staging(now() + min(staging_s - warm_s, COMMAND_LIMIT_S))
+
+    def _wait_for_staging(self, until: float) -> bool:
+        while now() < until:
+            if self._watcher.standbys_staged():
+                return True
+            self._abandoned.wait(PERIOD_S)
+        return False
 
     def _measure_idle(self) -> None:
         say("measuring the idle cluster")
@@ -191,16 +221,27 @@ class Run:
     def _reload(self) -> None:
         at = self._wait_for(self._settings.event_s)
         say("reloading")
-        took_s, output = self._timed("load", str(self._target.reload_plan))
+        plan = self._target.reload_plan
+        if isinstance(plan, PlanFile):
+            command = self._target.cluster.load(plan, within_s=COMMAND_LIMIT_S)
+            took_s, generation = command.ended_at - command.at, command.generation
+        else:
+            took_s, output = self._timed("load", str(plan))
+            generation = output["generation"]
         say(f"reloaded in {took_s:.1f} s")
-        self._cluster["reload"] = {"at_s": at, "took_s": took_s, "generation": output["generation"]}
+        self._cluster["reload"] = {"at_s": at, "took_s": took_s, "generation": generation}
+        if self._settings.workload == "swap":
+            self._abandoned.wait(min(AFTER_SWAP_S, self._settings.traffic.window_s))
 
     def _strike(self, fault: faults.Fault) -> None:
-        at = self._wait_for(self._settings.event_s)
+        settings = self._settings
+        assert settings.setup
+        self._wait_for(settings.event_s - PERIOD_S)
+        if not self._wait_for_staging(self._start_at + settings.traffic.end_s):
+            raise RingserveError("the window ended before the standby was staged")
+        at = self._wait_for(settings.event_s)
         say(f"{fault.kind}: {' and '.join(fault.victims)}")
-        figures = faults.strike(self._target.cluster, fault)
-        self._cluster["fault"] = {
-            "at_s": at,
-            "kind": fault.kind,
-            "victims": fault.victims,
-        } | figures
+        self._lasting.enter_context(self._watcher.following(fault.victims[0]))
+        figures = faults.strike(self._target.cluster, settings.setup, fault, self._lasting)
+        self._cluster["fault"] = {"at_s": at, "kind": fault.kind, "victims": fault.victims}
+        self._cluster["fault"] |= figures

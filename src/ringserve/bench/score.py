@@ -16,8 +16,10 @@ import numpy as np
 
 from ringserve.bench.record import (
     GAP_BUCKETS_PER_E,
+    MOMENT_S,
     SMALL_TENANT,
     UNFINISHED,
+    Load,
     Record,
     Request,
     add_counts,
@@ -31,6 +33,7 @@ LONGEST_GAP_S = 2
 WORST_SPAN_S = 10
 TROUBLE_SPAN_S = 5
 RECOVERED_SHARE = 0.95
+SWAP_WINDOW_S = 120
 PROMPT_SIZES = (0, 256, 1024, 4096, 16384)
 INTERRUPTED_S = 0.5
 """A stream that is silent from a fault until this long after it counts as interrupted."""
@@ -49,6 +52,20 @@ def miss(request: Request) -> str | None:
         return UNFINISHED
     if request.error:
         return "refused" if request.status in (429, 503) else "error"
+    return _missed_limit(request)
+
+
+def miss_so_far(request: Request) -> str | None:
+    """Like `miss`, but a request that the run's end cut short is judged by what it had got."""
+    if request.error != UNFINISHED:
+        return miss(request)
+    if not request.tokens:
+        return _missed_limit(msgspec.structs.replace(request, first=request.end, last=request.end))
+    gap_s = max(request.longest_gap_s, request.end - request.last)
+    return _missed_limit(msgspec.structs.replace(request, longest_gap_s=gap_s))
+
+
+def _missed_limit(request: Request) -> str | None:
     if request.first - request.due > FIRST_TOKEN_S + FIRST_TOKEN_ROW_S * request.prompt_tokens:
         return "first token"
     if request.longest_gap_s > LONGEST_GAP_S:
@@ -116,6 +133,10 @@ def score(record: Record) -> Figures:
     if fault := record.cluster.get("fault"):
         at = fault["at_s"]
         figures["fault"] = fault | _of_fault(requests, at) | _trouble(scored, at, traffic.end_s)
+        figures["fault"] |= _harm(requests, loads, at)
+    if record.workload == "swap":
+        at = record.cluster["reload"]["at_s"]
+        figures["swap"] = _of_swap(requests, at) | _harm(requests, loads, at)
     return figures
 
 
@@ -136,15 +157,44 @@ def _of_cluster(cluster: Figures, requests: Sequence[Request], rows_per_s: float
 
 def _trouble(scored: Sequence[Request], at: float, end: float) -> Figures:
     """How long after `at` new requests are good again, in every later span of the window."""
-    later = [request for request in scored if request.due >= at]
-    spans = _judge_by(later, lambda request: int((request.due - at) // TROUBLE_SPAN_S))
-    troubled = [number for number, span in spans.items() if span["good_share"] < RECOVERED_SHARE]
+    spans = defaultdict(list)
+    for request in scored:
+        if request.due >= at:
+            spans[int((request.due - at) // TROUBLE_SPAN_S)].append(not miss_so_far(request))
+    shares = {number: sum(good) / len(good) for number, good in sorted(spans.items())}
+    troubled = [number for number, share in shares.items() if share < RECOVERED_SHARE]
     trouble_s = (max(troubled, default=-1) + 1) * TROUBLE_SPAN_S
     return {
         "trouble_s": trouble_s,
         "recovered": at + trouble_s < end,
-        "refused": sum(miss(request) == "refused" for request in scored if request.end >= at),
-        "good_shares": [span["good_share"] for span in spans.values()],
+        "good_shares": list(shares.values()),
+    }
+
+
+def _harm(requests: Sequence[Request], loads: Sequence[Load], at: float) -> Figures:
+    """What went wrong from `at` to the end of the run. Silence is when no client got a token."""
+    later = [request for request in requests if request.end >= at]
+    causes = Counter(map(miss, later))
+    end = max((request.end for request in requests), default=at)
+    moments = sorted(moment * MOMENT_S for load in loads for moment in load.moments)
+    heard = [at, *(moment for moment in moments if at < moment < end), end]
+    return {
+        "refused": causes["refused"],
+        "lost": causes["error"],
+        "silence_s": max(b - a for a, b in itertools.pairwise(heard)),
+        "later_gap_ms": _spread(r.longest_gap_s for r in later if r.tokens and r.first > at),
+    }
+
+
+def _of_swap(requests: Sequence[Request], at: float) -> Figures:
+    """Every miss from `at` on counts against one window, however long the reload took."""
+    misses = Counter(filter(None, (miss_so_far(r) for r in requests if r.end >= at)))
+    arrivals = [request.due for request in requests if request.due >= at]
+    in_window = len(arrivals) * SWAP_WINDOW_S / (max(arrivals) - at) if arrivals else 0
+    return {
+        "good_share": _share(max(0, in_window - misses.total()), in_window),
+        "misses": misses,
+        "first_token_ms": _spread(r.first - r.due for r in requests if r.tokens and r.due >= at),
     }
 
 
@@ -160,9 +210,10 @@ def _of_fault(requests: Sequence[Request], at: float) -> Figures:
     return {
         "streaming": len(streaming),
         "interrupted": len(interrupted),
-        "lost": sum(request.error not in (None, UNFINISHED) for request in streaming),
         "first_resumed_after_s": min(resumed, default=None),
-        "longest_gap_ms": _spread(request.longest_gap_s for request in streaming),
+        "longest_gap_ms": _spread(
+            max(request.longest_gap_s, request.end - request.last) for request in streaming
+        ),
         "interrupted_gap_ms": _spread(request.longest_gap_s for request in interrupted),
     }
 

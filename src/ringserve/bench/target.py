@@ -7,6 +7,7 @@ import urllib.request
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
+from pathlib import Path
 
 from ringserve.bench import hosts
 from ringserve.bench.shape import MODEL_NAME, Shape
@@ -14,6 +15,7 @@ from ringserve.bench.verify import Weights
 from ringserve.errors import RingserveError
 from ringserve.proof.local import LocalCluster
 from ringserve.proof.machines import Network
+from ringserve.proof.plans import PlanFile
 
 START_LIMIT_S = 600
 
@@ -40,7 +42,7 @@ class Target:
     model: str
     keys: tuple[str, ...]
     weights: Weights
-    reload_plan: str | None = None
+    reload_plan: PlanFile | Path | None = None
     start_s: float | None = None
 
     def serving(self) -> int:
@@ -85,6 +87,6 @@ def throwaway(cluster: LocalCluster, setup: Setup, seed: int) -> Iterator[Target
             cluster.up(first, "--gateways", setup.gateways, *options, within_s=START_LIMIT_S)
         urls = tuple(cluster.gateways)
         start_s = time.monotonic() - began
-        target = Target(cluster, urls, MODEL_NAME, (*keys.values(),), {}, str(second), start_s)
+        target = Target(cluster, urls, MODEL_NAME, (*keys.values(),), {}, second, start_s)
         target.weights = {target.serving(): models[0], None: models[1]}
         yield target

@@ -51,6 +51,10 @@ WORKLOADS: dict[str, tuple[str, dict[str, Any]]] = {
         | {"rate": 3000, "link": (10e9,), "fault": "reset"}
         | {"warm": 70, "window": 95, "event_at": 5},
     ),
+    "swap": (
+        "chat on shaped hosts, through a reload with room for one generation",
+        _CHAT | {"rate": 3000, "link": (10e9,), "warm": 70, "window": 120, "event_at": 5},
+    ),
     "overload": (
         "chat at three times the capacity, also with --slow 5",
         _CHAT | {"rate": None, "warm": 45, "window": 60, "tail": 15},

@@ -55,7 +55,7 @@ def run(args: argparse.Namespace) -> None:
     if record.wrong:
         shown = "\n".join(record.wrong[:WRONG_SHOWN])
         raise RingserveError(f"{len(record.wrong)} of {record.checked} answers are wrong:\n{shown}")
-    for why in figures.get("fault", {}).get("usage_wrong", ()):
+    for why in figures.get("usage", {}).get("wrong", ()):
         raise RingserveError(f"usage is wrong: {why}")
     if not record.checked:
         raise RingserveError("no request was answered")
@@ -115,5 +115,5 @@ def _running(args: argparse.Namespace, cluster: LocalCluster) -> Target:
     if args.url[0] not in cluster.gateways:
         cluster.nodes = []
     model = served_model(args.url[0], args.api_key)
-    plan = args.reload_plan and str(args.reload_plan.resolve())
+    plan = args.reload_plan and args.reload_plan.resolve()
     return Target(cluster, tuple(args.url), model, tuple(args.api_key), weights, plan)

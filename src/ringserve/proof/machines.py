@@ -13,8 +13,9 @@ import os
 import shutil
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import dataclass
 from ipaddress import IPv4Network
 from pathlib import Path
 
@@ -67,7 +68,18 @@ def _batch(name: str, *commands: str) -> None:
     tool(name, "-batch", "-", commands="\n".join(commands))
 
 
+@dataclass(frozen=True)
+class Packets:
+    """The IP packets that fit any of these `match` clauses of tc-u32(8)."""
+
+    matches: Sequence[str]
+    between_machines: bool
+    """Leave out those to and from the bridge itself."""
+
+
 class Network:
+    """The bridge and its machines."""
+
     def __init__(self) -> None:
         _leave_the_real_network()
         self._bridge = _current()
@@ -81,6 +93,10 @@ class Network:
             "link add bridge address 02:00:00:00:00:01 type bridge",
             f"address add {BRIDGE_ADDRESS}/{SUBNET.prefixlen} dev bridge",
             "link set bridge up",
+            # Packets are dropped by sending them here, since some kernels have no action to drop.
+            "link add void type veth peer name void-end",
+            "link set void up",
+            "link set void-end up",
         )
 
     def add(self, machine: str) -> str:
@@ -101,6 +117,7 @@ class Network:
         finally:
             _checked(_libc.setns(self._bridge, _CLONE_NEWNET))
         _batch("ip", f"link set {port} master bridge up")
+        _batch("tc", f"qdisc add dev {port} clsact")
         return str(SUBNET[number])
 
     def _port(self, machine: str) -> str:
@@ -153,10 +170,29 @@ class Network:
             raise RingserveError("a link delay needs access to /dev/net/tun")
         _batch(
             "tc",
-            f"qdisc add dev {port} ingress",
-            f"filter add dev {port} ingress protocol ip u32 match u32 0 0"
+            f"filter add dev {port} ingress prio 2 protocol ip u32 match u32 0 0"
             f" action mirred egress redirect dev {tap}",
         )
+
+    @contextmanager
+    def dropping(self, machine: str, packets: Packets) -> Iterator[None]:
+        """The machine's port loses these packets, in both directions, and tells nobody."""
+        port = self._port(machine)
+        places = {f"dev {port} ingress prio 1": "dst", f"dev {port} egress prio 1": "src"}
+        commands = []
+        for place, far_end in places.items():
+            add = f"filter add {place} protocol ip u32 match"
+            if packets.between_machines:
+                commands.append(f"{add} ip {far_end} {BRIDGE_ADDRESS} classid 1:1")
+            for match in packets.matches:
+                commands.append(f"{add} {match} action mirred egress redirect dev void")
+        with self.on(""):
+            _batch("tc", *commands)
+        try:
+            yield
+        finally:
+            with self.on(""):
+                _batch("tc", *(f"filter delete {place}" for place in places))
 
     def unplug(self, machine: str) -> None:
         """Nobody is told: no reset or end of file leaves the machine any more."""

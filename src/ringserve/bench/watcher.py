@@ -1,0 +1,71 @@
+"""What `ringserve status` says during a run. Older installations lack some of its fields."""
+
+import json
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from ringserve.proof.history import now
+from ringserve.proof.local import LocalCluster
+
+EAGER_S = 15
+"""For this long, `status` is asked again as soon as it has answered, unless it has named a host."""
+PERIOD_S = 2
+
+
+class Watcher:
+    def __init__(self, cluster: LocalCluster) -> None:
+        self._cluster = cluster
+        self._lock = threading.Lock()
+        self._latest: dict[str, Any] = {}
+        self._problems: dict[tuple[str, str], dict[str, Any]] = {}
+        self._most_bytes: dict[str, int] = {}
+
+    def look(self) -> dict[str, Any]:
+        done = self._cluster.run("status", "--json", check=False)
+        status: dict[str, Any] = {} if done.returncode else json.loads(done.stdout)
+        with self._lock:
+            self._latest = status or self._latest
+            for node in status.get("nodes", ()):
+                for name in {"device_bytes", "host_bytes"} & node.keys():
+                    self._most_bytes[name] = max(self._most_bytes.get(name, 0), node[name])
+        return status
+
+    def standbys_staged(self) -> bool:
+        return not any(ring.get("staging") for ring in self.look().get("rings", ()))
+
+    @contextmanager
+    def following(self, victim: str) -> Iterator[None]:
+        """Note when each problem first shows, from now on."""
+        stop = threading.Event()
+        thread = threading.Thread(target=self._follow, args=(victim, now(), stop), daemon=True)
+        thread.start()
+        try:
+            yield
+        finally:
+            stop.set()
+            thread.join()
+
+    def _follow(self, victim: str, since: float, stop: threading.Event) -> None:
+        while not stop.is_set():
+            for problem in self.look().get("problems", ()):
+                seen = problem | {"after_s": now() - since}
+                self._problems.setdefault((problem["kind"], problem["subject"]), seen)
+            if now() > since + EAGER_S or self.named_after_s(victim):
+                stop.wait(PERIOD_S)
+
+    def named_after_s(self, host: str) -> float | None:
+        times = (each["after_s"] for each in self._problems.values() if each["subject"] == host)
+        return min(times, default=None)
+
+    def figures(self) -> dict[str, Any]:
+        self.look()
+        return {
+            "problems": list(self._problems.values()),
+            "moves": sum(ring["placement"] for ring in self._latest.get("rings", ())),
+            "counted_gb": {
+                name.removesuffix("_bytes"): most / 1e9
+                for name, most in sorted(self._most_bytes.items())
+            },
+        }
