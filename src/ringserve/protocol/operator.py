@@ -14,7 +14,7 @@ from msgspec import Struct
 
 from ringserve.backends.interface import Pin
 from ringserve.plan.schema import Plan
-from ringserve.protocol.control import LinkSpeed, Load
+from ringserve.protocol.control import LinkSpeed, Load, Verified
 
 LoadState = Literal["placing", "serving", "draining", "retired", "failed"]
 
@@ -178,6 +178,10 @@ class HostMemory(Struct, frozen=True):
     """For its stages of the plan, with full caches."""
     available_bytes: int
     """Beside what runs there now."""
+
+    @staticmethod
+    def of(answer: Verified) -> "HostMemory":
+        return HostMemory(answer.needs_bytes, answer.available_bytes)
 
 
 class HostsChecked(Struct, frozen=True, tag=True):
