@@ -1,0 +1,31 @@
+"""What neighbouring hosts say to each other about their links, and to the loader about each other.
+
+See `health.watch` for the rules.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+FULL_SIZE_BYTES = 10_000
+"""More than a jumbo frame holds, so a path that drops large packets drops this."""
+
+
+class Pulse(Struct, frozen=True, tag=True):
+    """A full-size probe. It names no ring, since rings share links, and it changes no state."""
+
+    next_s: float
+    """The next one is due within this long."""
+    padding: bytes = bytes(FULL_SIZE_BYTES)
+
+
+class Neighbour(Struct, frozen=True, array_like=True):
+    """One host's word about another with which it has a link."""
+
+    host: str
+    state: Literal["awaited", "heard", "unheard"]
+    """`awaited`: the link is new or was closed, and still has time to come up."""
+    byte_s: float = 0
+    """What a byte of rows costs on the way there, or 0 if that is unknown."""
+    busy: float = 0
+    """The recent share of time that rows on the way there took."""
