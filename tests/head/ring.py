@@ -13,10 +13,12 @@ from dataclasses import dataclass, field
 from random import Random
 
 import numpy as np
+from msgspec.structs import replace
 
 from ringserve.answer import Finish, Options
 from ringserve.attachments import samplers
 from ringserve.backends.registry import backend_for
+from ringserve.head import survey
 from ringserve.head.core import Head
 from ringserve.head.scheduler import Scheduler
 from ringserve.plan.schema import Limits, Ring, Stage
@@ -24,6 +26,7 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import Alarm, Heartbeat, Lane, Returned, StageCost
 from ringserve.protocol.sessions import Ended, Open, Progress, Tokens
 from ringserve.rows import ENTRY, HAS_SAMPLER, MAY_END, SAMPLE, cache_blocks
+from ringserve.stage.seals import Seals, seals_bytes
 
 RING = RingId(1, 1, "ring")
 TICK_S = 0.25
@@ -83,6 +86,8 @@ class Pipeline:
         """Stages run nothing while it is set."""
         self.taken = taken
         """What heartbeats say that an older head keeps."""
+        self.seals = Seals(bytearray(seals_bytes(cache_blocks(self.limits.cache_rows))))
+        """Those of the first stage, which stand for every stage's."""
         self._checks = checks
         self._costs = [StageCost(index, step_s, row_s, 0) for index in range(depth)]
         stages = tuple(Stage(f"h{index}", index, index) for index in range(depth))
@@ -194,7 +199,11 @@ class Pipeline:
             flight_fingerprint=self._losses,
             costs=b"".join(cost.pack() for cost in self._costs),
         )
-        self.after(0.002, lambda: self.head.heartbeat_returned(heartbeat, self.now))
+        stamps = survey.NO_STAMPS
+        if self.head.wants_survey:
+            stamps = self.seals.stamps
+            heartbeat = replace(heartbeat, survey=survey.begin(stamps))
+        self.after(0.002, lambda: self.head.heartbeat_returned(heartbeat, self.now, stamps))
 
     def _settle(self):
         if self.head.wants_heartbeat:
@@ -215,6 +224,7 @@ class Pipeline:
     def _filled(self, batch, data):
         table = np.frombuffer(data, ENTRY, batch.rows)
         assert len(data) == table.nbytes + batch.attachment_bytes
+        assert self.seals.advance(table), "a row does not continue the cache"
         if self._checks:
             self.tables.append(table)
         rows = self._slices[0] and np.empty((batch.rows, self._pin.row_bytes), np.uint8)

@@ -21,6 +21,7 @@ from ringserve.protocol.sessions import Open
 from ringserve.protocol.signing import refusal
 from ringserve.rows import ENTRY, SAMPLE
 from ringserve.stage.messages import Done, Ready
+from ringserve.stage.seals import Seals, seals_bytes
 
 RING = RingId(7, 1234, "east")
 OTHER_LOAD = RingId(7, 99, "east")
@@ -64,6 +65,8 @@ class Agent:
         self.sent = []
         """The buffers that it has given to its links."""
         self.core.links.send = lambda host, buffer: self.sent.append(buffer)
+        self.seals = Seals(bytearray(seals_bytes(self.stage.blocks)))
+        self.core.stage_spawned(RING, self.index, 1, self.seals)
         self.say(Ready())
         for way, peer in self.member.connections:
             if way is Way.MESSAGES_OUT:
@@ -111,10 +114,10 @@ class Follower(Agent):
         self.out.clear()
         self.sent.clear()
 
-    def heartbeat(self, after=None):
+    def heartbeat(self, after=None, **fields):
         """Hand it a heartbeat, and return that heartbeat as it was forwarded, if it was."""
         self.take(Heartbeat)
-        self.hear(Heartbeat(RING, (1, next(self._heartbeats)), after))
+        self.hear(Heartbeat(RING, (1, next(self._heartbeats)), after, **fields))
         return next(iter(self.take(Heartbeat)), None)
 
     def renew(self):
@@ -174,7 +177,9 @@ class Leader(Agent):
         tables = [np.zeros(0, ENTRY)]
         while self.take(do.RunStep):
             fills = self.take(do.Fill)
-            tables += (np.frombuffer(fill.table, ENTRY) for fill in fills)
+            for fill in fills:
+                tables.append(np.frombuffer(fill.table, ENTRY))
+                self.seals.advance(tables[-1])
             self.away += fills
             rows = sum(fill.buffer.batch.rows for fill in fills)
             self.say(Done(0.001 + rows * 1e-5, [[] for _ in fills]))

@@ -1,9 +1,14 @@
 """An agent's view of the epoch, alone: in a cluster the stage's check of positions hides it."""
 
+import random
+
+import numpy as np
 import pytest
 
 from ringserve.agent import instructions as do
+from ringserve.head import survey
 from ringserve.protocol.ring import Alarm
+from ringserve.rows import STAMP
 from ringserve.stage.messages import NearlyDone, NotStarted
 from tests.safeguards.rig import EPOCH, LAPSE_S, RING, Follower
 
@@ -27,10 +32,9 @@ def test_a_loss_closes_the_epoch(loss):
     agent = Follower("h1 h2")
     before = agent.heartbeat()
     LOSSES[loss](agent)
-    assert agent.take(Alarm)[:1] == [Alarm(RING, EPOCH, cache_lost=loss == "stage")]
+    assert agent.take(Alarm)[:1] == [Alarm(RING, EPOCH)]
     after = agent.heartbeat()
     assert after.flight_fingerprint != before.flight_fingerprint
-    assert (after.cache_fingerprint != before.cache_fingerprint) == (loss == "stage")
     agent.arrive(0)
     agent.arrive(1)
     assert not agent.take(do.RunStep)
@@ -95,20 +99,19 @@ def test_a_batch_for_a_restarting_stage_does_not_wait_for_it(agent):
     assert Alarm(RING, EPOCH + 1) in agent.take(Alarm)
 
 
-@pytest.mark.parametrize("name", ["flight_fingerprint", "cache_fingerprint"])
-def test_a_restarted_agent_changes_the_heartbeats_fingerprints(name):
-    first, same, other = (getattr(Follower(incarnation=n).heartbeat(), name) for n in (11, 11, 12))
-    assert first == same != other
+def test_a_restarted_agent_changes_the_heartbeats_fingerprint():
+    first, same, other = (Follower(incarnation=n).heartbeat() for n in (11, 11, 12))
+    assert first.flight_fingerprint == same.flight_fingerprint != other.flight_fingerprint
 
 
-def test_a_head_that_comes_back_after_a_rival_finds_its_cache_lost(agent):
-    before = agent.heartbeat().cache_fingerprint
-    for count, head in (1, EPOCH), (2, EPOCH + 1):
-        agent.arrive(0, epoch=count << 32 | head, probe=True)
-        agent.finish()
-    assert agent.heartbeat().cache_fingerprint == before
-    agent.arrive(0, epoch=3 << 32 | EPOCH, probe=True)
-    assert agent.heartbeat().cache_fingerprint != before
+def test_a_survey_keeps_only_the_blocks_that_this_stage_has_under_the_same_stamp(agent):
+    stamps = np.frombuffer(random.Random(1).randbytes(4 * STAMP.itemsize), STAMP)
+    agent.seals.records["stamp"][:3] = stamps[[0, 2, 2]].view(agent.seals.records["stamp"].dtype)
+    agent.seals.used = 3
+    found = survey.agreed(agent.heartbeat(survey=survey.begin(stamps)).survey, stamps)
+    assert [block for block, stamp in enumerate(found) if stamp == stamps[block]] == [0, 2]
+    LOSSES["stage"](agent)
+    assert agent.heartbeat(survey=survey.begin(stamps)).survey == b""
 
 
 def test_a_link_that_comes_back_tells_the_head_at_once(agent):

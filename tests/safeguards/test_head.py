@@ -8,6 +8,7 @@ from ringserve.agent import instructions as do
 from ringserve.agent.core import TICK_S
 from ringserve.answer import Options
 from ringserve.head.core import Head
+from ringserve.head.handover import bitmap_of
 from ringserve.plan.schema import Limits
 from ringserve.protocol.ring import Alarm, Heartbeat, Lane
 from ringserve.protocol.sessions import Cancel, Ended, Open, Tokens
@@ -37,6 +38,10 @@ def first_position(agent, session, prompt, tenant="t"):
     return min(agent.finish()["position"], default=None)
 
 
+def opening(session, prompt):
+    return Open(RING, session, bytes(16), "t", np.array(prompt, "<u4").tobytes(), Options(1))
+
+
 def recover(agent):
     """Play a ring that has dropped its batches, and return the rows that the head then sends."""
     agent.away.clear()
@@ -54,21 +59,41 @@ def assert_rewound(busy):
     assert not busy.take(Ended)
 
 
-@pytest.mark.parametrize(
-    "news", [{"cache_fingerprint": 1}, {"highest_epoch": 2**62}], ids=["restarted", "rival"]
-)
-@pytest.mark.parametrize("between_epochs", [False, True])
-def test_a_heartbeat_with_news_of_a_lost_cache_ends_the_sessions(busy, news, between_epochs):
-    busy.heartbeat()
-    if between_epochs:
-        busy.hear(Alarm(RING, busy.head.epoch.number))
-    assert not busy.take(Ended)
-    busy.heartbeat(**news)
-    assert busy.take(Ended) == LOST
+def lose_a_batch(agent):
+    agent.hear(Alarm(RING, agent.head.epoch.number))
+
+
+def block_of(table, position):
+    return table["slot"][table["position"] == position][0] // BLOCK_ROWS
+
+
+@pytest.mark.parametrize("field", ["digest", "parent"])
+def test_sessions_end_when_the_survey_finds_that_a_block_has_changed(agent, field):
+    agent.open(1, [*A, *B, 0], max_tokens=9)
+    block = block_of(agent.run_stage(), BLOCK_ROWS)
+    agent.give_back()
+    agent.run_stage()
+    lose_a_batch(agent)
+    stamps = agent.seals.stamps
+    stamps[field][block] = stamps[field][block - 1]  # As a rival head might have left it.
+    agent.seals.records["stamp"][block] = stamps[block].tobytes()
+    assert not len(recover(agent))
+    assert agent.take(Ended) == LOST
+
+
+def test_a_session_with_no_row_in_flight_rewinds_too(agent):
+    agent.open(1, range(BLOCK_ROWS + 4), max_tokens=2)
+    agent.run_stage()
+    agent.now += LAPSE_S
+    agent.give_back()
+    lose_a_batch(agent)
+    assert list(recover(agent)["position"]) == list(range(BLOCK_ROWS, BLOCK_ROWS + 5))
 
 
 @pytest.mark.parametrize(
-    "news", [{"ready": False}, {"flight_fingerprint": 1}], ids=["down", "lost"]
+    "news",
+    [{"ready": False}, {"flight_fingerprint": 1}, {"highest_epoch": 2**62}],
+    ids=["down", "lost", "rival"],
 )
 def test_a_heartbeat_with_news_of_a_lost_batch_rewinds_the_sessions(busy, news):
     busy.heartbeat(**news)
@@ -81,14 +106,6 @@ def test_only_an_alarm_of_its_own_epoch_rewinds_the_sessions(busy):
     assert busy.head.epoch
     busy.hear(Alarm(RING, epoch))
     assert_rewound(busy)
-
-
-def test_only_an_alarm_about_its_own_cache_ends_the_sessions(busy):
-    epoch = busy.head.epoch.number
-    busy.hear(Alarm(RING, epoch - 1, cache_lost=True))
-    assert not busy.take(Ended)
-    busy.hear(Alarm(RING, epoch, cache_lost=True))
-    assert busy.take(Ended) == LOST
 
 
 def test_a_broken_link_from_the_last_stage_rewinds_the_sessions(busy):
@@ -170,7 +187,9 @@ def test_rows_that_return_are_recorded_before_their_tokens_leave(busy):
 
 
 def test_a_session_that_the_ring_cannot_run_is_told_so(agent):
-    agent.hear(Alarm(RING, agent.head.epoch.number, cache_lost=True))
+    lose_a_batch(agent)
+    for _ in range(4):
+        agent.heartbeat(ready=False)
     agent.open(1, range(5))
     assert agent.take(Ended) == LOST
 
@@ -275,11 +294,47 @@ def test_an_evicted_block_is_forgotten_and_before_its_parent():
     assert agent.head.work.sessions[3].sent == BLOCK_ROWS
 
 
-def test_a_cache_does_not_outlive_a_stage(agent):
-    first_position(agent, 1, [*A, 0])
-    agent.hear(Alarm(RING, agent.head.epoch.number, cache_lost=True))
+@pytest.mark.parametrize("lost", range(4))
+def test_only_the_blocks_before_a_lost_one_are_reused(agent, lost):
+    prompt = [*A, *B, *C, 0]
+    agent.open(1, prompt)
+    block = block_of(agent.finish(), lost * BLOCK_ROWS)
+    agent.seals.records["stamp"][block] = b""
+    lose_a_batch(agent)
     agent.recover()
-    assert first_position(agent, 2, [*A, 0]) == 0
+    assert first_position(agent, 2, prompt) == lost * BLOCK_ROWS
+
+
+def restarted(old):
+    """A new agent on the same stages."""
+    new = Leader(old.head.limits)
+    new.seals.records[:] = old.seals.records
+    new.seals.used = old.seals.used
+    new.head.close()
+    return new
+
+
+def test_a_new_head_finds_the_cache_and_evicts_its_oldest_blocks_first():
+    old = Leader(Limits(cache_rows=5 * BLOCK_ROWS))
+    first_position(old, 1, [*A, *B, 0])
+    first_position(old, 2, [*C, *B, 0])
+    agent = restarted(old)
+    agent.recover()
+    assert first_position(agent, 3, [*B, 0]) == 0
+    assert first_position(agent, 4, [*C, *B, 0]) == 2 * BLOCK_ROWS
+    assert first_position(agent, 5, [*A, *B, 0]) == BLOCK_ROWS
+
+
+def test_a_new_head_restores_no_block_that_an_older_one_keeps(agent):
+    agent.open(1, [*A, *B, 0])
+    kept = bitmap_of([], [block_of(agent.finish(), BLOCK_ROWS)])
+    agent = restarted(agent)
+    for _ in range(8):
+        agent.hear(replace(agent.send_heartbeat(), taken=kept))
+        agent.finish()
+    agent.now += LAPSE_S
+    session = agent.head.work.prepare(GATEWAY, opening(2, [*A, *B, 0]), 0)
+    assert session.sent == BLOCK_ROWS
 
 
 def test_salts_share_no_cache(agent):

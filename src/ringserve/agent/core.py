@@ -325,9 +325,9 @@ class AgentCore:
         if stage.state in KILLED:
             return
         if isinstance(message, Done | NearlyDone | NotStarted):
-            pipeline = stage.steps[0].queue.pipeline
-            pipeline.step_answered(stage, message, now)
-            if pipeline.member.head and self._pipeline(pipeline.member.id) is pipeline:
+            step = stage.steps[0]
+            step.owner.step_answered(stage, message, now)
+            if pipeline := self._pipeline(step.buffers[0].batch.ring):
                 self._flush(pipeline, now)
         else:
             self.rings[ring].stage_said(index, message, now)

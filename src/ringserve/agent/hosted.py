@@ -1,7 +1,8 @@
 """All that this host has of one ring of one generation: stage processes, buffers and placements.
 
 - Processes and shared memory outlive a placement, so replacing another host reloads nothing here.
-- A stage's end loses the KV cache of every placement that uses it.
+- A stage's end closes the epoch of every placement that uses it. What is left of its KV cache is
+  for the next epoch's survey to find.
 - While an old placement drains, it shares its stages' KV caches with the new one. The old head says
   on its heartbeats which blocks it keeps, and this host tells the new head, so that no block has
   two users. Once the new placement has opened an epoch here, the old one can open no other.
@@ -16,13 +17,15 @@ from ringserve.agent.buffer import Buffer, Buffers
 from ringserve.agent.instructions import Free, Instruction, Log, SetLease, VoidFlag
 from ringserve.agent.link import Links
 from ringserve.agent.membership import Connection, Membership
-from ringserve.agent.pipeline import Pipeline
-from ringserve.agent.slot import DeviceSlot, StageQueue
+from ringserve.agent.pipeline import Pipeline, Shared
+from ringserve.agent.queue import StageQueue
+from ringserve.agent.slot import DeviceSlot
 from ringserve.agent.supervisor import Event, State, Supervisor
+from ringserve.head import survey
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Load, StageStatus
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.ring import Alarm, Heartbeat, StageCost
+from ringserve.protocol.ring import Heartbeat, StageCost
 from ringserve.stage.messages import Failed, Held, Ready
 
 
@@ -47,8 +50,7 @@ class HostedRing:
         self.pipelines: dict[int, Pipeline] = {}
         """For each placement of which this host is a member."""
         self.buffers = Buffers(lambda buffer: host.out.append(Free(ring, buffer)))
-        self.newest_served = 0
-        """The newest placement that has opened an epoch here."""
+        self._shared = Shared(self.buffers)
         self._host = host
         self._row_bytes = row_bytes
 
@@ -80,8 +82,11 @@ class HostedRing:
     def _slot(self, index: int) -> DeviceSlot:
         return self._host.slots[self.id.ring, index]
 
+    def _users(self, index: int) -> list[Pipeline]:
+        return [each for each in self.pipelines.values() if index in each.queues]
+
     def _queues(self, index: int) -> list[StageQueue]:
-        return [each.queues[index] for each in self.pipelines.values() if index in each.queues]
+        return [each.queues[index] for each in self._users(index)]
 
     def _leased(self, index: int, now: float) -> bool:
         return any(queue.lease.holds(now) for queue in self._queues(index))
@@ -94,19 +99,21 @@ class HostedRing:
         for placement, pipeline in self.pipelines.items():
             # Its head may be gone, and would then keep its blocks from the new one for ever.
             # Safeguard: a draining placement ends with its lease
-            if placement < self.newest_served and not pipeline.member.lease.holds(now):
+            if placement < self._shared.newest_served and not pipeline.member.lease.holds(now):
                 pipeline.lose("its lease lapsed while it drained", now)
 
     def stage_said(self, index: int, message: Ready | Held | Failed, now: float) -> None:
         stage = self.stages[index]
         if isinstance(message, Ready):
             stage.has_loaded()
+            for pipeline in self._users(index):
+                pipeline.mended(now)
         elif isinstance(message, Held):
             stage.happen(Event.HELD)
         else:
             # Safeguard: a stage that refuses a step is killed
             stage.fault(message.error, message.bad_model)
-            self._lose_cache(index, "failed", now)
+            self._lose_stage(index, "failed", now)
         self._slot(index).dispatch(now)
 
     def stage_exited(self, index: int, now: float) -> None:
@@ -114,7 +121,7 @@ class HostedRing:
         stage.exited(now)
         self._host.out.append(Log(stage.ring_id, f"a stage ended: {stage.error}", index))
         # Safeguard: a stage's end closes the epoch
-        self._lose_cache(index, "ended", now)
+        self._lose_stage(index, "ended", now)
         while stage.steps:
             step = stage.steps.popleft()
             if step.flag:
@@ -127,9 +134,13 @@ class HostedRing:
         self._slot(index).dispatch(now)
         self._forget_if_gone(index)
 
-    def _lose_cache(self, index: int, how: str, now: float) -> None:
-        for queue in self._queues(index):
-            queue.pipeline.lose(f"stage {index} {how}", now, cache=True)
+    def _lose_stage(self, index: int, how: str, now: float) -> None:
+        for pipeline in self._users(index):
+            pipeline.lose(f"stage {index} {how}", now)
+
+    def stamps(self, index: int) -> survey.Stamps:
+        stage = self.stages[index]
+        return stage.seals.stamps if stage.loaded else survey.NO_STAMPS
 
     def status(self, now: float) -> list[StageStatus]:
         statuses = []
@@ -144,10 +155,11 @@ class HostedRing:
         host = self._host
         member = Membership(host.name, host.incarnation, load, ring, self, host.out)
         host.joins += 1
-        pipeline = Pipeline(member, self, host.joins, host.links, host.out)
+        pipeline = Pipeline(member, self._shared, host.joins, host.links, host.out)
         for index, stage in enumerate(ring.stages):
             if stage.host == host.name:
-                pipeline.queues[index] = StageQueue(self.stages[index], self._slot(index), pipeline)
+                pipeline.queues[index] = StageQueue(self.stages[index], pipeline)
+                pipeline.slots[index] = self._slot(index)
                 self._slot(index).queues.append(pipeline.queues[index])
         self.pipelines[member.id.placement] = pipeline
         return pipeline
@@ -156,8 +168,8 @@ class HostedRing:
         pipeline = self.pipelines.pop(ring.placement)
         # Safeguard: a placement's epoch ends with it
         pipeline.end_epoch()
-        for queue in pipeline.queues.values():
-            queue.slot.queues.remove(queue)
+        for index, queue in pipeline.queues.items():
+            pipeline.slots[index].queues.remove(queue)
         # Safeguard: a retired ring's lease is cancelled
         self._host.out.append(SetLease(ring, 0))
         self.publish_lease()
@@ -180,9 +192,8 @@ class HostedRing:
             # Safeguard: a replaced link closes the epoch
             if was_up:
                 pipeline.lose(f"the link with {connection[1]} broke", now)
-            if connection in self._host.connections_up and not pipeline.epoch_open:
-                # The head answers any alarm with a heartbeat, and so need not wait for a tick.
-                member.receive_alarm(Alarm(member.id, pipeline.epoch), now)
+            if connection in self._host.connections_up:
+                pipeline.mended(now)
 
     # Heartbeats
 
@@ -200,7 +211,7 @@ class HostedRing:
             return None
         linked = pipeline.member.connections <= self._host.connections_up
         steps = (step for stage in stages for step in stage.steps)
-        busy = any(step.queue in queues for step in steps) or any(each.waiting for each in queues)
+        busy = any(step.owner is pipeline for step in steps) or any(each.waiting for each in queues)
         costs = b"".join(self._cost(pipeline, stage).pack() for stage in stages)
         return replace(
             heartbeat,
@@ -208,7 +219,7 @@ class HostedRing:
             ready=heartbeat.ready and linked and all(stage.loaded for stage in stages),
             busy=heartbeat.busy or busy,
             flight_fingerprint=self._mix(heartbeat.flight_fingerprint, pipeline.flight_losses),
-            cache_fingerprint=self._mix(heartbeat.cache_fingerprint, pipeline.cache_losses),
+            survey=self._surveyed(heartbeat.survey, pipeline),
             # Safeguard: a heartbeat gathers the highest epoch
             highest_epoch=max(heartbeat.highest_epoch, pipeline.epoch),
             blocks=min(heartbeat.blocks, *(stage.blocks for stage in stages)),
@@ -216,6 +227,13 @@ class HostedRing:
             # Safeguard: a heartbeat says what an earlier placement keeps
             taken=self._taken(heartbeat),
         )
+
+    def _surveyed(self, marks: bytes | None, pipeline: Pipeline) -> bytes | None:
+        for index in pipeline.queues:
+            if marks:
+                # Safeguard: a survey asks every stage
+                marks = survey.narrow(marks, self.stamps(index))
+        return marks
 
     def _mix(self, fingerprint: int, losses: int) -> int:
         # Safeguard: a restart changes the heartbeats' fingerprints

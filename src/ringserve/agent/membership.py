@@ -10,21 +10,19 @@
 The caller has already passed each event through the fence.
 """
 
-from __future__ import annotations
-
 from enum import Enum, auto
 from itertools import pairwise
-from typing import TYPE_CHECKING
+from typing import Protocol
+
+from msgspec.structs import replace
 
 from ringserve.agent.instructions import Instruction, ToPeer
 from ringserve.agent.lease import Lease
+from ringserve.head import survey
 from ringserve.head.core import Head
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Load
 from ringserve.protocol.ring import Alarm, Ask, Heartbeat, HeartbeatId
-
-if TYPE_CHECKING:
-    from ringserve.agent.hosted import HostedRing
 
 IDLE_HEARTBEAT_S = 0.4
 
@@ -40,6 +38,14 @@ class Way(Enum):
 Connection = tuple[Way, str]
 
 
+class Hosted(Protocol):
+    """What a membership needs of the ring's stages on this host. See `HostedRing`."""
+
+    def inspect(self, heartbeat: Heartbeat, now: float) -> Heartbeat | None: ...
+    def publish_lease(self) -> None: ...
+    def stamps(self, index: int) -> survey.Stamps: ...
+
+
 class Membership:
     def __init__(
         self,
@@ -47,7 +53,7 @@ class Membership:
         incarnation: int,
         load: Load,
         ring: Ring,
-        hosted: HostedRing,
+        hosted: Hosted,
         out: list[Instruction],
     ) -> None:
         self.id = load.ring_id(ring.name)
@@ -125,6 +131,8 @@ class Membership:
             keeps = (self.head.keeps() or (0, b"")) if self._draining else None
             # Safeguard: the head vouches only for returned heartbeats
             heartbeat = Heartbeat(self.id, self.head.next_heartbeat(), self._returned, keeps=keeps)
+            if self.head.wants_survey:
+                heartbeat = replace(heartbeat, survey=survey.begin(self._hosted.stamps(0)))
             self._forward(heartbeat, now)
 
     def receive_heartbeat(self, heartbeat: Heartbeat, now: float) -> None:
@@ -135,7 +143,8 @@ class Membership:
         # Safeguard: the head knows its own heartbeats
         elif heartbeat.id[0] == self._incarnation and heartbeat.id > (self._returned or (0, 0)):
             self._returned = heartbeat.id
-            self.head.heartbeat_returned(heartbeat, now)
+            stamps = self._hosted.stamps(0) if heartbeat.survey else survey.NO_STAMPS
+            self.head.heartbeat_returned(heartbeat, now, stamps)
             lapsed = not self.lease.holds(now)
             self._extend_lease(heartbeat.id)
             if lapsed and self.lease.holds(now):

@@ -2,55 +2,56 @@
 
 - A batch runs only in an open epoch, and only if it is the next of its lane. Any loss closes the
   epoch, so no stage can run a row whose predecessor was lost.
-- A lost batch and a lost KV cache are counted apart, so a broken link costs the ring no cache.
 - A decode batch is passed on as soon as its step is nearly done, with the step's ready flag, so
   the next stage or host wakes before the rows come. Prefill is in no such hurry.
 """
 
-from __future__ import annotations
-
-from typing import TYPE_CHECKING
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from ringserve.agent.buffer import Buffer
+from ringserve.agent.buffer import Buffer, Buffers
 from ringserve.agent.instructions import Fill, Instruction, Log, RecordReturned, ToPeer
 from ringserve.agent.link import Links
 from ringserve.agent.membership import Membership
-from ringserve.agent.slot import NewBatches, StageQueue
+from ringserve.agent.queue import StageQueue
+from ringserve.agent.slot import DeviceSlot
 from ringserve.agent.supervisor import Event, Step, Supervisor
+from ringserve.head.epoch import NewBatch
 from ringserve.protocol.ring import Alarm, Batch, Lane, Returned
 from ringserve.stage.messages import Done, NearlyDone, NotStarted
 
-if TYPE_CHECKING:
-    from ringserve.agent.hosted import HostedRing
 
-_HEAD_BITS = 0xFFFF_FFFF
-"""Of an epoch's number. They name the incarnation of the head that opened it."""
+@dataclass
+class Shared:
+    """What the placements of one ring have in common on this host."""
+
+    buffers: Buffers
+    newest_served: int = 0
+    """The newest placement that has opened an epoch here."""
 
 
 class Pipeline:
     def __init__(
         self,
         member: Membership,
-        hosted: HostedRing,
+        shared: Shared,
         join: int,
         links: Links,
         out: list[Instruction],
     ) -> None:
         self.member = member
         self.queues: dict[int, StageQueue] = {}
+        self.slots: dict[int, DeviceSlot] = {}
         """For each stage that the placement puts on this host."""
         self.epoch = 0
         self.epoch_open = False
         # Each join counts from a base of its own, so that no fingerprint can come back.
         self.flight_losses = join << 32
-        self.cache_losses = join << 32
         self.keeps: tuple[int, bytes] | None = None
         """The last `Heartbeat.keeps` to pass this host."""
-        self._heads_seen: set[int] = set()
-        self._hosted = hosted
-        self._buffers = hosted.buffers
+        self._shared = shared
+        self._buffers = shared.buffers
         self._links = links
         self._out = out
 
@@ -61,19 +62,20 @@ class Pipeline:
         # Safeguard: a closed epoch runs nothing
         return self.epoch_open and batch.epoch == self.epoch
 
-    def lose(self, why: str, now: float, cache: bool = False) -> None:
-        """A batch, or a KV cache too, may have been lost here, so no more of the epoch may run."""
+    def lose(self, why: str, now: float) -> None:
+        """A batch or a stage may have been lost here, so no more of the epoch may run."""
         # Safeguard: a loss changes the heartbeats' flight fingerprint
         self.flight_losses += 1
-        # Safeguard: a lost cache changes the heartbeats' cache fingerprint
-        self.cache_losses += cache
         if self.epoch_open:
             self._out.append(Log(self.member.id, f"closed the epoch: {why}"))
             self.end_epoch()
-        elif not cache:
-            return
-        # Safeguard: a loss raises an alarm
-        self.member.receive_alarm(Alarm(self.member.id, self.epoch, cache), now)
+            # Safeguard: a loss raises an alarm
+            self.member.receive_alarm(Alarm(self.member.id, self.epoch), now)
+
+    def mended(self, now: float) -> None:
+        """A link or stage is back. The head answers any alarm at once, and need await no tick."""
+        if not self.epoch_open:
+            self.member.receive_alarm(Alarm(self.member.id, self.epoch), now)
 
     def end_epoch(self) -> None:
         self.epoch_open = False
@@ -92,22 +94,17 @@ class Pipeline:
         if not (batch.epoch > self.epoch and batch.opens_epoch):
             return
         # Safeguard: a placement opens no epoch after its successor has
-        if batch.ring.placement < self._hosted.newest_served:
+        if batch.ring.placement < self._shared.newest_served:
             return
-        self._hosted.newest_served = batch.ring.placement
+        self._shared.newest_served = batch.ring.placement
         # Safeguard: waiting batches go when an epoch opens
         self.end_epoch()
-        head = batch.epoch & _HEAD_BITS
-        # Safeguard: a head that comes back after a rival finds its cache lost
-        if head in self._heads_seen and head != self.epoch & _HEAD_BITS:
-            self.cache_losses += 1
-        self._heads_seen.add(head)
         self.epoch = batch.epoch
         self.epoch_open = True
 
     # Into a queue
 
-    def fill(self, new: NewBatches, now: float) -> list[Buffer]:
+    def fill(self, new: list[NewBatch], now: float) -> list[Buffer]:
         """Give buffers to the batches of a step that the head has made."""
         self._open_epoch_with(new[0][0])
         buffers = []
@@ -138,7 +135,7 @@ class Pipeline:
             buffer.queued_at = now
             # The rest of a step from another host may be long in coming.
             if not batch.follows or batch.stage - 1 not in self.queues:
-                queue.slot.dispatch(now)
+                self.slots[batch.stage].dispatch(now)
         else:
             self._buffers.release(buffer)
             self.lose(f"stage {batch.stage} missed a batch", now)
@@ -146,11 +143,11 @@ class Pipeline:
     def rows_are_whole(self, buffer: Buffer, now: float) -> None:
         queue = self.queues.get(buffer.batch.stage)
         if queue and queue.handed_back:
-            queue.slot.dispatch(now)
+            self.slots[buffer.batch.stage].dispatch(now)
 
     def dispatch(self, now: float) -> None:
-        for queue in self.queues.values():
-            queue.slot.dispatch(now)
+        for slot in self.slots.values():
+            slot.dispatch(now)
 
     # Out of a stage
 
@@ -163,17 +160,17 @@ class Pipeline:
             self._nearly_done(step, answer.flag, now)
         elif isinstance(answer, Done):
             stage.happen(Event.DONE)
-            self._done(stage.steps.popleft(), answer, now)
+            self._done(stage, stage.steps.popleft(), answer, now)
         else:
             stage.happen(Event.NOT_STARTED)
             self._not_started(stage.steps.popleft())
-        step.queue.slot.dispatch(now)
+        self.slots[stage.index].dispatch(now)
 
     def _not_started(self, step: Step) -> None:
         # Safeguard: a step that was handed back runs again
         # Safeguard: a closed epoch's unstarted step is dropped
         if self.in_epoch(step.buffers[0].batch):
-            step.queue.handed_back = step.buffers
+            self.queues[step.buffers[0].batch.stage].handed_back = step.buffers
         else:
             self._buffers.release(*step.buffers)
 
@@ -189,9 +186,9 @@ class Pipeline:
                 buffer.flag = flag
             self._pass_on(step, now)
 
-    def _done(self, step: Step, done: Done, now: float) -> None:
+    def _done(self, stage: Supervisor, step: Step, done: Done, now: float) -> None:
         step.freed_at = step.freed_at or now
-        step.queue.stage.time_step(step, done.seconds)
+        stage.time_step(step, done.seconds)
         if step.passed_on:
             for buffer in step.buffers:
                 self._buffers.written(buffer, step.flag)
@@ -209,7 +206,7 @@ class Pipeline:
             self._return(step, done, now)
 
     def _pass_on(self, step: Step, now: float) -> None:
-        index = step.queue.stage.index + 1
+        index = step.buffers[0].batch.stage + 1
         follows = len(step.buffers)
         for buffer in step.buffers:
             follows -= 1
@@ -239,7 +236,7 @@ class Pipeline:
         member = self.member
         if member.head:
             member.head.returned(returned, now)
-            self.queues[0].slot.dispatch(now)
+            self.slots[0].dispatch(now)
         # Safeguard: the second recorder records only its own epoch
         elif member.relays and self.in_epoch(returned):
             # Safeguard: the second recorder records

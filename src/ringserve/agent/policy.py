@@ -10,35 +10,17 @@
 - Prefill that has waited too long runs whatever is due. So a wrong forecast starves nothing.
 """
 
-from __future__ import annotations
-
 import math
-from dataclasses import dataclass
-from typing import TYPE_CHECKING
 
 from ringserve.agent.buffer import Buffer
+from ringserve.agent.queue import StageQueue
 from ringserve.protocol.ring import Batch, Lane
 from ringserve.schedule.rounds import step_rows
-
-if TYPE_CHECKING:
-    from ringserve.agent.slot import StageQueue
 
 STARVED_TARGETS = 3
 """How many inter-token targets prefill may wait, and an overdue round is still thought of."""
 WORTH_STARTING = 0.75
 """While a link is still bringing a prefill step, it starts only if it would be this full."""
-
-
-@dataclass(slots=True)
-class Forecast:
-    """What the policy remembers of one stage."""
-
-    round: int = 0
-    began_at: float = 0
-    due_at: float = -math.inf
-    """When the ring's next decode step is expected."""
-    overdue_at: float = -math.inf
-    prefill_ran_at: float = -math.inf
 
 
 class Policy:

@@ -10,76 +10,18 @@ The slot decides only whether a step may start. Which one is for the head's `Sch
 ring's first slot, and for `agent.policy` in the others.
 """
 
-from __future__ import annotations
-
 import math
-from collections import deque
-from typing import TYPE_CHECKING
 
 from ringserve.agent.buffer import Buffer
 from ringserve.agent.instructions import Instruction, RunStep, WakeAt
-from ringserve.agent.policy import Forecast, Policy
-from ringserve.agent.supervisor import FREE, ON_DEVICE, Event, State, Step, Supervisor
+from ringserve.agent.policy import Policy
+from ringserve.agent.queue import StageQueue
+from ringserve.agent.supervisor import ON_DEVICE, Event, State, Step, Supervisor
 from ringserve.head.scheduler import Scheduler
-from ringserve.protocol.ring import LEAD_S, Batch, Lane
-
-if TYPE_CHECKING:
-    from ringserve.agent.pipeline import Pipeline
+from ringserve.protocol.ring import LEAD_S
 
 TIMER_ERROR_S = 0.002
 """How early a timer may fire."""
-NewBatches = list[tuple[Batch, bytes]]
-"""The headers and tables of a step that a head has made."""
-
-
-class StageQueue:
-    """The batches that wait for one stage, under one placement."""
-
-    def __init__(self, stage: Supervisor, slot: DeviceSlot, pipeline: Pipeline) -> None:
-        self.stage = stage
-        self.slot = slot
-        self.pipeline = pipeline
-        self.lease = pipeline.member.lease
-        self.head = None if stage.index else pipeline.member.head
-        """Where the batches come from, if this is a ring's first stage."""
-        self.lanes: dict[Lane, deque[Buffer]] = {lane: deque() for lane in Lane}
-        self.expected = dict.fromkeys(Lane, 0)
-        """The number of the next batch in each lane."""
-        self.handed_back: list[Buffer] = []
-        """A step that the stage could not start. It runs next."""
-        self.forecast = Forecast()
-
-    @property
-    def waiting(self) -> list[Buffer]:
-        return [*self.handed_back, *self.lanes[Lane.DECODE], *self.lanes[Lane.PREFILL]]
-
-    def can_run(self, now: float) -> bool:
-        # Safeguard: a stage that hangs after its notice gets no step
-        if self.stage.state not in FREE or self.stage.overdue_s:
-            return False
-        if self.handed_back and any(buffer.flag for buffer in self.handed_back):
-            return False  # The stage has waited in vain for these rows once already.
-        # Safeguard: no step is handed out without a lease
-        return self.lease.holds(now)
-
-    def has_step(self, lane: Lane) -> bool:
-        """Whether a whole step has arrived. Starting on part of one would cost a second step."""
-        queue = self.lanes[lane]
-        return bool(queue) and len(queue) > queue[0].batch.follows
-
-    def take_step(self, lane: Lane) -> list[Buffer]:
-        """Take the batches that the stage before ran together."""
-        queue = self.lanes[lane]
-        return [queue.popleft() for _ in range(queue[0].batch.follows + 1)]
-
-    def take_rows(self, lane: Lane, rows: float) -> list[Buffer]:
-        """Take as many whole batches as fit."""
-        queue = self.lanes[lane]
-        taken = []
-        while queue and queue[0].batch.rows <= rows:
-            rows -= queue[0].batch.rows
-            taken.append(queue.popleft())
-        return taken
 
 
 class DeviceSlot:
@@ -131,7 +73,7 @@ class DeviceSlot:
         self, queue: StageQueue, buffers: list[Buffer], finishing: dict[Supervisor, int], now: float
     ) -> None:
         stage = queue.stage
-        step = Step(queue, buffers, sum(buffer.batch.rows for buffer in buffers), now)
+        step = Step(queue.pipeline, buffers, sum(buffer.batch.rows for buffer in buffers), now)
         stage.happen(Event.STEP)
         stage.steps.append(step)
         # A stage keeps its own steps apart by itself.

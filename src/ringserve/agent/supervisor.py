@@ -12,7 +12,7 @@ from __future__ import annotations
 from collections import deque
 from dataclasses import dataclass
 from enum import Enum, auto
-from typing import TYPE_CHECKING, Literal
+from typing import Literal, Protocol
 
 from ringserve.agent.buffer import Buffer
 from ringserve.agent.instructions import Instruction, KillStage, StartStage
@@ -22,10 +22,8 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import CALIBRATING_BATCHES, Lane
 from ringserve.rows import cache_blocks
 from ringserve.schedule.costs import Cost
+from ringserve.stage.messages import Done, NearlyDone, NotStarted
 from ringserve.stage.seals import Seals, seals_bytes
-
-if TYPE_CHECKING:
-    from ringserve.agent.slot import StageQueue
 
 FIRST_BACKOFF_S = 0.1
 LAST_BACKOFF_S = 10.0
@@ -112,11 +110,19 @@ HOLDING = (State.HELD, State.HELD_AHEAD)
 KILLED = (State.STOPPING, State.RETIRING)
 
 
+class StepOwner(Protocol):
+    """Whoever hears a stage's answer to a step."""
+
+    def step_answered(
+        self, stage: Supervisor, answer: Done | NearlyDone | NotStarted, now: float
+    ) -> None: ...
+
+
 @dataclass(slots=True)
 class Step:
     """One forward pass over some batches, from when it is handed out until the stage answers."""
 
-    queue: StageQueue
+    owner: StepOwner
     buffers: list[Buffer]
     rows: int
     given_at: float

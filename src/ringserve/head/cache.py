@@ -14,6 +14,9 @@ from collections import Counter, OrderedDict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+import numpy as np
+
+from ringserve.head import survey
 from ringserve.head.pool import Pool
 from ringserve.head.session import Session
 from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, blocks_for
@@ -120,6 +123,30 @@ class KvCache:
         session.tenant.blocks -= len(session.blocks)
         session.blocks = []
         session.shared_blocks = 0
+
+    def is_among(self, stamps: survey.Stamps) -> bool:
+        """Whether a survey has found every block of the prefix cache as this head left it."""
+        blocks = np.fromiter(self._shared, np.intp, len(self._shared))
+        if blocks.max(initial=-1) >= len(stamps):
+            return False
+        found = stamps[blocks]
+        shared = self._shared.values()
+        # Safeguard: a surveyed block has the same digest
+        same_rows = found["digest"].tobytes() == b"".join([each.key for each in shared])
+        return same_rows and found["parent"].tolist() == [each.parent for each in shared]
+
+    def restore(self, stamps: survey.Stamps) -> None:
+        """Make an empty cache's prefixes of what a survey has found."""
+        stamps = stamps[: blocks_for(PROBE_ROWS) + self.whole_size]
+        # Safeguard: a new head restores nothing that the old one keeps
+        blocks = survey.whole_prefixes(stamps, self.pool.withheld)
+        found = stamps[blocks]
+        self._idle = OrderedDict.fromkeys(blocks.tolist())
+        self.pool.take_these(set(self._idle))
+        self._serial = int(found["serial"].max(initial=0))
+        keys, parents = found["digest"].tolist(), found["parent"].tolist()
+        for block, key, parent in zip(self._idle, keys, parents, strict=True):
+            self._add(block, _Shared(key, parent, 0))
 
     def _take(self) -> int:
         self.held += 1

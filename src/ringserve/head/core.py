@@ -1,10 +1,11 @@
 """The head of one ring: it opens epochs, takes sessions, and turns results into tokens.
 
 - A heartbeat that finds every stage and link up opens an epoch. Probes then go round, and a later
-  heartbeat must show that nothing was lost meanwhile. Only then do sessions' rows leave.
-- A lost batch ends only the epoch. Sessions rewind and go on, and gateways see just a pause.
-- A lost KV cache ends the sessions too, and their gateways replay them, here or on another ring.
-  Every heartbeat is checked for that, so a stage that restarts between two epochs is not missed.
+  heartbeat surveys the stages' caches and must show that nothing was lost meanwhile. Only then do
+  sessions' rows leave.
+- Any loss ends only the epoch. Sessions rewind and go on, and gateways see just a pause.
+- If the survey finds that blocks are gone, the sessions end too, and their gateways replay them,
+  here or on another ring. Whatever the stages still hold is the new prefix cache.
 - A lapsed lease loses nothing, and makes no prompt overdue.
 - The head judges each token before the next row starts, so no row runs past an answer's end.
 """
@@ -18,6 +19,7 @@ from msgspec.structs import replace
 
 from ringserve.answer import Finish
 from ringserve.backends.interface import Token
+from ringserve.head import survey
 from ringserve.head.admission import Admission
 from ringserve.head.epoch import Epoch, Flight
 from ringserve.head.session import Session
@@ -44,7 +46,7 @@ from ringserve.protocol.sessions import (
     Tokens,
 )
 from ringserve.protocol.usage import Outcome
-from ringserve.rows import BLOCK_ROWS, blocks_for, cache_blocks
+from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, blocks_for, cache_blocks
 from ringserve.schedule.capacity import Use, use
 from ringserve.schedule.costs import RingCosts
 from ringserve.schedule.planner import Planner, Rate
@@ -63,8 +65,6 @@ RECENT_CONVERSATIONS = 4096
 class _Residence:
     """All that the head loses with the stages' KV caches."""
 
-    fingerprint: int
-    first_epoch: int
     work: Work
     admission: Admission
     conversations: OrderedDict[int, int]
@@ -141,41 +141,62 @@ class Head:
         self.wants_heartbeat = False
         return self._incarnation, self._heartbeats
 
-    def heartbeat_returned(self, heartbeat: Heartbeat, now: float) -> None:
+    @property
+    def wants_survey(self) -> bool:
+        """Once the probes are back, no batch of an earlier epoch can still change a cache."""
+        epoch = self.epoch
+        # Safeguard: no session's rows go before the probes are back
+        return epoch is not None and not epoch.costs and not (epoch.probes or epoch.in_flight)
+
+    def heartbeat_returned(
+        self, heartbeat: Heartbeat, now: float, stamps: survey.Stamps = survey.NO_STAMPS
+    ) -> None:
+        """`stamps` are the first stage's, if the heartbeat has a survey."""
         # Safeguard: a heartbeat from before a loss opens nothing
         if heartbeat.id[1] <= self._stale_heartbeats:
             return
-        residence = self._residence
         epoch = self.epoch
-        if residence and (
-            # Safeguard: a stage that has restarted has no cache
-            heartbeat.cache_fingerprint != residence.fingerprint
-            # Safeguard: a rival head may have written to the cache
-            or heartbeat.highest_epoch > self._last_epoch
-        ):
-            self.close()
-        elif epoch is None or residence is None:
+        if epoch is None:
             # Safeguard: only a ready ring gets an epoch
             if heartbeat.ready and not self._handed_over:
                 self._open_epoch(heartbeat)
-        # Safeguard: a heartbeat that is not ready closes the epoch
-        # Safeguard: the heartbeats' flight fingerprint
-        elif not heartbeat.ready or heartbeat.flight_fingerprint != epoch.fingerprint:
+        elif (
+            # Safeguard: a heartbeat that is not ready closes the epoch
+            not heartbeat.ready
+            # Safeguard: the heartbeats' flight fingerprint
+            or heartbeat.flight_fingerprint != epoch.fingerprint
+            # Safeguard: a rival head may have written to the cache
+            or heartbeat.highest_epoch > epoch.number
+        ):
             self._close_epoch()
         else:
             if heartbeat.busy:
                 self._quiet_s = 0
-            # Safeguard: no session's rows go before the probes are back
-            if epoch.costs or not (epoch.probes or epoch.in_flight):
-                self._serve(residence, epoch, heartbeat)
+            if epoch.costs:
+                self._serve(epoch, heartbeat)
+            # Safeguard: a new head waits to hear what the old one keeps
+            elif heartbeat.survey is not None and heartbeat.taken is not None:
+                self._take_survey(epoch, heartbeat, survey.agreed(heartbeat.survey, stamps))
+                self._serve(epoch, heartbeat)
 
-    def _serve(self, residence: _Residence, epoch: Epoch, heartbeat: Heartbeat) -> None:
-        """Take a heartbeat that left after the epoch's probes had returned, and shows no loss."""
+    def _take_survey(self, epoch: Epoch, heartbeat: Heartbeat, stamps: survey.Stamps) -> None:
+        assert self._residence and heartbeat.taken is not None
+        cache = epoch.work.cache
+        fits = blocks_for(PROBE_ROWS) + cache.whole_size <= heartbeat.blocks
+        # Safeguard: sessions go on only if the stages still hold their blocks
+        if self._residence.costs and fits and cache.is_among(stamps):
+            return
+        self._end_residence()
+        epoch.work = self._begin_residence(heartbeat)
+        epoch.work.avoid(heartbeat.taken)
+        epoch.work.cache.restore(stamps)
+
+    def _serve(self, epoch: Epoch, heartbeat: Heartbeat) -> None:
+        """Take a heartbeat of a surveyed epoch, which shows no loss."""
+        residence = self._residence
+        assert residence
         if heartbeat.taken is not None:
             residence.work.avoid(heartbeat.taken)
-        # Safeguard: a new head waits to hear what the old one keeps
-        elif residence.costs is None:
-            return
         self._take_costs(residence, heartbeat)
         epoch.costs = residence.costs
         epoch.limits = self.limits
@@ -194,29 +215,30 @@ class Head:
         # The low bits keep two incarnations of this head from ever opening the same epoch.
         # Safeguard: two heads never open the same epoch
         number = self._last_epoch = count << 32 | self._incarnation & 0xFFFF_FFFF
-        if self._residence is None:
-            # Safeguard: the cache fits every stage
-            work = Work(min(heartbeat.blocks, cache_blocks(self.limits.cache_rows)))
-            self._residence = _Residence(
-                heartbeat.cache_fingerprint,
-                number,
-                work,
-                Admission(work, self._served_s),
-                OrderedDict(),
-            )
-        timed = self._residence.costs is not None
-        work = self._residence.work
+        work = self.work or self._begin_residence(heartbeat)
+        timed = all(cost.row_s for cost in heartbeat.stage_costs())
         self.epoch = Epoch(self.id, number, heartbeat.flight_fingerprint, work, timed=timed)
         self._quiet_s = 0
 
+    def _begin_residence(self, heartbeat: Heartbeat) -> Work:
+        # Safeguard: the cache fits every stage
+        work = Work(min(heartbeat.blocks, cache_blocks(self.limits.cache_rows)))
+        self._residence = _Residence(work, Admission(work, self._served_s), OrderedDict())
+        return work
+
+    def _end_residence(self) -> None:
+        if work := self.work:
+            self._totals.preempted += work.preemptions
+            for session in work.sessions.values():
+                self._send_back(session)
+        self._residence = None
+        self._new_conversations.clear()
+
     def alarm(self, alarm: Alarm, now: float) -> None:
-        # Safeguard: an alarm about an earlier cache ends no session
-        if alarm.cache_lost and self._residence and alarm.epoch >= self._residence.first_epoch:
-            self.close()
         # Safeguard: an alarm's epoch
-        elif self.epoch and self.epoch.number == alarm.epoch:
+        if self.epoch and self.epoch.number == alarm.epoch:
             self._close_epoch()
-        # It may also be the news that a link is back.
+        # It may also be the news that a link or a stage is back.
         self.wants_heartbeat |= self.epoch is None and not self._handed_over
 
     def _close_epoch(self) -> None:
@@ -224,8 +246,7 @@ class Head:
             self.close()
         if epoch := self.epoch:
             # Safeguard: sessions whose rows are lost are rewound
-            for session in epoch.sessions:
-                epoch.work.rewind(session)
+            epoch.work.rewind_all(epoch.sessions)
             epoch.work.make_room()
             if not epoch.costs:
                 self._grace_s -= GRACE_S / 3  # Or a link that keeps breaking would look sound.
@@ -233,15 +254,10 @@ class Head:
         self._await_heartbeat()
 
     def close(self) -> None:
-        """End all sessions, because the KV cache is lost or this host leaves the ring."""
-        if work := self.work:
-            self._totals.preempted += work.preemptions
-            for session in work.sessions.values():
-                self._send_back(session)
-        self._residence = None
+        """End all sessions, because this head's placement is over."""
+        self._end_residence()
         self.epoch = None
         self._grace_s = 0
-        self._new_conversations.clear()
         self._await_heartbeat()
 
     def _send_back(self, session: Session) -> None:

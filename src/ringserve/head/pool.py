@@ -29,6 +29,16 @@ class Pool:
     def give_back(self, numbers: list[int]) -> None:
         self._free += numbers
 
+    def take_these(self, numbers: set[int]) -> None:
+        """Take numbers that are all free."""
+        end = max(self._never_used, max(numbers, default=0) + 1)
+        self._free = sorted({*self._free, *range(self._never_used, end)} - numbers, reverse=True)
+        self._never_used = end
+
+    @property
+    def withheld(self) -> set[int]:
+        return self._withheld or set()
+
     def avoid(self, taken: set[int]) -> None:
         """Leave alone what an older head keeps. The first call comes before any `take`."""
         if self._withheld is None:

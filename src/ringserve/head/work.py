@@ -116,6 +116,7 @@ class Work:
         self._resting: deque[Session] = deque()
         """Streams that sit out for a time. They do not count as `decoding`."""
         self._to_rest = 0.0
+        self._ticked_at = 0.0
         self._weights = 0.0
         self._seats = Pool(0, MAX_SESSIONS)
 
@@ -327,8 +328,20 @@ class Work:
             self._set_streaming(session, True)
             self.ready.append(session)
 
+    def rewind_all(self, in_flight: Iterable[Session]) -> None:
+        """The rows in flight are lost, and perhaps a stage, which keeps only whole blocks."""
+        self._needs_block.clear()
+        for session in self._resting:
+            session.token_due = self._ticked_at
+            self._set_streaming(session, True)
+        self._resting.clear()
+        self.ready.clear()
+        self.catching_up.clear()
+        started = (session for tenant in self.tenants.values() for session in tenant.started)
+        for session in dict.fromkeys([*in_flight, *started]):
+            self.rewind(session)
+
     def rewind(self, session: Session) -> None:
-        """The session's rows in flight are lost."""
         # Safeguard: a rewind goes to the start of a block
         session.sent = session.returned = session.returned // BLOCK_ROWS * BLOCK_ROWS
         if session.closed or session.preempted:
@@ -337,6 +350,8 @@ class Work:
         session.begin_attempt(session.seat)
         if session in self.waiting:
             self.waiting.recount(session)
+        elif len(session.blocks) < blocks_for(len(session.tokens)):
+            self._needs_block.append(session)
         elif session.unsent_rows <= CATCH_UP_ROWS:
             self.catching_up.append(session)
         else:
@@ -344,6 +359,7 @@ class Work:
 
     def tick(self, served_s: float, now: float) -> None:
         self.forecast.stale = True
+        self._ticked_at = now
         self._age(served_s, now)
         contested = self.capacity.crowded and len(self.tenants) > 1
         streams = self.decoding + len(self._resting)
@@ -369,7 +385,9 @@ class Work:
         """Find blocks for the streams that have filled theirs. Call after rows have returned."""
         while self._needs_block:
             if self.cache.grow(self._needs_block[0]):
-                self.ready.append(self._needs_block.popleft())
+                # After a rewind its sampler must go again, which no plain decode row does.
+                session = self._needs_block.popleft()
+                (self.catching_up if session.attachment else self.ready).append(session)
             elif self._leaving:
                 return
             else:

@@ -5,8 +5,8 @@
 - An epoch is a period in which the ring has lost no batch. Only the head opens one, with a probe.
   An agent that sees a loss closes it and runs none of its batches again, so no stage can run a row
   whose predecessor was lost.
-- KV caches outlive epochs. A heartbeat tells the head separately whether batches or a cache were
-  lost, so a broken link costs only the batches in flight.
+- KV caches outlive epochs. Each epoch begins with a survey of them (see `head.survey`), so a broken
+  link or a crashed process costs only the batches in flight.
 """
 
 import struct
@@ -113,8 +113,8 @@ class Heartbeat(Struct, frozen=True, tag=True):
     """Some stage holds a batch."""
     flight_fingerprint: int = 0
     """Changes whenever a batch may have been lost."""
-    cache_fingerprint: int = 0
-    """Changes whenever a stage has ended, or another head may have written to its KV cache."""
+    survey: bytes | None = None
+    """If the head has asked: the blocks that every stage so far holds."""
     highest_epoch: int = 0
     blocks: int = 2**32
     """The smallest KV cache of any stage."""
@@ -132,11 +132,10 @@ class Heartbeat(Struct, frozen=True, tag=True):
 
 
 class Alarm(Struct, frozen=True, tag=True):
-    """An agent has closed the epoch. This goes on to the head, sooner than a heartbeat would."""
+    """An agent has closed the epoch, or is ready for the next. It is sooner than a heartbeat."""
 
     ring: RingId
     epoch: int
-    cache_lost: bool = False
 
 
 class Ask(Struct, frozen=True, tag=True):
