@@ -86,13 +86,8 @@ def test_a_host_paused_across_a_reload_starts_no_batch(
     assert len(run.traffic.calls) >= 400
     loading = in_background(cluster.load, new, within_s=300)
     time.sleep(PAUSE_S)
-    # With one ring and time to spare, the old answers are worth waiting for. But not in a swap
-    # that leaves the silent host out: nobody can be answered until the old ring is given up.
-    one_ring_swaps = (rings, strategy) == (1, "swap")
-    gives_up = new_plan == "outside" and one_ring_swaps
-    if gives_up:
-        assert loading.done()
-    if new_plan == "outside" and (drain == "short" or rings == 2 or gives_up):
+    # With one ring and time to spare, the old answers are worth waiting for.
+    if new_plan == "outside" and (drain == "short" or rings == 2):
         assert loading.result().complete
     live = {(r["generation"], r["ring"]) for r in cluster.json("status")["rings"]}
     retired = (1, "east") not in live
@@ -112,7 +107,8 @@ def test_a_host_paused_across_a_reload_starts_no_batch(
 
     assert loading.result().generation == 2
     run.answers(50, generation=2)
-    cut_short = ["generation_retired"] if drain == "short" or gives_up else []
+    one_ring_swaps = (rings, strategy) == (1, "swap")
+    cut_short = ["generation_retired"] if drain == "short" else []
     run.judge(may_fail=cut_short + ["no_ring"] * one_ring_swaps)
     assert set(current) <= set(cluster.stages())
     assert len(run.across(paused_at)) >= 300

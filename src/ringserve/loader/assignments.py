@@ -57,9 +57,10 @@ class Assignments:
         hosts += (other for each in staged for ring in each.rings for other in ring.hosts)
         assignment = replace(self._assignment(rings, hosts, tombstones, host), staging=staged)
         slowdowns = tuple(
-            (name, index, factor)
-            for (name, index), factor in state.slowdowns.items()
-            if any(slot_host(ring, name, index) == host for ring in rings)
+            (slowed.ring, slowed.stage, slowed.factor)
+            for slowed in state.slowdowns.values()
+            if host in slowed.hosts
+            or (not slowed.hosts and any(ring.id.ring == slowed.ring for ring in rings))
         )
         order = state.rest_orders.get(("host", host))
         return replace(assignment, slowdowns=slowdowns, rest_orders=(order,) if order else ())

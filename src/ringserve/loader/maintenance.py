@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
 from ringserve.errors import RingserveError
-from ringserve.loader import placements, preflight, records, trials
+from ringserve.loader import drains, placements, preflight, records, trials
 from ringserve.loader.assignments import slot_host
 from ringserve.loader.loads import check_save, note
 from ringserve.loader.review import Review, cannot_reach, listed, placement_s
@@ -75,13 +75,15 @@ def drain(review: Review, request: operator.Drain, link: int, begun: bool) -> Do
     if not begun:
         _order(review, request)
     in_use = [ring for ring in rings if ring.state >= RingState.SERVING]
-    busy = [ring.id.ring for ring in in_use if not review.idle(ring, state.rested_at)]
+    answering_still = [ring for ring in in_use if not review.idle(ring, state.rested_at)]
+    busy = [ring.id.ring for ring in answering_still]
     if not busy or not state.newest:
         return review.routed(state.rested_at) or Done()
-    drain_s = state.newest.load.plan.reload.drain_s
-    if review.waited("request", link) >= drain_s:
+    waited_s = review.waited("request", link)
+    moving = [ring for ring in answering_still if not drains.is_stuck(review, ring)]
+    if not moving or waited_s >= state.newest.load.plan.reload.drain_limit_s:
         raise RingserveError(
-            f"{listed('ring', busy)} may still be answering after {drain_s:g} s; "
+            f"{listed('ring', busy)} may still be answering after {waited_s:.0f} s; "
             "no new request goes there, so drain again to wait longer"
         )
     return Progress(f"waiting for the answers on {listed('ring', busy)} to finish")
@@ -150,11 +152,12 @@ def slow(review: Review, request: operator.Slow, begun: bool) -> Done | Progress
         pins = [state.live[ring.id.generation].load.pin for ring, _ in found]
         if not any(pin.can_slow for pin in pins):
             raise RingserveError(f"the {pins[-1].backend} back end cannot be slowed")
-    if not begun and state.slowdowns.get(slot, 1) != request.factor:
-        review.journal.write(records.Slowed(*slot, request.factor))
+    hosts = list(dict.fromkeys(host for _, host in found))
+    slowed = records.Slowed(*slot, request.factor, tuple(hosts))
+    if not begun and state.slowdowns.get(slot) != (slowed if request.factor != 1 else None):
+        review.journal.write(slowed)
         detail = f"ring {request.ring} stage {request.stage} by {request.factor:g}"
         note(review, operator.Change(by=request.by), "slow", None, detail)
-    hosts = list(dict.fromkeys(host for _, host in found))
     agents = [review.fleet.agents[host] for host in hosts if host in review.fleet.agents]
     if not all(agent.has(state.sequence) for agent in agents):
         return Progress("")

@@ -115,6 +115,8 @@ class Slowed(Struct, frozen=True, tag=True):
     ring: str
     stage: int
     factor: float
+    hosts: tuple[str, ...] = ()
+    """Whose devices are slow, so that a stage which moves leaves that behind. Empty means any."""
 
 
 class RestingSet(Struct, frozen=True, tag=True):

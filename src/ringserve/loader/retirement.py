@@ -4,7 +4,7 @@ A retired ring is silenced once every gateway has the fence, or once one of its 
 the lease that the others may still hold has run out.
 """
 
-from ringserve.loader import moves, records
+from ringserve.loader import drains, moves, records
 from ringserve.loader.review import Review
 from ringserve.loader.state import LiveLoad, LiveRing
 from ringserve.protocol.control import RingState
@@ -16,15 +16,12 @@ LEASE_SLACK = 2
 def end_drains(review: Review) -> None:
     journal = review.journal
     state = review.state
-    if not state.newest:
-        return
-    drain_s = state.newest.load.plan.reload.drain_s
     ended = []
     for live in state.live.values():
         if state.stopped(live):
             ended += live.within(RingState.WAITING, RingState.PLACING)
         for ring in live.within(RingState.DRAINING):
-            overdue = review.drained_s(ring) >= drain_s
+            overdue = drains.is_overdue(review, ring)
             if overdue or review.idle(ring, ring.sequence) or _cannot_come_back(review, live, ring):
                 ended.append(ring)
     journal.move(ended, RingState.RETIRED)
@@ -36,7 +33,7 @@ def end_drains(review: Review) -> None:
 def _cannot_come_back(review: Review, live: LiveLoad, ring: LiveRing) -> bool:
     """Whether the ring has lost a host that no standby replaces, and no newer ring waits for.
 
-    A host that is only silent may wake with its caches. It is given up only for a swap's sake.
+    A host that is only silent may wake with its caches, so its ring's requests have their time.
     """
     missed = set() if ring.move else moves.missed_hosts(review, ring).keys()
     if not missed:
@@ -44,10 +41,8 @@ def _cannot_come_back(review: Review, live: LiveLoad, ring: LiveRing) -> bool:
     staying = [other for other in review.state.rings() if other.state <= RingState.SERVING]
     # Safeguard: a pause does not end a drain
     given_up = missed - {host for other in staying for host in other.hosts}
-    waiting = {host for other in staying if not other.state.has_stages for host in other.hosts}
-    if waiting.isdisjoint(ring.hosts):
-        # Safeguard: nor does silence, while no ring waits for the room
-        given_up -= set(review.fleet.silent(given_up)) - review.fleet.hung_up_at.keys()
+    # Safeguard: nor does silence
+    given_up -= set(review.fleet.silent(given_up)) - review.fleet.hung_up_at.keys()
     return any(
         review.waited("missed", ring.id, host) >= live.load.plan.limits.lost_s for host in given_up
     )

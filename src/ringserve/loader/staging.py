@@ -1,6 +1,6 @@
 """Which weights each host holds in host memory before they are needed.
 
-- A host that a swap is about to use stages its own slices, until its ring serves.
+- A host that a swap is about to use stages its own slices, until their stages start.
 - An idle standby stages every slice of the rings that name it, since it may get any of them.
 - A host stages one generation at a time: a large model and a mirror of its cache fill a host's
   memory. A swap comes first, and then the newest generation that serves.
@@ -16,7 +16,7 @@ from ringserve.protocol.control import RingState, Staging
 def swaps_in(live: LiveLoad, ring: LiveRing) -> bool:
     """Whether the ring is to start from staged weights."""
     swap = live.load.plan.reload.strategy == "swap" and live.load.follows > 0
-    return swap and ring.state <= RingState.PLACING
+    return swap and ring.state == RingState.WAITING
 
 
 def by_host(state: State) -> dict[str, Staging]:

@@ -147,7 +147,7 @@ class State(Struct):
     """The address of every node that has joined, and not left."""
     replaced: dict[str, str] = {}
     """Each host whose stages have moved away, and where they are now, until it serves again."""
-    slowdowns: dict[tuple[str, int], float] = {}
+    slowdowns: dict[tuple[str, int], records.Slowed] = {}
     resting_hosts: frozenset[str] = frozenset()
     resting_rings: frozenset[str] = frozenset()
     rest_orders: dict[tuple[str, str], RestOrder] = {}
@@ -267,7 +267,7 @@ class State(Struct):
                 if record.role == "agent":
                     self.leftovers.pop(record.name, None)
             case records.Slowed():
-                self.slowdowns[record.ring, record.stage] = record.factor
+                self.slowdowns[record.ring, record.stage] = record
                 if record.factor == 1:
                     del self.slowdowns[record.ring, record.stage]
             case records.RestingSet():

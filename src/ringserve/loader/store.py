@@ -24,7 +24,7 @@ from ringserve.sql import Database, StoreError
 
 FORMAT = 2
 """Format 1 has no moves between hosts. A loader reads both, and raises the format when it leads."""
-SNAPSHOT_FORMAT = 3
+SNAPSHOT_FORMAT = 4
 """Raise this with any change to `State`. A snapshot in another format is ignored."""
 
 TABLES = (

@@ -1,5 +1,6 @@
 """A validated plan, as the journal and the wire carry it."""
 
+import math
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Literal
@@ -74,6 +75,10 @@ class Reload(Struct, frozen=True):
     """How many rings move at once. 0 means all for overlap, and one for swap."""
     dead_rings: int = 0
     """How many rings the rollout may go on without. They are placed when their hosts return."""
+
+    @property
+    def drain_limit_s(self) -> float:
+        return math.inf if self.drain_s is None else self.drain_s
 
 
 class Limits(Struct, frozen=True):

@@ -1,0 +1,35 @@
+"""When to stop waiting for the answers on a ring that takes no new requests.
+
+- An answer that makes progress is waited for, unless the plan sets `drain_s`.
+- A ring that completes no row is waited for until its requests have timed out, and for as long
+  again as a standby may need to load.
+- A gateway that is out of contact does not know of the drain, and could keep the ring busy for
+  ever. So what it alone may still run gets `UNHEARD_S`.
+"""
+
+from ringserve.loader.review import Review
+from ringserve.loader.state import LiveRing
+
+UNHEARD_S = 180.0
+
+
+def is_stuck(review: Review, ring: LiveRing) -> bool:
+    """Ask in every review of the drain, since the answer depends on what earlier ones saw."""
+    load = review.state.live[ring.id.generation].load
+    gateways = review.fleet.gateways
+    busy = [gateway for gateway in gateways.values() if ring.id not in gateway.drained]
+    silent = review.state.gateways.keys() - gateways.keys()
+    if silent and not busy and review.waited("unheard", ring.id) >= UNHEARD_S:
+        return True
+    report = review.fleet.report(ring)
+    if not report and any(ring.id in gateway.healthy for gateway in busy):
+        return False  # Only the loader has lost the head. A gateway ends a request that stalls.
+    still_s = review.waited("still", ring.id, report.rows_done if report else None)
+    return still_s >= load.plan.limits.stall_s + 2 * load.pin.load_s
+
+
+def is_overdue(review: Review, ring: LiveRing) -> bool:
+    """For a draining ring or an outgoing placement. The newest plan's hard limit applies."""
+    newest = review.state.newest
+    assert newest
+    return review.drained_s(ring) >= newest.load.plan.reload.drain_limit_s or is_stuck(review, ring)
