@@ -180,11 +180,6 @@ def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> Host
     if all(map(resting, planned)) and not all(map(resting, review.state.rings())):
         refusal = "every ring of the plan is drained for maintenance; `ringserve undrain` first"
     findings = preflight.ask(review, link, plan, request.pin, weights=True, speeds=True)
-    memory = {
-        node.name: HostMemory(answer.needs_bytes, answer.available_bytes)
-        for node, answer in findings.answers
-        if node.role == "agent"
-    }
     hosts = [host for ring in plan.rings for host in ring.hosts]
     standbys = dict.fromkeys(h for ring in plan.rings for h in ring.standby if h not in hosts)
     failed_dials = {}
@@ -213,6 +208,11 @@ def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> Host
         if fault := "; ".join(filter(None, faults)):
             errors[node.role][node.name] = fault
         errors[node.role].setdefault(node.name, "")
+    memory = {
+        node.name: HostMemory.of(answer)
+        for node, answer in findings.answers
+        if node.role == "agent"
+    }
     speeds = {node.name: answer.speeds for node, answer in findings.answers if answer.speeds}
     costs = _layer_costs(review, plan, request.pin)
     return HostsChecked(errors["agent"], errors["gateway"], memory, refusal, notes, speeds, costs)

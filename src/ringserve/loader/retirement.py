@@ -6,11 +6,13 @@ the lease that the others may still hold has run out.
 
 from ringserve.loader import drains, moves, records
 from ringserve.loader.review import Review
-from ringserve.loader.state import LiveLoad, LiveRing
+from ringserve.loader.state import LiveRing
 from ringserve.protocol.control import RingState
 
 LEASE_SLACK = 2
 """Leases are waited out this many times over, for clocks that run at different rates."""
+RESTART_S = 5.0
+"""A draining ring waits this long for an agent that has ended to start again."""
 
 
 def end_drains(review: Review) -> None:
@@ -22,7 +24,7 @@ def end_drains(review: Review) -> None:
             ended += live.within(RingState.WAITING, RingState.PLACING)
         for ring in live.within(RingState.DRAINING):
             overdue = drains.is_overdue(review, ring)
-            if overdue or review.idle(ring, ring.sequence) or _cannot_come_back(review, live, ring):
+            if overdue or review.idle(ring, ring.sequence) or _cannot_come_back(review, ring):
                 ended.append(ring)
     journal.move(ended, RingState.RETIRED)
     for generation, live in list(state.live.items()):
@@ -30,7 +32,7 @@ def end_drains(review: Review) -> None:
             journal.retire_generations(generation, generation)
 
 
-def _cannot_come_back(review: Review, live: LiveLoad, ring: LiveRing) -> bool:
+def _cannot_come_back(review: Review, ring: LiveRing) -> bool:
     """Whether the ring has lost a host that no standby replaces, and no newer ring waits for.
 
     A host that is only silent may wake with its caches, so its ring's requests have their time.
@@ -43,9 +45,7 @@ def _cannot_come_back(review: Review, live: LiveLoad, ring: LiveRing) -> bool:
     given_up = missed - {host for other in staying for host in other.hosts}
     # Safeguard: nor does silence
     given_up -= set(review.fleet.silent(given_up)) - review.fleet.hung_up_at.keys()
-    return any(
-        review.waited("missed", ring.id, host) >= live.load.plan.limits.lost_s for host in given_up
-    )
+    return any(review.waited("missed", ring.id, host) >= RESTART_S for host in given_up)
 
 
 def confirm(review: Review) -> None:

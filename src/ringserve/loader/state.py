@@ -147,6 +147,8 @@ class State(Struct):
     """The address of every node that has joined, and not left."""
     replaced: dict[str, str] = {}
     """Each host whose stages have moved away, and where they are now, until it serves again."""
+    given_up: dict[str, str] = {}
+    """Each host in `replaced` whose stages the loader itself moved away, and why."""
     slowdowns: dict[tuple[str, int], records.Slowed] = {}
     resting_hosts: frozenset[str] = frozenset()
     resting_rings: frozenset[str] = frozenset()
@@ -289,8 +291,12 @@ class State(Struct):
         ring.moved_at = at
         if state == RingState.SERVING:
             ring.served = True
-            for host in ring.hosts:
-                self.replaced.pop(host, None)
+            self._note_in_use(ring.hosts)
+
+    def _note_in_use(self, hosts: tuple[str, ...]) -> None:
+        for host in hosts:
+            self.replaced.pop(host, None)
+            self.given_up.pop(host, None)
 
     def _note_new_machine(self, host: str) -> None:
         for ring in (*self.rings(), *self.unsilenced.values()):
@@ -312,13 +318,15 @@ class State(Struct):
 
     def _place(self, ring: LiveRing, placement: int, hosts: tuple[str, ...]) -> None:
         """Put a later placement in force."""
+        move = ring.move
         self._drop_move(ring, but_for=hosts)
         for old, new in ring.ring.substitutions(hosts).items():
             if old not in hosts:
                 forwarded = {host: new for host, to in self.replaced.items() if to == old}
                 self.replaced |= forwarded | {old: new}
-        for host in hosts:
-            self.replaced.pop(host, None)
+                if move and move.automatic and move.hosts == hosts:
+                    self.given_up[old] = move.reason
+        self._note_in_use(hosts)
         # A placement that this journal has missed may have had none of these hosts.
         stayed = set(ring.hosts) if placement == ring.id.placement + 1 else set()
         ring.id = replace(ring.id, placement=placement)

@@ -36,6 +36,7 @@ BOUNDS: dict[str, tuple[float, float]] = {
     "cache_rows": (2 * BLOCK_ROWS, 1 << 30),
     "mirror_rows": (0, 1 << 30),
     "sessions": (1, MAX_SESSIONS),
+    "spare_after_s": (0, DAY_S),
     "lease_s": (0.5, 600),
 }
 POSITIVE = (0.001, DAY_S)

@@ -98,8 +98,10 @@ class Limits(Struct, frozen=True):
     lease_s: float = 2
     hung_s: float = 30
     """A stage whose batch stays overdue for this long is restarted."""
-    lost_s: float = 5
-    """A host is missed for at least this long before a standby takes its stages."""
+    lost_s: float = 1
+    """A host is suspected for at least this long before a standby takes its stages."""
+    spare_after_s: float = 60
+    """A host that was replaced becomes a standby once it has been sound this long. 0 is never."""
     mirror_rows: int = 600_000
     """The most rows of the ring's cache that its standby holds in host memory. 0 is no mirror."""
 

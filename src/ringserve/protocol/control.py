@@ -11,8 +11,10 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from ringserve.backends.interface import Pin
+from ringserve.footprint import Footprint
 from ringserve.plan.schema import Plan, Ring
 from ringserve.protocol.fence import Notice, RingId, Tombstones
+from ringserve.protocol.health import Neighbour
 from ringserve.protocol.sessions import RingReport
 from ringserve.protocol.traffic import Traffic
 
@@ -215,6 +217,8 @@ class AgentStatus(Struct, frozen=True, tag=True):
     """The most that one of its devices holds in weights and caches, as the back end counts them."""
     host_bytes: int = 0
     """Weights that wait in the host's memory, counted likewise."""
+    neighbours: tuple[Neighbour, ...] = ()
+    """What it hears of each host with which it has a link."""
 
 
 class GatewayStatus(Struct, frozen=True, tag=True):
@@ -232,6 +236,8 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     traffic: tuple[Traffic, ...] = ()
     healthy: tuple[RingId, ...] = ()
     """The rings that answer this gateway. The loader may have lost touch with their heads."""
+    held: int = 0
+    """Requests that wait here for a ring."""
 
 
 class Leave(Struct, frozen=True, tag=True):
@@ -279,6 +285,10 @@ class Verified(Struct, frozen=True, tag=True):
     """The memory that the host has to spare now. 0 if unknown."""
     speeds: dict[str, LinkSpeed] = {}
     """For each host in `Verify.time` that could be timed."""
+    footprints: tuple[Footprint, ...] = ()
+    """Of each of the host's stages in the plan."""
+    total_bytes: int = 0
+    """All the memory that the host, or its container, may use."""
 
 
 class Bind(Struct, frozen=True, tag=True):

@@ -68,14 +68,15 @@ class Facts:
     def spare_hosts(self, generation: int, ring: str, at: float) -> set[str]:
         """Where the ring's stages may have moved to by then.
 
-        That is a host that an operator gave to `replace`, or one of the ring's standbys once there
-        has been a fault. Nothing else may move a stage.
+        That is a host that an operator gave to `replace`, or once there has been a fault, one that
+        the plan names: a host that has recovered becomes a standby. Nothing else may move a stage.
         """
         at += self.slack.skew_s
         hosts = {each.new for each in self.replaces if each.at <= at}
         if self.faults and self.faults[0].at <= at:
             rings = (r for load in self.loads if load.generation == generation for r in load.rings)
-            hosts.update(host for each in rings if each.name == ring for host in each.standby)
+            for each in (each for each in rings if each.name == ring and each.standby):
+                hosts.update(each.standby, each.hosts)
         return hosts
 
     def retirement(self, generation: int) -> LoadCommand | UnloadCommand | None:
