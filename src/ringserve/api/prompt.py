@@ -14,6 +14,7 @@ from ringserve.api.constraints import grammar
 from ringserve.api.errors import ApiError
 from ringserve.api.fields import invalid, unsupported
 from ringserve.api.ids import digest
+from ringserve.api.logprobs import Notes
 from ringserve.api.request import PLAIN, Ask, Extras
 from ringserve.api.response import Calling, Style
 from ringserve.api.text import AnswerText
@@ -31,9 +32,10 @@ class Prompt(Struct, frozen=True):
     drawn_seed: int | None = None
     """The seed, if the request left the choice to us. The response reports it."""
     style: Style = Style()
+    chat: bool = False
 
     def answer_text(self) -> AnswerText:
-        return AnswerText(self.options.stop, self.options.logprobs)
+        return AnswerText(self.options.stop, Notes(self.chat) if self.options.logprobs else None)
 
 
 def check_size(ask: Ask, context_tokens: int) -> None:
@@ -112,7 +114,7 @@ def prepare(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes)
         top_p=ask.top_p,
         cache_salt=ask.cache_salt,
     )
-    prompt = Prompt(tokens, options, drawn)
+    prompt = Prompt(tokens, options, drawn, chat=ask.chat)
     if tokenizer.features and ask.extras is not PLAIN:
         return _with_extras(prompt, ask, tokenizer.features)
     return prompt

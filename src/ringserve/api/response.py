@@ -7,16 +7,16 @@ merely ends for a complete answer.
 
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Raw, Struct
 from msgspec.json import encode
 
 from ringserve.answer import Finish
 from ringserve.api.errors import ApiError
 from ringserve.api.ids import CompletionId, digest
+from ringserve.api.logprobs import splice
 from ringserve.api.request import Ask
-from ringserve.api.text import read_notes
 from ringserve.api.tool_calls import CallParser, CallPiece
-from ringserve.backends.features import CallFormat, Logprob
+from ringserve.backends.features import CallFormat
 
 
 class Calling(Struct, frozen=True):
@@ -109,14 +109,12 @@ class Events:
 class _Choices:
     """Writes the `choices[0]` of each chunk in turn. A whole answer is one such chunk."""
 
-    __slots__ = ("_begun", "_chat", "_offset", "_parser", "_style")
+    __slots__ = ("_begun", "_chat", "_parser", "_style")
 
     def __init__(self, heading: Heading) -> None:
         self._chat = heading.id.chat
         self._style = heading.style
         self._begun = False
-        self._offset = 0
-        """How many characters the tokens that have had their log probabilities add up to."""
         self._parser = None
         if calling := heading.style.calling:
             self._parser = CallParser(calling.format, calling.names, calling.one_call)
@@ -127,7 +125,7 @@ class _Choices:
             choice["delta"] = self._delta(text, finish)
         else:
             choice["text"] = text
-        choice["logprobs"] = self._logprobs(notes) if self._style.logprobs else None
+        choice["logprobs"] = Raw(splice(notes, self._chat)) if self._style.logprobs else None
         reason = finish_reason(finish) if finish else None
         called = self._parser and self._parser.calls
         choice["finish_reason"] = "tool_calls" if called and reason == "stop" else reason
@@ -147,28 +145,6 @@ class _Choices:
             delta["tool_calls"] = [_call(piece, self._style.calling.salt) for piece in pieces]
         return delta
 
-    def _logprobs(self, notes: bytes) -> dict[str, Any]:
-        tokens = read_notes(notes)
-        if self._chat:
-            content = [
-                _entry(chosen) | {"top_logprobs": list(map(_entry, likeliest))}
-                for chosen, *likeliest in tokens
-            ]
-            return {"content": content, "refusal": None}
-        offsets = []
-        for (text, _, _), *_ in tokens:
-            offsets.append(self._offset)
-            self._offset += sum(byte & 0xC0 != 0x80 for byte in text)
-        return {
-            "tokens": [_spelling(chosen) for chosen, *_ in tokens],
-            "token_logprobs": [chosen[1] for chosen, *_ in tokens],
-            "top_logprobs": [
-                {_spelling(each): each[1] for each in (*reversed(likeliest), chosen)}
-                for chosen, *likeliest in tokens
-            ],
-            "text_offset": offsets,
-        }
-
 
 def _call(piece: CallPiece, salt: bytes) -> dict[str, Any]:
     arguments = "".join(piece.arguments)
@@ -180,16 +156,6 @@ def _call(piece: CallPiece, salt: bytes) -> dict[str, Any]:
         "type": "function",
         "function": {"name": piece.name, "arguments": arguments},
     }
-
-
-def _spelling(logprob: Logprob) -> str:
-    """A part of a character is spelled as OpenAI spells it, so that no two look alike."""
-    text, _, name = logprob
-    return name or text.decode(errors="backslashreplace")
-
-
-def _entry(logprob: Logprob) -> dict[str, Any]:
-    return {"token": _spelling(logprob), "logprob": logprob[1], "bytes": list(logprob[0])}
 
 
 def _opening(heading: Heading, kind: str, created: int) -> bytes:

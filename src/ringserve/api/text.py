@@ -6,21 +6,15 @@ is the first part of a character. The pieces add up to the same text however the
 
 from codecs import utf_8_decode
 
-from msgspec import msgpack
-
-from ringserve.answer import Finish, text_of
-from ringserve.backends.features import Logprob
-
-_LENGTH_BYTES = 4
-_unpack = msgpack.Decoder(tuple[bytes, list[Logprob]]).decode
+from ringserve.answer import Finish
+from ringserve.api.logprobs import Notes
 
 
 class AnswerText:
-    __slots__ = ("_held", "_logprobs", "_longest", "_notes", "_stops", "tail")
+    __slots__ = ("_held", "_longest", "_notes", "_stops", "tail")
 
-    def __init__(self, stops: tuple[bytes, ...], logprobs: bool = False) -> None:
-        self._logprobs = logprobs
-        self._notes = bytearray()
+    def __init__(self, stops: tuple[bytes, ...], notes: Notes | None = None) -> None:
+        self._notes = notes
         self._stops = stops
         self._longest = max(map(len, stops), default=0)
         self._held = b""
@@ -29,9 +23,8 @@ class AnswerText:
 
     def add(self, token: bytes, finish: int) -> str:
         """Take the next token's text and its `Finish`, and return what it releases."""
-        if self._logprobs:
-            self._notes += len(token).to_bytes(_LENGTH_BYTES) + token
-            token = text_of(token)
+        if self._notes:
+            token = self._notes.add(token)
         pending = safe = self._held + token
         if self._stops:
             self.tail = (self.tail + token)[-self._longest :]
@@ -45,11 +38,7 @@ class AnswerText:
 
     def take_notes(self) -> bytes:
         """Return the log probabilities since the last call. Joined notes are notes too."""
-        if not self._notes:
-            return b""
-        notes = bytes(self._notes)
-        self._notes.clear()
-        return notes
+        return self._notes.take() if self._notes else b""
 
     def _stop_at(self, pending: bytes) -> int:
         """Where the earliest stop string that the newest token completes begins."""
@@ -66,14 +55,3 @@ class AnswerText:
             if at >= 0:
                 earliest = at
         return earliest
-
-
-def read_notes(notes: bytes) -> list[list[Logprob]]:
-    """For each token: its own log probability, and then those of the likeliest tokens."""
-    tokens = []
-    end = 0
-    while end < len(notes):
-        start = end + _LENGTH_BYTES
-        end = start + int.from_bytes(notes[end:start])
-        tokens.append(_unpack(notes[start:end])[1])
-    return tokens
