@@ -37,6 +37,73 @@ Result = Literal["refused", "unknown", "failed", "cancelled", "completed"]
 """From worst to best. `unknown`: it is still running, or has started over on another generation."""
 
 
+NEVER = 1e12
+"""Later than any time. Infinity would not survive JSON."""
+
+
+class Cut(Struct, frozen=True, array_like=True):
+    """A period was closed while the ledger had a run's log only up to this position."""
+
+    position: Number
+    resumed_at: Time = NEVER
+    """When more of the log came. None of that is booked any earlier."""
+    accepted: bool = False
+    """An operator has written the rest off."""
+
+
+class Run(Struct, frozen=True, array_like=True):
+    """One process of an agent or gateway. The journal, the ledger and nodes each keep a copy."""
+
+    number: Number
+    """Its incarnation."""
+    role: str
+    name: Name
+    since: Time
+    """When it was journaled. It had no work before then."""
+    idle_since: Time = NEVER
+    """When its host left the last of its rings, unless it has been given one again."""
+    revised_at: Time = 0
+    """When `idle_since` last changed."""
+    ended_at: Time = NEVER
+    """When it is known to have been dead."""
+    cuts: tuple[Cut, ...] = ()
+
+    def merge(self, other: "Run") -> "Run":
+        """Copies merge in any order, any number of times."""
+        cuts: dict[int, Cut] = {}
+        for cut in *self.cuts, *other.cuts:
+            known = cuts.get(cut.position, cut)
+            resumed_at = min(cut.resumed_at, known.resumed_at)
+            cuts[cut.position] = Cut(cut.position, resumed_at, cut.accepted or known.accepted)
+        return replace(
+            max(self, other, key=lambda run: (run.revised_at, run.idle_since)),
+            since=min(self.since, other.since),
+            ended_at=min(self.ended_at, other.ended_at),
+            cuts=tuple(cuts[position] for position in sorted(cuts)),
+        )
+
+
+class Delivery(Struct, frozen=True, array_like=True):
+    """What a gateway has passed on to one client, for one request in one generation."""
+
+    request: RequestId
+    generation: Number
+    tenant: str
+    began: Time
+    """When it arrived, on the loader's clock."""
+    result: Result
+    prompt_tokens: Count = 0
+    cached_tokens: Count = 0
+    completion_tokens: Count = 0
+    completion_id: str = ""
+
+
+class Delivered(Struct, frozen=True, tag=True):
+    """From a gateway to a head's agent, which logs it too, in case the gateway's disk is lost."""
+
+    delivery: Delivery
+
+
 class Outcome(Struct, frozen=True, array_like=True):
     """How far a request has come in one generation, as its gateway or a head saw it.
 

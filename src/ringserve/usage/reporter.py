@@ -13,19 +13,22 @@ import math
 import random
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from ringserve import clock
 from ringserve.plan.schema import Ring
+from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link, stay_with_loader
-from ringserve.protocol.usage import Closed, Collect, Entry, LedgerToNode, Offer, Outcome
+from ringserve.protocol.usage import Closed, Collect, Delivery, Entry, LedgerToNode, Offer, Outcome
+from ringserve.rows import ENTRY
 from ringserve.usage import record, spares
 from ringserve.usage.log import Log
 from ringserve.usage.record_reader import WINDOW, Label, Ranges, RecordReader
@@ -49,6 +52,9 @@ class Reporter:
     def __init__(self, identity: Identity, state_dir: Path) -> None:
         self.peers: Callable[[], dict[str, int]] = dict
         """Gives the incarnation of each agent that this node has a link to."""
+        self.running: Callable[[], list[Delivery]] = list
+        """Gives what a gateway has passed on so far, for each request that is under way."""
+        self._returns: dict[RingId, tuple[Path, record.Record]] = {}
         self._identity = identity
         self._folder = state_dir / "usage"
         self._log = Log(self._folder / "log", identity.name, identity.incarnation)
@@ -116,9 +122,33 @@ class Reporter:
             self._records.pop(path).close()
             self._spares.take_unused(path)
 
-    def add(self, outcome: Outcome) -> None:
+    async def new_record(self, ring_id: RingId, ring: Ring, index: int) -> Path:
+        """Make a record for one process of a stage, or raise `OSError`."""
+        return self.open(ring_id, ring, index)
+
+    def returned(self, ring_id: RingId, ring: Ring, tables: Iterable[bytes]) -> None:
+        """Keep a second record of batches that have left the ring's last stage."""
+        ring_id = ring_id.unplaced
+        if ring_id not in self._returns:
+            try:
+                path = self.open(ring_id, ring, len(ring.stages) - 1)
+                self._returns[ring_id] = path, record.Record(path)
+            except OSError as error:
+                log.warning("cannot keep a second record of the last stage's rows: %s", error)
+                return
+        for table in tables:
+            self._returns[ring_id][1].add(np.frombuffer(table, ENTRY))
+
+    def ring_closed(self, ring_id: RingId) -> None:
+        if returns := self._returns.pop(ring_id, None):
+            self.close(returns[0])
+
+    def assigned(self, assignment: Assignment) -> None:
+        """Take an agent's assignment, before any row of it runs."""
+
+    def add(self, outcome: Outcome | Delivery) -> None:
         """Log an outcome, before the client hears of it. With no room, its other witness has it."""
-        if self._log.has_room:
+        if isinstance(outcome, Outcome) and self._log.has_room:
             self._log.append(Entry(time.time(), outcome))
             self._news_at = clock.now()
 
@@ -134,6 +164,8 @@ class Reporter:
 
     async def flush(self) -> None:
         """End the run, once its stages have exited. The node may never start again."""
+        for ring_id in list(self._returns):
+            self.ring_closed(ring_id)
         await self._round(last=True)
         give_up_at = clock.now() + FLUSH_S
         while self._link and self._log.owed(self._booked) and clock.now() < give_up_at:

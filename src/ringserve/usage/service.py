@@ -76,6 +76,7 @@ class LedgerService:
         gateways: Callable[[], Collection[str]],
         *,
         has_a_past: bool,
+        journal: object = None,
     ) -> None:
         """`loads` and `gateways` give all that are in the journal, retired loads too."""
         self._db = database

@@ -9,7 +9,7 @@ from ringserve.plan.schema import Ring
 from ringserve.proof.history import StageUsage, UsageReport
 from ringserve.proof.simulator.world import EPOCH_S, Process, World
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.usage import RANGE, Outcome, Part
+from ringserve.protocol.usage import RANGE, Delivery, Outcome, Part
 from ringserve.rows import PROBE, Table
 from ringserve.usage.accounting import REPEATED, ROWS, Request, by_stage
 
@@ -62,9 +62,10 @@ class Usage:
             part = Part(ring_id.unplaced, stage.last_layer, entry.tobytes())
             self.unreported.setdefault(machine, []).append(part)
 
-    def add(self, node: Process, outcome: Outcome) -> None:
-        self.outcomes.append(outcome)
-        self.on_outcome(node, outcome)
+    def add(self, node: Process, outcome: Outcome | Delivery) -> None:
+        if isinstance(outcome, Outcome):
+            self.outcomes.append(outcome)
+            self.on_outcome(node, outcome)
 
     def returned(self, ring_id: RingId, host: str, tables: Sequence[bytes]) -> None:
         """The head records these just before their tokens leave. By then two hosts must have."""
