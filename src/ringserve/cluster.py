@@ -4,7 +4,8 @@
     credentials/trusted.pem    the authorities whose certificates count
     credentials/ROLE.pem       a key and certificate for each role that runs here
 
-Files are read again when they change, so addresses and credentials rotate with no restart.
+Files are read again when they change, so addresses and credentials rotate with no restart. A node
+does that on a thread, since its event loop must never wait for a disk.
 """
 
 import logging
@@ -19,7 +20,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from ringserve.errors import RingserveError
-from ringserve.files import stamp, write_durably
+from ringserve.files import keep_reading, stamp, write_durably
 
 SETTINGS_FILE = "cluster.json"
 Role = Literal["loader", "agent", "gateway", "operator"]
@@ -49,16 +50,52 @@ class Standing:
         return self.authorities is None or certificate["issuer"] in self.authorities
 
 
+@dataclass(frozen=True)
+class _Credentials:
+    """One role's, as they were last read."""
+
+    standing: Standing
+    contexts: dict[bool, ssl.SSLContext]
+    """For a server, and for a dialler. Both are missing if there is a `problem`."""
+    problem: str
+
+
 class Cluster:
+    """Each use reads the folder afresh, until `follow`."""
+
     def __init__(self, folder: Path) -> None:
         self.folder = folder.resolve()
         self._settings: Settings | None = None
         self._complaint = ""
+        self._followed: dict[Role, _Credentials] = {}
         self.id = self.settings.cluster_id
+
+    def follow(self, role: Role) -> None:
+        """From now on, answer at once from what a thread has last read."""
+
+        def read() -> None:
+            self._read_settings()
+            self._followed[role] = self._read_credentials(role)
+
+        read()
+        keep_reading(read)
 
     @property
     def settings(self) -> Settings:
         """The settings on disk, or the last good ones while the file is unreadable."""
+        return self._settings if self._settings and self._followed else self._read_settings()
+
+    def tls(self, role: Role, *, server: bool) -> ssl.SSLContext:
+        """A context that proves `role`, and demands a certificate of this cluster in return."""
+        credentials = self._followed.get(role) or self._read_credentials(role)
+        if credentials.problem:
+            raise RingserveError(credentials.problem)
+        return credentials.contexts[server]
+
+    def standing(self, role: Role) -> Standing:
+        return (self._followed.get(role) or self._read_credentials(role)).standing
+
+    def _read_settings(self) -> Settings:
         path = self.folder / SETTINGS_FILE
         try:
             data = path.read_bytes().removeprefix(BOM_UTF8)
@@ -75,23 +112,19 @@ class Cluster:
                 log.error("keeping the old settings, since %s is unusable: %s", path, error)
         return self._settings
 
-    def tls(self, role: Role, *, server: bool) -> ssl.SSLContext:
-        """A context that proves `role`, and demands a certificate of this cluster in return."""
+    def _read_credentials(self, role: Role) -> _Credentials:
         own = self.folder / "credentials" / f"{role}.pem"
         trusted = own.with_name("trusted.pem")
-        try:
-            return _context(own, trusted, server, stamp(own), stamp(trusted))
-        except OSError as error:
-            raise RingserveError(f"cannot use the {role} credential {own}: {error}") from error
-
-    def standing(self, role: Role) -> Standing:
-        trusted = self.folder / "credentials" / "trusted.pem"
         standing = Standing()
         with suppress(OSError):
             standing.authorities = _authorities(trusted, stamp(trusted))
-        with suppress(RingserveError):
-            standing.dialling = self.tls(role, server=False)
-        return standing
+        try:
+            stamps = stamp(own), stamp(trusted)
+            contexts = {server: _context(own, trusted, server, *stamps) for server in (False, True)}
+        except OSError as error:
+            return _Credentials(standing, {}, f"cannot use the {role} credential {own}: {error}")
+        standing.dialling = contexts[False]
+        return _Credentials(standing, contexts, "")
 
 
 @lru_cache(maxsize=8)
@@ -101,7 +134,7 @@ def _authorities(trusted: Path, _stamp: object) -> list[object]:
     return [authority["subject"] for authority in context.get_ca_certs()]
 
 
-@lru_cache(maxsize=8)
+@lru_cache(maxsize=16)
 def _context(own: Path, trusted: Path, server: bool, *_stamps: object) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3

@@ -2,7 +2,12 @@
 
 import os
 import tempfile
+import threading
+import time
+from collections.abc import Callable
 from pathlib import Path
+
+REREAD_S = 0.5
 
 
 def write_durably(path: Path, data: bytes) -> None:
@@ -34,6 +39,20 @@ def stamp(path: Path) -> tuple[int, int, int]:
     """This differs once the file has been written or replaced, even by a copy that keeps times."""
     found = path.stat()
     return found.st_ino, found.st_size, found.st_ctime_ns
+
+
+def keep_reading(read: Callable[[], None]) -> None:
+    """Call `read` every `REREAD_S` for as long as the process lives, on a thread of its own.
+
+    An event loop then uses what was last read, so a disk that stalls only delays a change.
+    """
+
+    def repeat() -> None:
+        while True:
+            time.sleep(REREAD_S)
+            read()
+
+    threading.Thread(target=repeat, name="reread", daemon=True).start()
 
 
 def sync_folder(folder: Path) -> None:

@@ -1,41 +1,32 @@
-"""What every long-running node does around its own work: logs, limits and signals."""
+"""What every long-running node does around its own work: logs, limits and signals.
+
+A node's event loop waits for nothing outside the process. Whatever touches a disk, a mount or a
+pipe runs on a thread, where it may hang for ever. So there are threads to spare, and none of them
+can keep a node from exiting.
+"""
 
 import asyncio
 import ctypes
-import json
 import logging
+import os
 import resource
 import signal
 import sys
+import threading
 from collections.abc import Callable, Coroutine
-from datetime import UTC, datetime
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import uvloop
 
+from ringserve.logs import JsonLog
 from ringserve.protocol.handshake import Identity
 
 TRIM_S = 20.0
-LOG_FIELDS = ("generation", "ring", "stage", "request", "tenant")
-"""What a log call may pass in `extra`. Prompts and keys are never logged."""
-
-
-class _JsonLines(logging.Formatter):
-    def __init__(self, identity: Identity) -> None:
-        super().__init__()
-        self._node = {"role": identity.role, "node": identity.name}
-
-    def format(self, record: logging.LogRecord) -> str:
-        line = {
-            "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
-            "level": record.levelname.lower(),
-            **self._node,
-            "message": record.getMessage(),
-            **{name: getattr(record, name) for name in LOG_FIELDS if hasattr(record, name)},
-        }
-        if record.exc_info:
-            line["traceback"] = self.formatException(record.exc_info)
-        return json.dumps(line, default=str)
+MAX_THREADS = 512
+"""They start only when needed. Those that hang on one mount must leave some for other work."""
+EXIT_S = 5.0
+"""How long a node that has done its work waits for its threads."""
 
 
 def raise_file_limit() -> int:
@@ -56,17 +47,26 @@ def run_node(
     identity: Identity, main: Callable[[asyncio.Event], Coroutine[Any, Any, None]]
 ) -> None:
     """Run `main` until it returns. SIGINT and SIGTERM set the event that it is given."""
-    handler = logging.StreamHandler()
-    handler.setFormatter(_JsonLines(identity))
-    logging.basicConfig(level=logging.INFO, handlers=[handler])
+    log = JsonLog(identity.role, identity.name)
+    logging.basicConfig(level=logging.INFO, handlers=[log])
     raise_file_limit()
+    identity.cluster.follow(identity.role)
 
     async def supervised() -> None:
+        loop = asyncio.get_running_loop()
+        loop.set_default_executor(ThreadPoolExecutor(MAX_THREADS))
         stop = asyncio.Event()
         for number in (signal.SIGINT, signal.SIGTERM):
-            asyncio.get_running_loop().add_signal_handler(number, stop.set)
+            loop.add_signal_handler(number, stop.set)
         _trim_heap()
-        await main(stop)
+        status = 1
+        try:
+            await main(stop)
+            status = 0
+        finally:
+            last_resort = threading.Timer(EXIT_S, os._exit, [status])
+            last_resort.daemon = True
+            last_resort.start()
 
     try:
         uvloop.run(supervised())
@@ -76,3 +76,5 @@ def run_node(
             cause = cause.exceptions[0]
         logging.getLogger(__name__).exception("%s: %s", type(cause).__name__, cause)
         sys.exit(1)
+    finally:
+        log.flush()  # Ahead of any error that the command prints.

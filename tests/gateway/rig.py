@@ -10,7 +10,16 @@ from ringserve.api.request import parse
 from ringserve.backends.interface import Pin
 from ringserve.backends.stand_in.tokens import StandInTokenizer
 from ringserve.gateway.core import TICK_S, Gateway
-from ringserve.gateway.instructions import Begin, Dial, Fail, LoadTokenizer, Text, ToHead, ToLoader
+from ringserve.gateway.instructions import (
+    Announce,
+    Begin,
+    Dial,
+    Fail,
+    LoadTokenizer,
+    Text,
+    ToHead,
+    ToLoader,
+)
 from ringserve.gateway.requests import Arrival
 from ringserve.plan.schema import Limits, Plan, Reload, Ring, Stage
 from ringserve.proof.simulator.loader import SIGNER
@@ -47,6 +56,7 @@ def load(generation, *, share=None, resting=(), name="m", drain_s=180, on_trial=
 @dataclass
 class Client:
     number: int
+    announced: object = None
     heading: object = None
     text: str = ""
     finish: int = 0
@@ -78,7 +88,7 @@ class Rig:
     def drain(self):
         while self.core.out:
             instruction = self.core.out.pop(0)
-            if isinstance(instruction, Begin | Text | Fail):
+            if isinstance(instruction, Announce | Begin | Text | Fail):
                 self._tell(self.clients[instruction.client], instruction)
             elif isinstance(instruction, ToHead | ToLoader):
                 self.sent[type(instruction.message)].append(instruction.message)
@@ -91,7 +101,10 @@ class Rig:
 
     def _tell(self, client, instruction):
         assert not client.finish and not client.error, "a request ended twice"
-        if isinstance(instruction, Begin):
+        if isinstance(instruction, Announce):
+            assert not client.announced and not client.heading
+            client.announced = instruction
+        elif isinstance(instruction, Begin):
             assert client.heading is None
             client.heading = instruction.heading
         elif isinstance(instruction, Text):

@@ -5,8 +5,9 @@ import pytest
 
 from ringserve.answer import Finish
 from ringserve.api.prompt import prepare
-from ringserve.gateway.core import REDIAL_SILENT_S, RELINK_S, STOPPING_WAIT_S
+from ringserve.gateway.core import REDIAL_SILENT_S, STOPPING_WAIT_S
 from ringserve.gateway.instructions import Dial, LoadTokenizer, Tokenize
+from ringserve.gateway.routing import HOLD_S
 from ringserve.protocol.control import Assignment, Bind, Bound, Join, Leave
 from ringserve.protocol.fence import Refused, Tombstones
 from ringserve.protocol.sessions import Cancel, Confirm, Ended, RingReport
@@ -74,7 +75,7 @@ def test_a_broken_ring_s_stream_goes_on_elsewhere(fault):
     rig.silence(1, name)
     {
         "unhealthy": lambda: rig.report(1, name, healthy=False),
-        "link": lambda: (rig.call("head_lost", name), rig.wait(RELINK_S)),
+        "link": lambda: (rig.call("head_lost", name), rig.wait(HOLD_S)),
         "silence": lambda: rig.wait(LIMITS.lease_s + 0.5),
         "lost": lambda: rig.hear(Ended(first.ring, first.session, "lost")),
         "unknown": lambda: rig.hear(Refused(first.ring)),

@@ -4,7 +4,7 @@ import json
 import re
 import signal
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import httpx
 import pytest
@@ -149,7 +149,12 @@ def test_https_takes_a_renewed_certificate_under_a_running_stream(start, tmp_pat
         chain.write_text(new.chain)
         assert url.startswith("https:") and answer(old) == ANSWER  # The pair does not match yet.
         key.write_text(new.key)
-        assert answer(new) == ANSWER
+
+        def renewed():
+            with suppress(httpx.ConnectError):
+                return answer(new)
+
+        assert wait_for(renewed, "the new certificate") == ANSWER
         with pytest.raises(httpx.ConnectError, match="CERTIFICATE_VERIFY_FAILED"):
             answer(old)
         assert len(streamed(running.read()).split()) == 1000

@@ -4,8 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.answer import Finish
-from ringserve.gateway.instructions import Dial
+from ringserve.gateway.answers import ANNOUNCE_S
+from ringserve.gateway.instructions import Dial, Tokenize
 from ringserve.gateway.rings import RECOVERY_GAP_S
+from ringserve.gateway.routing import HOLD_S, RETURN_S
 from ringserve.plan.schema import Reload, Ring, Stage
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import Assignment, Bind, Bound, Current, Unreachable
@@ -46,6 +48,106 @@ def test_a_failed_dial_ends_the_wait_for_the_link():
     reset(rig, first.ring.ring)
     rig.call("dial_failed", Unreachable(first.ring.ring, "there:1", "connection refused"))
     assert rig.opens[1].ring != first.ring and rig.opens[1].resumed and not first.resumed
+
+
+def crowd(rig, count=40):
+    """Streams on ring `a` alone, each of which takes a tenth of a second to replay."""
+    rig.report(1, "b", healthy=False)
+    for number in range(count):
+        rig.ask(f"{number} " + "word " * 1000)
+        rig.give(rig.opens[-1], 0)
+    rig.report(1, "b")
+    return rig.opens[:]
+
+
+def test_streams_stay_on_a_ring_that_says_it_is_recovering_but_not_for_long():
+    rig = Rig(load(1, a=SERVING, b=SERVING))
+    opens = crowd(rig)
+    rig.report(1, "a", healthy=False, recovering=True)
+    rig.wait(HOLD_S - 0.25)
+    rig.report(1, "a")
+    rig.wait(RETURN_S)
+    assert rig.opens == opens and not rig.sent[Cancel]
+    rig.report(1, "a", healthy=False, recovering=True)
+    rig.wait(RETURN_S)
+    assert len(rig.opens) == 2 * len(opens)
+
+
+def test_a_broken_ring_s_streams_leave_as_others_can_start_them_and_the_rest_return():
+    rig = Rig(load(1, a=SERVING, b=SERVING))
+    opens = crowd(rig)
+    reset(rig, "a")
+    rig.call("dial_failed", Unreachable("a", "there:1", "connection refused"))
+    left = len(rig.opens) - len(opens)
+    assert 5 < left < 15
+    rig.report(1, "b", wait_s=1.5)
+    rig.wait(2)
+    rig.call("head_linked", "a")
+    rig.report(1, "a")
+    assert [each.ring.ring for each in rig.opens[len(opens) :]] == ["b"] * left + ["a"] * (
+        40 - left
+    )
+
+
+def test_a_head_that_falls_silent_under_streams_is_left_within_a_lease():
+    rig = Rig(load(1, a=SERVING, b=SERVING))
+    opens = crowd(rig, 3)
+    rig.silence(1, "a")
+    rig.wait(LIMITS.lease_s / 2 + 0.25)
+    assert len(rig.opens) == 2 * len(opens)
+
+
+def test_a_lost_session_is_replayed_at_the_ring_s_next_report():
+    rig = Rig(load(1, a=SERVING))
+    _, first = begun(rig)
+    rig.hear(Ended(first.ring, first.session, "lost"))
+    assert rig.opens == [first]
+    rig.report(1, "a")
+    assert rig.opens[1].generated == 2
+
+
+def test_requests_wait_for_a_ring_up_to_a_bound_that_a_flood_cannot_use_up():
+    rig = Rig(load(1, a=SERVING))
+    rig.report(1, "a", healthy=False, recovering=True)
+    flood = [rig.ask("word " * 1000, tenant="flood") for _ in range(120)]
+    rig.wait(1)
+    assert [each.code for each in flood] == [None] * 100 + ["overloaded"] * 20
+    assert rig.ask("word " * 1000, tenant="flood").code == "overloaded"
+    assert rig.ask("word " * 1000, tenant="small").code is None
+    rig.wait(1)
+    assert rig.status.held == 101
+    rig.report(1, "a")
+    assert len(rig.opens) + len(rig.sent[Tokenize]) == 101
+    assert rig.sent[Tokenize] and all(opened.resumed for opened in rig.opens)
+
+
+def work_on(rig, opened, seconds):
+    for _ in range(int(seconds)):
+        rig.hear(Progress(opened.ring, [opened.session]))
+        rig.wait(1)
+
+
+def test_a_stream_in_a_long_prefill_gets_its_status_line_and_keeps_the_generation_named():
+    rig = Rig(load(1, a=SERVING))
+    client, whole, keyed = rig.ask(), rig.ask(stream=False), rig.ask(key="k")
+    work_on(rig, rig.opens[0], ANNOUNCE_S - 1)
+    assert not client.announced
+    work_on(rig, rig.opens[0], 3)
+    assert client.announced.name.generation == 1
+    assert not whole.announced and keyed.announced.name is None
+    rig.assign(load(2, a=SERVING), retired=[1])
+    assert (client.code, whole.code, keyed.code) == ("generation_retired", None, None)
+
+
+def test_a_stream_that_waits_for_a_ring_gets_a_status_line_that_names_no_generation():
+    rig = Rig(load(1, a=SERVING))
+    rig.report(1, "a", healthy=False)
+    client = rig.ask()
+    recover(rig, "loader", ANNOUNCE_S + 1)
+    assert client.announced.name is None
+    rig.assign(load(2, a=SERVING), retired=[1])
+    rig.give(rig.opens[0], 0, finish=END)
+    assert (client.text, client.heading.id.generation) == (" t0", 2)
 
 
 def test_a_key_s_generation_wins_over_the_ring_that_has_the_cache():

@@ -5,11 +5,13 @@ import weakref
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from ringserve.answer import Finish
 from ringserve.backends.stand_in.tokens import StandInTokenizer
+from ringserve.gateway.balance import Homes
+from ringserve.gateway.draining import LINGER_S
 from ringserve.gateway.rings import Rings
-from ringserve.gateway.routing import Homes
 from tests.gateway.fleet import Fleet, many_short_prompts, one_long_prompt
 from tests.gateway.rig import DRAINING, PLACING, SERVING, WAITING, Rig, load, ring_id
 from tests.safeguards.rig import RING, assignment
@@ -216,6 +218,70 @@ def test_a_resend_that_is_sure_to_outlast_the_drain_is_refused_before_it_begins(
     assert rig.ask("hello", key=str(first.heading.id), **body).code == code
 
 
+def test_with_no_limit_on_a_drain_any_turn_may_stay_but_only_for_a_while():
+    rig = Rig(load(1, a=SERVING, drain_s=None))
+    first = rig.ask("a long stream")
+    for topic in "wx":
+        route(rig, topic + LONG)
+    rig.report(1, "a", lap_s=0.18, running=50)
+    rig.assign(load(1, a=DRAINING, drain_s=None), load(2, a=SERVING, drain_s=None))
+    for index in range(int(LINGER_S) + 1):
+        if index == LINGER_S - 2:
+            assert route(rig, "w" + LONG, "answer", "more", max_tokens=None).generation == 1
+            assert rig.ask("a long stream", key=str(first.heading.id)).code is None
+        rig.give(rig.opens[0], index)
+        rig.wait(1)
+    assert route(rig, "x" + LONG, "answer", "more").generation == 2
+    assert rig.ask("a long stream", key=str(first.heading.id)).code == "generation_retired"
+    assert first.code is None and not rig.status.drained
+
+
+def rollback(**states):
+    assigned = load(3, **states)
+    return replace(assigned, load=replace(assigned.load, rolls_back=1))
+
+
+@pytest.mark.parametrize("other_ring", [DRAINING, SERVING])
+def test_once_a_rollback_serves_no_new_request_gets_the_weights_that_it_undid(other_ring):
+    rig = Rig(load(2, a=SERVING, b=SERVING))
+    running = rig.ask("a long stream", max_tokens=5000)
+    rig.give(rig.opens[0], 0)
+    for topic in range(20):
+        route(rig, f"{topic} {LONG}")
+    for name in "ab":
+        rig.report(2, name, lap_s=0.18, running=50)
+    rig.assign(load(2, a=SERVING, b=SERVING), rollback(a=PLACING, b=PLACING))
+    assert route(rig).generation == 2
+    rig.assign(load(2, a=DRAINING, b=other_ring), rollback(a=SERVING, b=PLACING))
+    before = len(rig.opens)
+    for topic in range(20):
+        rig.ask(f"{topic} {LONG}", "answer", "more")
+        rig.ask()
+    assert rig.ask(generation=2).code == "generation_retired"
+    rig.report(3, "a", healthy=False)
+    rig.ask()
+    rig.wait(5)
+    assert {opened.ring.generation for opened in rig.opens[before:]} == {3}
+    rig.give(rig.opens[0], 1, finish=Finish.LENGTH)
+    assert running.text == " t0 t1"
+
+
+def test_rings_that_never_drained_serve_again_if_the_rollback_is_unloaded():
+    rig = Rig(load(2, a=DRAINING, b=SERVING), rollback(a=SERVING, b=PLACING))
+    rig.assign(load(2, a=DRAINING, b=SERVING), retired=[3])
+    assert route(rig) == ring_id(2, "b")
+
+
+def test_a_swap_s_drain_ends_although_the_answers_that_it_takes_start_late():
+    rig = Rig(load(1, a=SERVING, drain_s=None))
+    route(rig, end=False, max_tokens=100)
+    rig.assign(load(1, a=DRAINING, drain_s=None), load(2, a=WAITING, drain_s=None))
+    for _ in range(40):
+        rig.ask(max_tokens=50)
+        rig.wait(1)
+    assert 5 < len(rig.opens) < 20
+
+
 def test_a_drained_ring_is_never_used_again():
     rig = reloading()
     rig.report(2, "a", wait_s=1.5)
@@ -275,7 +341,7 @@ def test_a_generation_that_is_gone_frees_its_tokenizer_with_no_collection():
 
 
 def test_only_the_newest_conversations_are_remembered(monkeypatch):
-    monkeypatch.setattr("ringserve.gateway.routing.MAX_CONVERSATIONS", 10)
+    monkeypatch.setattr("ringserve.gateway.balance.MAX_CONVERSATIONS", 10)
     homes = Homes()
     for key in range(35):
         homes.note(key, RING, 1)

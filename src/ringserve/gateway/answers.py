@@ -11,6 +11,7 @@
   limit of its own, so a stage that crashes at every start cannot hold a stream for ever.
 """
 
+import math
 from random import Random
 
 from ringserve.answer import Finish
@@ -18,8 +19,10 @@ from ringserve.api.errors import ApiError
 from ringserve.api.ids import ID_BYTES, NO_LOAD, key_nonce, parse_completion_id
 from ringserve.api.prompt import Prompt, check_size, prepare
 from ringserve.api.response import Heading
+from ringserve.gateway.backlog import Backlog
 from ringserve.gateway.conversation import recognise
 from ringserve.gateway.instructions import (
+    Announce,
     Begin,
     Fail,
     Instruction,
@@ -41,12 +44,17 @@ INLINE_SIZE = 16_384
 """A prompt of more characters is tokenized away from the streams."""
 MAX_REFUSALS = 3
 """Rings that may refuse a new request as overloaded before the client hears of it."""
-AVOID_S = 0.25
-"""How long a ring that dropped a session is left alone: until its next report."""
+INLINE_BURST = 8 * INLINE_SIZE
+"""So is all beyond this many characters, when a ring comes up for many requests at once."""
+ANNOUNCE_S = 40.0
+"""A stream with no token yet gets its status line after this long. Proxies give up at 50 or 60 s.
+Until then a refusal can be a real HTTP error."""
 BIND_AGAIN_S = 1.0
 
 
 class Answers:
+    """All of a gateway's requests."""
+
     def __init__(
         self, rings: Rings, router: Router, tally: Tally, random: Random, out: list[Instruction]
     ) -> None:
@@ -62,6 +70,8 @@ class Answers:
         """Set when a leaving ring may have seen its last session."""
         self._sessions: dict[int, Request] = {}
         self._questions: dict[int, Request] = {}
+        self._backlog = Backlog(rings)
+        self._inline_left = math.inf
 
     def arrive(self, now: float, arrival: Arrival) -> None:
         input_hash = arrival.ask.input_hash(arrival.tenant)
@@ -125,8 +135,8 @@ class Answers:
             if ring is None or draft is None or not admits(ring.id, ring_id):
                 tally.stale_messages += 1
                 continue
-            if finish >= Finish.FAILED:
-                self._no_token(now, request, ring, finish, text)
+            if finish == Finish.FAILED:
+                self.fail(request, ApiError("model_error", text.decode(errors="replace")))
                 continue
             # Safeguard: no token is repeated
             # Safeguard: no token is skipped
@@ -168,6 +178,7 @@ class Answers:
         # Safeguard: equality, for a session's end
         if not (request and request.ring and admits(request.ring.id, message.ring)):
             return
+        ring = request.ring
         if message.reason == "lost":
             self._interrupt(request, cancel=False)
         else:
@@ -177,9 +188,7 @@ class Answers:
             text = "the prompt and its answer can never fit in the ring's cache"
             self.fail(request, ApiError("context_length_exceeded", text))
         elif message.reason == "lost" or request.made:
-            request.resumed = True
-            request.avoid[message.ring] = now + AVOID_S
-            self._place(now, request)
+            self._replay(now, request, ring)
         else:
             request.avoid[message.ring] = now + max(1, message.retry_after_s)
             text = "every ring that could take this request is too busy; try again later"
@@ -218,23 +227,29 @@ class Answers:
         for request in list(ring.sessions.values()):
             self.waiting[request.arrival.client] = request
             request.resumed = True
+            request.cached_on = ring
             if lost:
-                request.cached_on = ring
                 self._interrupt(request, cancel=True)
 
     def place_waiting(self, now: float) -> None:
-        # Streams that have begun go first, ahead of new prompts.
-        for request in sorted(self.waiting.values(), key=lambda request: not request.made):
+        self._inline_left = INLINE_BURST
+        # Streams that have begun go first, and of those the ones that are cheapest to replay.
+        for request in sorted(self.waiting.values(), key=lambda r: (not r.made, r.rows)):
             if request.ring and request.ring.healthy:
+                request.cached_on = None
                 del self.waiting[request.arrival.client]
             else:
                 self._place(now, request)
+        self._inline_left = math.inf
+        self._backlog.recount(self.waiting.values())
 
     def expire(self, now: float) -> None:
         """End the requests that have waited too long."""
         limits = self._rings.limits
         for request in list(self.requests.values()):
             draft = request.draft
+            if now - request.arrived_at > ANNOUNCE_S and not (draft and draft.flowing):
+                self._announce(request)
             idle_s = now - max(request.token_at, request.progress_at)
             if draft is None and request.tokenizing:
                 if idle_s > limits.stall_s:
@@ -297,12 +312,21 @@ class Answers:
         self._out.append(Fail(request.arrival.client, error, generation))
         self._close(request, "failed" if draft and draft.flowing else "refused")
 
+    def _announce(self, request: Request) -> None:
+        if request.announced or not request.arrival.ask.stream:
+            return
+        request.announced = True
+        name = None
+        if request.ring and request.ring.healthy and not request.must_bind:
+            load = request.ring.generation.load
+            # Safeguard: a header that names a generation fixes it
+            request.fixed, name = load.generation, request.completion_id(load)
+        self._out.append(Announce(request.arrival.client, name))
+
     def _ring_is_coming(self, now: float, request: Request, waited_s: float) -> bool:
         for generation in self._rings.generations.values():
             if request.fixed is None:
-                load = generation.load
-                is_default = load.share is None and not generation.ending
-                suits = is_default and request.arrival.ask.model in (None, load.plan.name)
+                suits = generation.is_default(request.arrival.ask.model)
             else:
                 suits = request.fixed == generation.number
             if suits and generation.is_coming(now) and waited_s < generation.recovery_s:
@@ -327,9 +351,18 @@ class Answers:
                 self.fail(request, refusal)
             elif ring and (prompt := self._prompt(request, ring.generation)):
                 self._open(now, request, ring, prompt)
+            elif not (ring or request.draft or request.held):
+                self._hold(request)
         except ApiError as error:
             # The traceback would keep the request alive in a cycle.
             self.fail(request, error.with_traceback(None))
+
+    def _hold(self, request: Request) -> None:
+        self._backlog.join(request)
+        request.held = True
+        # Only a head can apply a tenant's own limits, and it applies none to a resumed request.
+        share = request.arrival.share
+        request.resumed |= not (share.sessions or share.cache_rows)
 
     def _prompt(self, request: Request, generation: Generation) -> Prompt | None:
         arrival = request.arrival
@@ -338,7 +371,9 @@ class Answers:
         if load_id not in request.prompts and tokenizer:
             work = arrival.ask, tokenizer, generation.context_tokens, request.id
             check_size(arrival.ask, generation.context_tokens)
-            if arrival.ask.size <= INLINE_SIZE and not arrival.ask.has_grammar:
+            size = arrival.ask.size
+            if size <= min(INLINE_SIZE, self._inline_left) and not arrival.ask.has_grammar:
+                self._inline_left -= size
                 request.prompts[load_id] = prepare(*work)
             else:
                 request.tokenizing = True
@@ -366,10 +401,9 @@ class Answers:
         request.session = self._random.randrange(1, 1 << 63)
         self._sessions[request.session] = request
         ring.sessions[request.session] = request
-        rows = len(prompt.tokens) + len(draft.tokens)
-        ring.unreported_rows += rows
+        ring.unreported_rows += request.rows
         ring.unreported_sessions += 1
-        self._router.homes.note(request.conversation.key, ring.id, rows)
+        self._router.homes.note(request.conversation.key, ring.id, request.rows)
         message = Open(
             ring.id,
             request.session,
@@ -390,18 +424,11 @@ class Answers:
         )
         self._out.append(ToHead(ring.head, message))
 
-    def _no_token(
-        self, now: float, request: Request, ring: RingView, finish: int, text: bytes
-    ) -> None:
-        if finish == Finish.FAILED:
-            self.fail(request, ApiError("model_error", text.decode(errors="replace")))
-        else:
-            self._replay(now, request, ring)
-
     def _replay(self, now: float, request: Request, ring: RingView) -> None:
         self._interrupt(request, cancel=True)
         request.resumed = True
-        request.avoid[ring.id] = now + AVOID_S
+        request.avoid[ring.id] = math.inf
+        ring.dropped.append(request)
         self._place(now, request)
 
     def _interrupt(self, request: Request, *, cancel: bool) -> None:

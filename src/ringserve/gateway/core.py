@@ -2,8 +2,9 @@
 
 - It holds nothing that cannot be lost. It serves nothing until its first assignment, and from then
   on needs the loader only to bind idempotency keys.
-- A ring is broken when its head says so, when the link to its head closes, or when no report has
-  come for a lease. A closed link is given a moment to come back, since the KV cache outlives it.
+- A ring is broken when its head says so, when the link to its head closes, or when its head has
+  sent no report for a lease. Half a lease with no message at all is enough while streams wait.
+  Its sessions stay until another ring takes them, so a false alarm costs little.
 - Silence is judged only in `tick`, and only over time in which the gateway itself ran, so that its
   own pause breaks no ring.
 """
@@ -46,14 +47,14 @@ PAUSE_S = 0.5
 SWEEP_S = 0.5
 """How often time limits are checked, and so by how much they may be overrun."""
 REDIAL_SILENT_S = 5.0
-RELINK_S = 1.0
-"""How long requests wait for a closed link to come back, unless a dial fails first."""
 RETRY_TOKENIZER_S = 5.0
 STOPPING_WAIT_S = 5.0
 """While the gateway stops, a request with no working ring waits only this long."""
 
 
 class Gateway:
+    """Takes a gateway's events, and hands each to the part that decides on it."""
+
     def __init__(self, now: float, random: Random, remembered: Assignment | None = None) -> None:
         self.out: list[Instruction] = []
         self.rings = Rings(remembered)
@@ -108,16 +109,15 @@ class Gateway:
 
     def head_lost(self, now: float, host: str) -> None:
         for view in self._headed_by(host):
-            if view.healthy:
-                view.redial_until = now + RELINK_S
-        self._cut_off(host)
+            view.expected = view.healthy
+        self._cut_off(now, host)
         self._review(now)
 
     def dial_failed(self, now: float, failure: Unreachable) -> None:
         if self._unreachable.get(failure.host) != failure:
             self._unreachable[failure.host] = failure
             for view in self._headed_by(failure.host):
-                view.redial_until = 0
+                view.expected = False
             self._review(now)
 
     def from_head(self, now: float, host: str, message: HeadToGateway) -> None:
@@ -144,7 +144,7 @@ class Gateway:
         else:
             # Safeguard: a head's news of retirement is kept
             for broken in self.rings.retire(message) or [view]:
-                self._break(broken, lost=True)
+                self._break(now, broken, lost=True)
             self._review(now)
         self._note_drains(now)
 
@@ -190,8 +190,8 @@ class Gateway:
             self._forgive(now, late_s)
         for view in self.rings.views.values():
             # Safeguard: a silent ring is left
-            if view.healthy and now - view.heard_at > view.lease_s:
-                self._break(view, lost=False)
+            if view.healthy and self._is_silent(now, view):
+                self._break(now, view, lost=False)
         self.answers.place_waiting(now)
         if now - self._swept_at >= SWEEP_S:
             self._swept_at = now
@@ -216,29 +216,36 @@ class Gateway:
             return
         before = list(self.rings.generations.values())
         for view in self.rings.assign(assignment, self._current_at):
-            self._break(view, lost=True)
+            self._break(now, view, lost=True)
         for generation in self.rings.generations.values():
             if generation not in before:
                 self.out.append(LoadTokenizer(generation.load))
+        for view in self.rings.views.values():
+            view.count_tokens_left(now)
         heads = self.rings.heads
         for host in {**self._dialled, **heads}:
             if heads.get(host) != self._dialled.get(host):
-                self._dial(host, heads.get(host))
+                self._dial(now, host, heads.get(host))
         self._dialled = heads
         self._review(now)
 
-    def _dial(self, host: str, address: str | None) -> None:
-        self._cut_off(host)
+    def _is_silent(self, now: float, view: RingView) -> bool:
+        if view.sessions and now - self._heard_at[view.head] > view.lease_s / 2:
+            return True
+        return now - view.heard_at > view.lease_s
+
+    def _dial(self, now: float, host: str, address: str | None) -> None:
+        self._cut_off(now, host)
         self._unreachable.pop(host, None)
         self.out.append(Dial(host, address))
 
     def _headed_by(self, host: str) -> list[RingView]:
         return [view for view in self.rings.views.values() if view.head == host]
 
-    def _cut_off(self, host: str) -> None:
+    def _cut_off(self, now: float, host: str) -> None:
         self._heard_at.pop(host, None)
         for view in self._headed_by(host):
-            self._break(view, lost=True)
+            self._break(now, view, lost=True)
 
     def _refuse(self, host: str, message: HeadToGateway) -> None:
         if isinstance(message, Refused):
@@ -249,18 +256,28 @@ class Gateway:
         self.out.append(ToHead(host, signing.refusal(self.rings.known, message.ring)))
 
     def _hear_report(self, now: float, view: RingView, report: RingReport) -> None:
+        was_expected = view.expected
         view.hear(now, report)
+        self.rings.ring_rows_per_s = report.rows_per_s or self.rings.ring_rows_per_s
         for key, rows in report.conversations:
             self.router.homes.note(key, view.id, rows)
         self.out.append(ToHead(view.head, Confirm(view.id, report.asked_at)))
-        if report.healthy != view.healthy:
-            if report.healthy:
-                view.healthy = True
-            else:
-                self._break(view, lost=False)
+        is_news = report.healthy != view.healthy or view.expected != was_expected
+        while view.dropped:
+            is_news = True
+            view.dropped.pop().avoid.pop(view.id, None)
+        if report.healthy:
+            view.healthy = True
+        elif view.healthy:
+            self._break(now, view, lost=False)
+        if is_news:
             self._review(now)
+        elif view.leaving and not (view.sessions or view.drained):
+            self.answers.emptied = True
 
-    def _break(self, view: RingView, *, lost: bool) -> None:
+    def _break(self, now: float, view: RingView, *, lost: bool) -> None:
+        if view.healthy:
+            view.broken_at = now
         view.healthy = False
         self.router.reset()
         self.answers.strand(view, lost=lost)
@@ -283,7 +300,7 @@ class Gateway:
         wanted = {request.wanted for request in self.answers.waiting.values()}
         for view in self.rings.views.values():
             unused = not view.sessions and (view.outgoing or view.id.generation not in wanted)
-            if view.leaving and unused and not self.router.expects_turns(now, view):
+            if view.leaving and unused and not self.router.may_use(now, view):
                 view.drained = True
         self._send_status(now, only_news=True)
 
@@ -299,6 +316,7 @@ class Gateway:
             self._verdicts(),
             tuple(self._unreachable.values()),
             healthy=tuple(view.id for view in self.rings.views.values() if view.healthy),
+            held=sum(request.ring is None for request in self.answers.waiting.values()),
         )
         if not (only_news and last and _news(last) == _news(status)):
             self._status = status
@@ -358,17 +376,17 @@ class Gateway:
                     self.out.append(LoadTokenizer(generation.load))
         for host, heard_at in list(self._heard_at.items()):
             if now - heard_at > REDIAL_SILENT_S:
-                self._test_link(host)
+                self._test_link(now, host)
         self.answers.emptied = True
 
-    def _test_link(self, host: str) -> None:
+    def _test_link(self, now: float, host: str) -> None:
         """A silent link may lead to a paused host, or to one that has rebooted and forgotten it."""
         busy = next((view for view in self._headed_by(host) if view.sessions), None)
         if busy:
             # Redialling would cost a paused host its sessions. A rebooted one resets the link.
             self.out.append(ToHead(host, Confirm(busy.id, busy.report.asked_at)))
         else:
-            self._dial(host, self._dialled.get(host))
+            self._dial(now, host, self._dialled.get(host))
 
 
 def _news(status: GatewayStatus) -> tuple[object, ...]:

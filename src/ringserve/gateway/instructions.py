@@ -1,17 +1,27 @@
 """What the core asks its shell to do, in order.
 
 A client gets `Begin` and then `Text` until one has a finish, or `Fail` at any point before that.
+`Announce` may come first.
 """
 
 from msgspec import Struct
 
 from ringserve.api.errors import ApiError
+from ringserve.api.ids import CompletionId
 from ringserve.api.request import Ask
 from ringserve.api.response import Heading
 from ringserve.backends.interface import Tokenizer
 from ringserve.protocol.control import GatewayToLoader, Load
 from ringserve.protocol.sessions import GatewayToHead
 from ringserve.protocol.usage import Outcome
+
+
+class Announce(Struct, frozen=True):
+    """Send a stream's status line now, or a proxy would give up on it."""
+
+    client: int
+    name: CompletionId | None
+    """None while it is open which generation will answer."""
 
 
 class Begin(Struct, frozen=True):
@@ -71,4 +81,6 @@ class Tokenize(Struct, frozen=True):
     request: bytes
 
 
-Instruction = Begin | Text | Fail | ToHead | ToLoader | Dial | LoadTokenizer | Tokenize | Outcome
+Instruction = (
+    Announce | Begin | Text | Fail | ToHead | ToLoader | Dial | LoadTokenizer | Tokenize | Outcome
+)

@@ -1,4 +1,4 @@
-"""Parses and tokenizes large requests in one thread, so that streams go on meanwhile.
+"""Parses and tokenizes large requests on a thread, one at a time, so that streams go on.
 
 - Tenants take turns, so that one tenant's flood delays only its own requests.
 - Long calls into C hold the interpreter's lock, and the longest come from requests that are then
@@ -9,7 +9,6 @@
 import asyncio
 import time
 from collections.abc import Callable, Hashable
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
 from ringserve import clock
@@ -31,6 +30,8 @@ class _Job(NamedTuple):
 
 
 class ParsePool:
+    """A queue of jobs for each tenant."""
+
     def __init__(self) -> None:
         self._queues: dict[str, dict[Hashable, _Job]] = {}
         self._resting: set[str] = set()
@@ -58,21 +59,20 @@ class ParsePool:
             queue.pop(owner, None)
 
     async def run(self) -> NoReturn:
-        with ThreadPoolExecutor(1, "parse") as thread:
-            while True:
-                asking = (tenant for tenant, queue in self._queues.items() if queue)
-                tenant = next((each for each in asking if each not in self._resting), None)
-                if tenant is None:
-                    self._changed.clear()
-                    await self._changed.wait()
-                else:
-                    await self._run_next(tenant, thread)
+        while True:
+            asking = (tenant for tenant, queue in self._queues.items() if queue)
+            tenant = next((each for each in asking if each not in self._resting), None)
+            if tenant is None:
+                self._changed.clear()
+                await self._changed.wait()
+            else:
+                await self._run_next(tenant)
 
-    async def _run_next(self, tenant: str, thread: ThreadPoolExecutor) -> None:
+    async def _run_next(self, tenant: str) -> None:
         loop = asyncio.get_running_loop()
         queue = self._queues[tenant]
         job = queue.pop(next(iter(queue)))
-        result, took_s = await loop.run_in_executor(thread, _timed, job.work)
+        result, took_s = await asyncio.to_thread(_timed, job.work)
         self._queues[tenant] = self._queues.pop(tenant)
         if isinstance(result, ApiError) and took_s > ORDINARY_S:
             self._resting.add(tenant)

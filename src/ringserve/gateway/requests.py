@@ -18,6 +18,8 @@ from ringserve.protocol.usage import Outcome, Result
 
 
 class Arrival(Struct, frozen=True):
+    """What a client has asked for."""
+
     client: int
     """The shell's number for this request, never used twice."""
     tenant: str
@@ -63,6 +65,8 @@ class Draft:
 
 @dataclass(eq=False, slots=True)
 class Request:
+    """An arrival, and how far it has got."""
+
     arrival: Arrival
     arrived_at: float
     conversation: Conversation
@@ -91,9 +95,13 @@ class Request:
     attempts: int = 0
     """The sessions that it has had, less those that a head refused."""
     resumed: bool = False
-    """A ring has lost its session, so the next may not refuse it for load."""
+    """It has lost a session or waited for a ring, so the next ring may not refuse it for load."""
+    held: bool = False
+    """It found no ring when it arrived."""
+    announced: bool = False
+    """Its client has had the status line, ahead of any token."""
     cached_on: RingView | None = None
-    """The ring that holds its KV cache, while only the link to that ring's head is broken."""
+    """The broken ring that it was on, which may come back with its KV cache."""
     avoid: dict[RingId, float] = field(default_factory=dict)
     """Rings that turned it away, and until when that counts."""
     question: int = 0
@@ -102,6 +110,9 @@ class Request:
 
     def __post_init__(self) -> None:
         self.id = request_id(self.nonce, self.input_hash)
+
+    def avoids(self, now: float, ring: RingView) -> bool:
+        return self.avoid.get(ring.id, now) > now
 
     def completion_id(self, load: Load) -> CompletionId:
         chat = self.arrival.ask.chat
@@ -133,9 +144,14 @@ class Request:
         return len(self.draft.tokens) if self.draft else 0
 
     @property
+    def rows(self) -> int:
+        """What a replay would have to compute."""
+        return len(self.draft.prompt.tokens) + len(self.draft.tokens) if self.draft else 0
+
+    @property
     def begun(self) -> bool:
         """Whether it has an answer under way, here or at another gateway."""
-        return bool(self.made or self.origin)
+        return bool(self.made or self.origin or (self.announced and self.draft))
 
     @property
     def wanted(self) -> int | None:

@@ -7,6 +7,7 @@
 - When a live host is replaced, the outgoing placement finishes its sessions and is given no others.
 """
 
+import math
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
@@ -27,6 +28,8 @@ RECOVERY_GAP_S = 10.0
 """A recovery of which nothing has been heard for this long has ended, or stopped."""
 UNMEASURED_ROWS_PER_S = 10_000
 """Ranks a ring that has not timed its stages yet."""
+GAP_SLACK = 1.3
+"""An answer's length of time is judged with gaps between tokens this much longer than they are."""
 
 
 def context_tokens(plan: Plan, pin: Pin) -> int:
@@ -36,6 +39,8 @@ def context_tokens(plan: Plan, pin: Pin) -> int:
 
 @dataclass(eq=False, slots=True)
 class Generation:
+    """A load, with its rings and its tokenizer."""
+
     load: Load
     rings: list["RingView"] = field(default_factory=list)
     tokenizer: Tokenizer | None = None
@@ -43,6 +48,8 @@ class Generation:
     """Why the tokenizer failed to load."""
     recovering_at: float = float("-inf")
     """When a head or the loader last said that one of its rings is on its way back."""
+    rolled_back: bool = False
+    """A later load is a rollback, and serves."""
 
     @property
     def number(self) -> int:
@@ -55,6 +62,24 @@ class Generation:
     @property
     def context_tokens(self) -> int:
         return context_tokens(self.load.plan, self.load.pin)
+
+    @property
+    def is_canary(self) -> bool:
+        return self.load.share is not None
+
+    def is_named(self, model: str | None) -> bool:
+        return model in (None, self.load.plan.name)
+
+    def is_default(self, model: str | None) -> bool:
+        """Whether it may take a new request that names no generation."""
+        return self.is_named(model) and not self.is_canary and not self.closed
+
+    def first_token_target_s(self, prompt_rows: int) -> float:
+        return self.limits.first_token_s + self.limits.first_token_row_ms * prompt_rows / 1000
+
+    def in_force(self, name: str) -> "RingView | None":
+        """The newest placement of a ring."""
+        return next((r for r in self.rings if r.id.ring == name and not r.outgoing), None)
 
     @property
     def begun(self) -> bool:
@@ -72,8 +97,13 @@ class Generation:
 
     @property
     def ending(self) -> bool:
-        """No ring will take a new request again."""
+        """Every ring drains."""
         return all(ring.state >= RingState.DRAINING for ring in self.rings)
+
+    @property
+    def closed(self) -> bool:
+        # Safeguard: weights that were rolled back take no new request
+        return self.rolled_back or self.ending
 
     @property
     def ended(self) -> bool:
@@ -82,6 +112,8 @@ class Generation:
 
 @dataclass(eq=False, slots=True)
 class RingView:
+    """One placement of a ring, as this gateway sees it."""
+
     id: RingId
     generation: Generation
     head: str
@@ -96,13 +128,17 @@ class RingView:
     on_trial: bool = False
     drained: bool = False
     draining_since: float = 0
+    tokens_left: int = 0
+    ends_by: float = math.inf
+    """The earliest time by which, at any report in its drain, all its answers were due to end."""
     healthy: bool = False
     heard_at: float = 0
-    redial_until: float = 0
-    """The link to its head has just closed. Until this time its requests wait for a new link."""
+    broken_at: float = -math.inf
+    expected: bool = False
+    """It is broken, but its head says that it is recovering, or only the link to it has closed."""
+    dropped: list["Request"] = field(default_factory=list)
+    """Requests whose sessions it has lost since its last report. They avoid it until the next."""
     sessions: dict[int, "Request"] = field(default_factory=dict)
-    most_tokens_left: tuple[float, int] = (float("-inf"), 0)
-    """When the answers here were last counted, and how many more tokens the longest might have."""
     unreported_rows: int = 0
     unreported_sessions: int = 0
     """What this gateway has sent since the report, so that a burst does not all go one way."""
@@ -136,20 +172,36 @@ class RingView:
         limits = self.generation.limits
         return self.wait_s < limits.queue_s and self.population < limits.sessions
 
+    @property
+    def slow_gap_s(self) -> float:
+        return GAP_SLACK * max(self.report.lap_s, self.generation.limits.token_gap_ms / 1000)
+
     def seconds_for(self, rows: int) -> float:
         return rows / (self.report.rows_per_s or UNMEASURED_ROWS_PER_S)
 
     def hear(self, now: float, report: RingReport) -> None:
         self.report = report
         self.heard_at = now
-        self.redial_until = 0
+        self.expected = report.recovering
         self.unreported_rows = 0
         self.unreported_sessions = 0
         if report.recovering:
             self.generation.recovering_at = now
+        self.count_tokens_left(now)
+
+    def count_tokens_left(self, now: float) -> None:
+        if self.state != RingState.DRAINING:
+            return
+        drafts = (request.draft for request in self.sessions.values() if request.draft)
+        left = (each.prompt.options.max_tokens - len(each.tokens) for each in drafts)
+        self.tokens_left = max(left, default=0)
+        if self.tokens_left:
+            self.ends_by = min(self.ends_by, now + self.tokens_left * self.slow_gap_s)
 
 
 class Rings:
+    """All generations and rings that are in force."""
+
     def __init__(self, remembered: Assignment | None = None) -> None:
         """What an earlier incarnation `remembered` can only retire rings, and inform the loader."""
         self.assignment: Assignment | None = None
@@ -159,12 +211,20 @@ class Rings:
         self.generations: dict[int, Generation] = {}
         """Oldest first."""
         self.views: dict[RingId, RingView] = {}
+        self.ring_rows_per_s: float = UNMEASURED_ROWS_PER_S
+        """The last speed that any head reported. It stands for rings that are not up."""
 
     @property
     def limits(self) -> Limits:
         """The limits for a request that has no generation yet."""
         newest = next(reversed(self.generations.values()), None)
         return newest.limits if newest else Limits()
+
+    @property
+    def rows_per_s(self) -> float:
+        """How fast the newest generation's rings together will read prompts."""
+        newest = next(reversed(self.generations.values()), None)
+        return self.ring_rows_per_s * (len(newest.load.plan.rings) if newest else 1)
 
     @property
     def tombstones(self) -> Tombstones:
@@ -180,7 +240,7 @@ class Rings:
     @property
     def models(self) -> dict[str, Load]:
         """The newest load under each name that a new request may ask for."""
-        live = (each.load for each in self.generations.values() if not each.ending)
+        live = (each.load for each in self.generations.values() if not each.closed)
         return {load.plan.name: load for load in live}
 
     def holds(self, generation: Generation) -> bool:
@@ -216,6 +276,7 @@ class Rings:
                 generation = Generation(load)
             self.generations[load.generation] = generation
             self._assign_rings(generation, assigned, current_at)
+        self._note_rollbacks()
         for generation in generations.values():
             if not self.holds(generation):
                 generation.rings = []  # A cycle would keep its tokenizer: collections are rare.
@@ -233,6 +294,14 @@ class Rings:
             if view.outgoing or known.tombstones.covers_ring(view.id.generation, view.id.ring):
                 view.generation.rings.remove(view)
         return gone
+
+    def _note_rollbacks(self) -> None:
+        undone = False
+        for generation in reversed(self.generations.values()):
+            # If the rollback is itself unloaded, only rings that never began to drain may return.
+            generation.rolled_back = undone or (generation.rolled_back and generation.ending)
+            if generation.load.rolls_back and generation.begun and not generation.is_canary:
+                undone = True
 
     def _assign_rings(
         self, generation: Generation, assigned: AssignedLoad, current_at: float

@@ -20,8 +20,10 @@ from ringserve import clock
 from ringserve.backends.interface import Pin, Tokenizer
 from ringserve.backends.registry import backend_named
 from ringserve.errors import RingserveError
+from ringserve.files import keep_reading
 from ringserve.gateway.core import PAUSE_S, TICK_S, Gateway
 from ringserve.gateway.instructions import (
+    Announce,
     Begin,
     Dial,
     Fail,
@@ -55,10 +57,11 @@ from ringserve.protocol.control import (
 )
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import (
-    REDIAL_S,
     Link,
     cause_of,
     dial,
+    keep_dialling,
+    stay_linked,
     stay_with_loader,
     try_dials,
 )
@@ -101,6 +104,8 @@ def _stored(known: Assignment, problem: str) -> None:
 
 
 class Shell:
+    """A gateway's sockets, threads and timers."""
+
     def __init__(self, identity: Identity, settings: Settings) -> None:
         self._identity = identity
         self._settings = settings
@@ -138,6 +143,8 @@ class Shell:
             ssl=settings.tls,
             ssl_handshake_timeout=HEAD_S if settings.tls else None,
         )
+        if settings.access.keys:
+            keep_reading(settings.access.keys.refresh)
         log.info("listening on %s", settings.address)
         self._start(stay_with_loader(self._identity, "control", self._talk_to_loader))
         self._start(self._keeper.run(self._from_loader))
@@ -208,8 +215,6 @@ class Shell:
                 for connection in list(self._site.connections):
                     connection.check_deadlines(now)
                 self._site.keep_streams_alive(now)
-                if self._settings.access.keys:
-                    self._settings.access.keys.refresh()
 
     def _act(self) -> None:
         # A write can resume or close a connection, whose events come back here.
@@ -238,6 +243,8 @@ class Shell:
                     link.send(message)
             case Begin():
                 self._site.begin(instruction)
+            case Announce():
+                self._site.announce(instruction)
             case Text():
                 self._site.text(instruction)
             case Fail():
@@ -289,22 +296,21 @@ class Shell:
             self._diallers[host] = self._start(self._stay_with_head(host, address))
 
     async def _stay_with_head(self, host: str, address: str) -> None:
-        complaint = ""
-        while True:
-            began = clock.now()
-            try:
-                link = await dial(self._identity, address, "sessions", host)
-            except RingserveError as error:
-                if complaint != str(error):
-                    complaint = str(error)
-                    log.warning("no link to %s: %s", host, complaint)
-                self._core.dial_failed(clock.now(), Unreachable(host, address, cause_of(error)))
-                self._act()
-            else:
-                complaint = ""
-                await self._talk_to_head(host, link)
-            # A link that has lasted is dialled again at once, because streams are waiting for it.
-            await asyncio.sleep(max(0, began + REDIAL_S - clock.now()))
+        complaints: set[str] = set()
+
+        def failed(error: RingserveError) -> None:
+            if str(error) not in complaints:
+                complaints.add(str(error))
+                log.warning("no link to %s: %s", host, error)
+            self._core.dial_failed(clock.now(), Unreachable(host, address, cause_of(error)))
+            self._act()
+
+        async def linking() -> Link:
+            complaints.clear()
+            dialling = partial(dial, self._identity, address, "sessions", host)
+            return await keep_dialling(dialling, failed, clock.now())
+
+        await stay_linked(linking, partial(self._talk_to_head, host))
 
     async def _talk_to_head(self, host: str, link: Link) -> None:
         core = self._core
@@ -316,10 +322,7 @@ class Shell:
                 message = await link.receive(_FROM_HEAD)
                 core.from_head(clock.now(), host, message)
                 self._act()
-        except RingserveError as error:
-            log.warning("lost the link to %s: %s", host, error)
         finally:
-            link.abort()
             if self._heads.get(host) is link:
                 del self._heads[host]
                 core.head_lost(clock.now(), host)

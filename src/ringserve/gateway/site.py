@@ -3,7 +3,7 @@
 - A request's key is checked, and its tenant charged, before its body is read, so that neither a
   stranger nor a flood can fill the gateway's memory.
 - A stream that fails ends in an error event, because a stream that merely ends looks complete.
-- A silent stream gets comments, so that no proxy cuts it while its ring recovers.
+- A silent stream gets comments, so that no proxy cuts it in a recovery or a long prefill.
 """
 
 import itertools
@@ -21,6 +21,7 @@ from msgspec.json import encode
 
 from ringserve import clock
 from ringserve.api.errors import ApiError
+from ringserve.api.ids import CompletionId
 from ringserve.api.prompt import Prompt, prepare
 from ringserve.api.request import parse
 from ringserve.api.response import Events, Heading, error_event, whole
@@ -29,7 +30,7 @@ from ringserve.api.tokenize import parse as parse_job
 from ringserve.gateway import metrics
 from ringserve.gateway.answers import INLINE_SIZE
 from ringserve.gateway.core import Gateway, stopping
-from ringserve.gateway.instructions import Begin, Fail, Text, Tokenize
+from ringserve.gateway.instructions import Announce, Begin, Fail, Text, Tokenize
 from ringserve.gateway.origins import Origins, is_preflight, preflight_headers
 from ringserve.gateway.parse_pool import ParsePool
 from ringserve.gateway.requests import Arrival
@@ -47,6 +48,7 @@ ERROR_LOG_S = 1.0
 """Each error code is logged at most this often, so that a flood cannot fill the disk."""
 KEEP_ALIVE_S = 10.0
 """A stream is never silent for more than twice this long."""
+KEEP_ALIVE = b": keep-alive\n\n"
 CHAT = b"/v1/chat/completions"
 COMPLETIONS = b"/v1/completions"
 TOKENIZE = b"/tokenize"
@@ -82,6 +84,8 @@ class _Client:
     """Text for a client that is not reading. As text, it is a thirtieth of its events' size."""
     notes: bytearray = field(default_factory=bytearray)
     tokens: int = 0
+    streaming: bool = False
+    """Its status line has gone."""
     silent: bool = False
 
 
@@ -171,18 +175,23 @@ class Site:
             return
         self._kept_alive_at = now
         for client in self._clients.values():
-            if client.events and client.silent and not client.connection.blocked:
-                client.connection.stream(b": keep-alive\n\n")
+            if client.streaming and client.silent and not client.connection.blocked:
+                client.connection.stream(KEEP_ALIVE)
             client.silent = True
 
     # The core's instructions.
+
+    def announce(self, instruction: Announce) -> None:
+        client = self._clients[instruction.client]
+        _begin_stream(client, instruction.name)
+        client.connection.stream(KEEP_ALIVE)  # A proxy may hold a head back until some body comes.
 
     def begin(self, instruction: Begin) -> None:
         client = self._clients[instruction.client]
         client.heading = heading = instruction.heading
         if client.arrival.ask.stream:
             client.events = Events(heading, int(client.arrival.unix_time), client.arrival.ask)
-            client.connection.begin_stream(EVENTS + _names(heading))
+            _begin_stream(client, heading.id)
 
     def text(self, instruction: Text) -> None:
         client = self._clients[instruction.client]
@@ -211,7 +220,7 @@ class Site:
         elif heading := client.heading:
             created = int(client.arrival.unix_time)
             body = whole(heading, created, text, instruction.tokens, finish, notes)
-            connection.respond(200, JSON + _names(heading), body)
+            connection.respond(200, JSON + _names(heading.id), body)
 
     def fail(self, instruction: Fail) -> None:
         client = self._clients[instruction.client]
@@ -225,6 +234,10 @@ class Site:
                 error, {"tenant": tenant, "generation": name.generation, "request": str(name)}
             )
             # Safeguard: a cut stream ends in an error event
+            client.connection.end_stream(error_event(error))
+        elif client.streaming:
+            self._core.tally.refused(clock.now(), instruction.generation, tenant, error)
+            self._log(error, {"tenant": tenant})
             client.connection.end_stream(error_event(error))
         else:
             self._refuse(client.connection, error, tenant, generation=instruction.generation)
@@ -406,8 +419,13 @@ def _read(client: int, exchange: Exchange, share: Share) -> Arrival:
     )
 
 
-def _names(heading: Heading) -> bytes:
-    name = heading.id
+def _begin_stream(client: _Client, name: CompletionId | None) -> None:
+    if not client.streaming:
+        client.streaming = True
+        client.connection.begin_stream(EVENTS + (_names(name) if name else b""))
+
+
+def _names(name: CompletionId) -> bytes:
     return b"Ringserve-Generation: %d\r\nX-Request-Id: %b\r\n" % (
         name.generation,
         str(name).encode(),

@@ -62,7 +62,7 @@ class ApiKeys:
         return tenant
 
     def refresh(self) -> None:
-        """Take up a changed file."""
+        """Take up a changed file. This blocks, and may run beside the other methods."""
         data = None
         try:
             data = self._read()
@@ -100,12 +100,12 @@ class ApiKeys:
                     raise RingserveError(f"{self._path}: {owner!r} and {tenant!r} share a key")
         if not table:
             raise RingserveError(f'{self._path} names no tenant; write tenant = "key"')
-        self._tenants = tenants
         self.monitors = {tenant for tenant, entry in entries.items() if entry.monitor}
         self.shares = {
             tenant: Share(entry.weight, entry.sessions or 0, entry.cache_rows or 0)
             for tenant, entry in entries.items()
         }
+        self._tenants = tenants  # Last, so that no new key is ever accepted without its limits.
 
     def _entry(self, tenant: str, value: object) -> Tenant:
         if tenant in ("", OWN_TENANT):

@@ -22,6 +22,7 @@ from typing import NoReturn, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from ringserve import clock
 from ringserve.cluster import Standing
 from ringserve.errors import RingserveError
 from ringserve.net import tcp
@@ -50,6 +51,10 @@ MAX_UNSENT_BYTES = 64 << 20
 """A peer that lets this much pile up loses its link."""
 MAX_HANDSHAKES = 1024
 REDIAL_S = 0.2
+"""The longest pause between two dials."""
+FIRST_REDIAL_S = 0.02
+REDIAL_SHARE = 0.02
+"""Between those, the pause is this share of the time that the other end has been away."""
 CONNECT_S = 3.0
 """A dial that has no connection by then fails, and its name is looked up afresh by the next."""
 CHECK_S = 2.0
@@ -270,18 +275,47 @@ async def _connect(identity: Identity, address: str, hello: Hello) -> Link:
     return link
 
 
+async def keep_dialling(
+    dialling: Callable[[], Awaitable[T]], failed: Callable[[RingserveError], None], since: float
+) -> T:
+    """Dial until that works: often at first, so that a node which restarts is found at once."""
+    while True:
+        try:
+            return await dialling()
+        except RingserveError as error:
+            failed(error)
+        await asyncio.sleep(
+            min(max(FIRST_REDIAL_S, REDIAL_SHARE * (clock.now() - since)), REDIAL_S)
+        )
+
+
+async def stay_linked(
+    linking: Callable[[], Awaitable[Link]], converse: Callable[[Link], Awaitable[None]]
+) -> NoReturn:
+    """Run `converse` on a link, and on a new one whenever that ends."""
+    while True:
+        link = await linking()
+        linked_at = clock.now()
+        try:
+            await converse(link)
+        except LinkError as error:
+            peer = link.peer
+            log.info("lost the %s link to %s %s: %s", peer.purpose, peer.role, peer.name, error)
+        finally:
+            link.abort()
+        # A link that has lasted is dialled again at once, because streams may be waiting for it.
+        await asyncio.sleep(linked_at + REDIAL_S - clock.now())
+
+
 async def dial_loader(
     identity: Identity, purpose: Purpose, waiting: Callable[[str], None] = lambda why: None
 ) -> Link:
     """Try every loader until the leading one answers. `waiting` hears of each failed try."""
+    began = clock.now()
 
     async def keep_trying(address: str) -> Link:
-        while True:
-            try:
-                return await dial(identity, address, purpose)
-            except RingserveError as error:
-                waiting(str(error))
-            await asyncio.sleep(REDIAL_S)
+        dialling = partial(dial, identity, address, purpose)
+        return await keep_dialling(dialling, lambda error: waiting(str(error)), began)
 
     while True:
         # All at once, because a paused loader accepts the connection and then says nothing.
@@ -309,16 +343,11 @@ async def stay_with_loader(
             reasons.add(why)
             log.info("waiting for a loader: %s", why)
 
-    while True:
-        link = await dial_loader(identity, purpose, waiting)
+    async def linking() -> Link:
         reasons.clear()
-        try:
-            await converse(link)
-        except LinkError as error:
-            log.info("lost the %s link to the loader: %s", purpose, error)
-        finally:
-            link.abort()
-        await asyncio.sleep(REDIAL_S / 4)
+        return await dial_loader(identity, purpose, waiting)
+
+    await stay_linked(linking, converse)
 
 
 def bind(address: str) -> socket.socket:

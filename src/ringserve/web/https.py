@@ -5,7 +5,7 @@ import ssl
 from pathlib import Path
 
 from ringserve.errors import RingserveError
-from ringserve.files import stamp
+from ringserve.files import keep_reading, stamp
 
 log = logging.getLogger(__name__)
 
@@ -14,11 +14,14 @@ def server_context(certificate: Path, key: Path | None = None) -> ssl.SSLContext
     """Each handshake uses the newest pair of files that was whole. Open connections carry on."""
     current = _Certificate(certificate, key)
     context = current.context
+    keep_reading(current.refresh)
     context.sni_callback = current.offer  # OpenSSL also calls it for a client that sends no name.
     return context
 
 
 class _Certificate:
+    """The last pair of files that was whole."""
+
     def __init__(self, certificate: Path, key: Path | None) -> None:
         self._certificate = certificate
         self._key = key
@@ -26,6 +29,9 @@ class _Certificate:
         self.context = self._read()
 
     def offer(self, connection: ssl.SSLSocket | ssl.SSLObject, *_: object) -> None:
+        connection.context = self.context
+
+    def refresh(self) -> None:
         if self._seen != (found := self._stamps()):
             try:
                 self.context = self._read()
@@ -33,7 +39,6 @@ class _Certificate:
             except RingserveError as error:
                 log.error("keeping the old certificate: %s", error)
             self._seen = found
-        connection.context = self.context
 
     def _stamps(self) -> object:
         try:

@@ -8,6 +8,8 @@ from random import Random
 
 import msgspec
 
+from ringserve.api.errors import ApiError
+from ringserve.api.prompt import Prompt, prepare
 from ringserve.api.request import parse
 from ringserve.api.response import Heading, finish_reason
 from ringserve.backends.registry import backend_named
@@ -170,6 +172,14 @@ class Gateway(Process):
         tokenizer = backend_named(load.pin.backend).tokenizer(Path(load.plan.model), load.pin)
         self._feed(self.core.tokenizer_loaded, self.clock, load, tokenizer)
 
+    def _tokenize(self, job: do.Tokenize) -> None:
+        result: Prompt | ApiError
+        try:
+            result = prepare(job.ask, job.tokenizer, job.context_tokens, job.request)
+        except ApiError as error:
+            result = error
+        self._feed(self.core.tokenized, self.clock, job.client, job.load_id, result)
+
     def _text(self, text: do.Text) -> None:
         call = self.calls[text.client]
         heading = call.heading
@@ -205,6 +215,8 @@ class Gateway(Process):
                     self._dial(host, address)
                 case usage.Outcome():
                     self._site.usage.add(self, order)
+                case do.Tokenize():
+                    self.after(0.001, partial(self._tokenize, order))
                 case do.LoadTokenizer(load):
                     delay_s = self.world.random.choice([0.001, 0.7])
                     self.after(delay_s, partial(self._load_tokenizer, load))

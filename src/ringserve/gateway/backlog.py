@@ -1,0 +1,49 @@
+"""Bounds the new requests that wait at the gateway while no ring can take them.
+
+A request may wait if the rings, once they are there, could read its prompt and those ahead of it
+within `limits.queue_s`. Any more are refused at once, which is kinder than a refusal after the
+wait. Past the bound, a tenant may still fill its equal share of it, so a flood shuts nobody out.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from ringserve.api.errors import ApiError
+from ringserve.gateway.conversation import CHARACTERS_A_TOKEN
+from ringserve.gateway.requests import Request
+from ringserve.gateway.rings import Rings
+
+LEAST_ROWS = 64
+"""What a shorter prompt counts as, so that the number of requests is bounded too."""
+
+
+class Backlog:
+    """The prompt rows that wait, guessed from the requests' sizes."""
+
+    def __init__(self, rings: Rings) -> None:
+        self._rings = rings
+        self._rows: Counter[str] = Counter()
+        """By tenant."""
+
+    def join(self, request: Request) -> None:
+        """Count a request that must wait, or raise its refusal."""
+        tenant = request.arrival.tenant
+        queue_s = self._rings.limits.queue_s
+        bound = queue_s * self._rings.rows_per_s
+        tenants = len(self._rows) + (tenant not in self._rows)
+        if self._rows.total() >= bound and self._rows[tenant] >= bound / tenants:
+            text = "no ring can take this request yet, and too many are waiting for one"
+            raise ApiError("overloaded", text, retry_after_s=queue_s)
+        self._rows[tenant] += _rows(request)
+
+    def recount(self, waiting: Iterable[Request]) -> None:
+        self._rows.clear()
+        for request in waiting:
+            if request.held and request.draft is None:
+                self._rows[request.arrival.tenant] += _rows(request)
+
+
+def _rows(request: Request) -> int:
+    ask = request.arrival.ask
+    is_text = isinstance(ask.prompt, str) or ask.chat
+    return max(LEAST_ROWS, ask.size // CHARACTERS_A_TOKEN if is_text else ask.size)

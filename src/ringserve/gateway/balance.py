@@ -1,0 +1,128 @@
+"""Chooses among the rings that could take a request.
+
+- A conversation's home is the ring that holds its KV cache. Heads tell every gateway which
+  conversations they hold, so a later turn finds its cache from any gateway.
+- A new conversation's home is the winner of a rendezvous hash of its opening, so that a shared
+  system prompt stays cached.
+- The home is compared with one rival, taken in turn, and loses only if it is clearly worse. So a
+  choice costs the same with any number of rings.
+- A request with no cache to find goes where it will start soonest.
+"""
+
+from collections.abc import Iterable
+
+from ringserve.gateway.requests import Request
+from ringserve.gateway.rings import RingView
+from ringserve.protocol.fence import RingId
+
+MAX_CONVERSATIONS = 131_072
+"""At least this many of the newest are remembered, and at most twice as many."""
+SLOTS = 4096
+"""Conversations hash to slots, and a pool works out each slot's home only once."""
+WAIT_SHARE = 0.25
+"""The share of the first token's target that may be spent on waiting, for a cache or for a move."""
+CROWDED = 1.1
+SPARE_SESSIONS = 8
+"""A ring is crowded once it has `CROWDED` times its rival's sessions, and this many more."""
+UNREPORTED_LEAD = 1
+"""Between two reports, a home may be sent this many more first turns than its rival. All gateways
+agree on a popular prompt's home, and each sees only its own requests until the next report."""
+SLOWER = 1.25
+FAR_SLOWER = 2
+"""Past its target for the gap between tokens, a ring loses first turns to a rival whose gaps are
+shorter by the first factor, and later turns by the second."""
+
+
+class Homes:
+    """The ring and the cached rows of each recent conversation, by its key."""
+
+    def __init__(self) -> None:
+        self._newer: dict[int, tuple[RingId, int]] = {}
+        self._older: dict[int, tuple[RingId, int]] = {}
+
+    def note(self, key: int, ring: RingId, rows: int) -> None:
+        known = self.find(key)
+        # A draining ring's late report must not call back a conversation that has moved on.
+        if known and known[0].generation > ring.generation and known[1] >= rows:
+            return
+        self._newer[key] = ring, rows
+        if len(self._newer) >= MAX_CONVERSATIONS:
+            self._older = self._newer
+            self._newer = {}
+
+    def find(self, key: int) -> tuple[RingId, int] | None:
+        return self._newer.get(key) or self._older.get(key)
+
+
+class Pool:
+    """Rings that are interchangeable for a new request."""
+
+    def __init__(self, rings: list[RingView], turn: int = 0) -> None:
+        """Gateways begin at different `turn`s, so that they do not all pick the same rival."""
+        self.rings = rings
+        # Most of a ring's cache outlives a move of one host, so the placement does not matter.
+        self._members = {ring.id.unplaced: ring for ring in rings}
+        self._homes: dict[int, RingView] = {}
+        self._turn = turn
+
+    def pick(self, request: Request, homes: Homes) -> RingView:
+        conversation = request.conversation
+        known = homes.find(conversation.key)
+        cached_on = self._members.get(known[0].unplaced) if known else None
+        home = cached_on or self._home(conversation.prefix)
+        rival = self._rival(home)
+        cached_rows = conversation.earlier_rows if cached_on else 0
+        return rival if _is_worse(home, rival, cached_rows) else home
+
+    def _home(self, prefix: int) -> RingView:
+        slot = prefix % SLOTS
+        if slot not in self._homes:
+            self._homes[slot] = max(self.rings, key=lambda ring: _weight(slot, ring))
+        return self._homes[slot]
+
+    def _rival(self, home: RingView) -> RingView:
+        for _ in range(2):
+            self._turn += 1
+            rival = self.rings[self._turn % len(self.rings)]
+            if rival is not home:
+                break
+        return rival
+
+
+def soonest(now: float, request: Request, rings: Iterable[RingView]) -> RingView | None:
+    return min(
+        (ring for ring in rings if not request.avoids(now, ring)),
+        key=lambda ring: (not ring.has_room, bool(ring.report.slow_stages), ring.wait_s),
+        default=None,
+    )
+
+
+def _weight(slot: int, ring: RingView) -> tuple[int, int]:
+    """A 64-bit mix of the two. The same ring's newer generation wins a tie."""
+    mixed = (ring.salt + slot) * 0x9E3779B97F4A7C15 % (1 << 64)
+    return (mixed ^ mixed >> 32) * 0xD6E8FEB86659FD93 % (1 << 64), ring.id.generation
+
+
+def _is_worse(home: RingView, rival: RingView, cached_rows: int) -> bool:
+    """The first of these that tells the two apart decides: a slow stage, waits, gaps, sessions."""
+    limits = home.generation.limits
+    longer_wait_s = home.wait_s - rival.wait_s
+    patience_s = WAIT_SHARE * limits.first_token_s + rival.seconds_for(cached_rows)
+    # A ring with a slow stage takes only what the other cannot start in time.
+    if home.report.slow_stages and not rival.report.slow_stages:
+        return longer_wait_s > -limits.first_token_s
+    if rival.report.slow_stages and not home.report.slow_stages:
+        return longer_wait_s > limits.first_token_s + patience_s
+    if abs(longer_wait_s) > patience_s:
+        return longer_wait_s > 0
+
+    target_gap_s = limits.token_gap_ms / 1000
+    home_gap_s, rival_gap_s = home.report.lap_s, rival.report.lap_s
+    if home_gap_s > max(target_gap_s, (FAR_SLOWER if cached_rows else SLOWER) * rival_gap_s):
+        return True
+    if cached_rows or rival_gap_s > max(target_gap_s, home_gap_s):
+        return False  # First turns are enough to even the sessions out, and have no cache to lose.
+    return (
+        home.population > CROWDED * rival.population + SPARE_SESSIONS
+        or home.unreported_sessions > rival.unreported_sessions + UNREPORTED_LEAD
+    )

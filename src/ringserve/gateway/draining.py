@@ -1,0 +1,112 @@
+"""Which new requests a draining ring still takes. Its running answers always go on.
+
+- Beside a successor, it keeps a conversation whose history would be costly to compute again just
+  now, and takes resends of its own answers. Both stop after `LINGER_S`, so every drain ends.
+- With no successor up, as in a swap, it takes what will end before its longest running answer does.
+  That never prolongs the drain.
+- Under a plan's `drain_s`, it takes only what will end before that cuts it.
+- Weights that were rolled back take no new request at all.
+"""
+
+import math
+
+from ringserve.gateway.balance import WAIT_SHARE
+from ringserve.gateway.requests import Request
+from ringserve.gateway.rings import Generation, Rings, RingView
+from ringserve.protocol.control import RingState
+
+LINGER_S = 120.0
+"""About four turns of a conversation, which few outlast."""
+BUSY_SHARE = 0.7
+"""A ring whose gap between tokens is this near its target has no time to spare for moves."""
+
+
+class Drains:
+    """Each method applies one of the rules above."""
+
+    def __init__(self, rings: Rings) -> None:
+        self._rings = rings
+
+    def keeps_turn(
+        self, now: float, request: Request, cached_rows: int, old: RingView, new: RingView
+    ) -> bool:
+        """Whether a later turn stays on `old`, which has its cache, and does not move to `new`."""
+        if not (self._may_take(request, old) and _lingers(now, old)):
+            return False
+        target_s = new.generation.first_token_target_s(cached_rows)
+        tokens = request.arrival.ask.max_tokens or math.inf
+        # The ring may have filled its queue by the time that the turn arrives.
+        longest_s = old.generation.limits.queue_s + target_s + tokens * old.slow_gap_s
+        if now + longest_s > self._cut_at(old):
+            return False
+        move_s = new.wait_s + new.seconds_for(cached_rows)
+        # A busy ring shows no wait until it tips over, and a move nearly doubles a turn's rows.
+        if _is_busy(old) or _is_busy(new):
+            return old.wait_s < move_s + target_s
+        return move_s > max(old.wait_s, WAIT_SHARE * target_s)
+
+    def fits_in_drain(self, now: float, request: Request, ring: RingView) -> bool:
+        """Whether the answer would end before the ring's longest one does."""
+        max_tokens = request.arrival.ask.max_tokens
+        if not (max_tokens and self._may_take(request, ring)):
+            return False
+        tokens = max_tokens + _tokens_until_start(ring)
+        ends_at = now + tokens * ring.slow_gap_s
+        last_at = min(ring.ends_by, self._cut_at(ring) - ring.generation.limits.queue_s)
+        return tokens <= ring.tokens_left and ends_at <= last_at
+
+    def takes_resend(self, now: float, request: Request, ring: RingView) -> bool:
+        """False once the ring has stopped lingering, or if the answer is sure to be cut."""
+        if ring.state != RingState.DRAINING:
+            return True
+        ask = request.arrival.ask
+        least_tokens = (ask.max_tokens if ask.ignore_eos and not ask.stop else 0) or ask.min_tokens
+        return _lingers(now, ring) and now + least_tokens * ring.report.lap_s <= self._cut_at(ring)
+
+    def is_wanted(self, now: float, ring: RingView, *, successor_up: bool) -> bool:
+        """Whether this gateway may yet send the ring a request, though it has none there now.
+
+        With many gateways each often has none, while the ring is full of the others' requests.
+        """
+        if not self._is_open(ring):
+            return False
+        if not successor_up and now < ring.ends_by and ring.tokens_left > _tokens_until_start(ring):
+            return True
+        in_use = ring.report.running + ring.report.waiting > 0
+        in_time = now + ring.generation.limits.queue_s < self._cut_at(ring)
+        has_turns = in_use and _is_busy(ring) and _lingers(now, ring) and in_time
+        return has_turns and any(each.begun for each in self._newer(ring))
+
+    def _may_take(self, request: Request, ring: RingView) -> bool:
+        return self._is_open(ring) and ring.generation.is_named(request.arrival.ask.model)
+
+    def _is_open(self, ring: RingView) -> bool:
+        generation = ring.generation
+        if ring.state != RingState.DRAINING or not ring.usable or ring.resting:
+            return False
+        if generation.rolled_back or generation.is_canary:
+            return False
+        # Every generation costs each device a step of its own, so only the last one lingers.
+        return not any(each.ending for each in self._newer(ring))
+
+    def _newer(self, ring: RingView) -> list[Generation]:
+        generations = self._rings.generations.values()
+        return [each for each in generations if each.number > ring.id.generation]
+
+    def _cut_at(self, ring: RingView) -> float:
+        plans = (each.load.plan for each in self._rings.generations.values())
+        return ring.draining_since + min(plan.reload.drain_limit_s for plan in plans)
+
+
+def _lingers(now: float, ring: RingView) -> bool:
+    return now < ring.draining_since + LINGER_S
+
+
+def _tokens_until_start(ring: RingView) -> float:
+    """How many tokens the running answers make before a new one has its first."""
+    limits = ring.generation.limits
+    return (ring.wait_s + limits.first_token_s) / (limits.token_gap_ms / 1000)
+
+
+def _is_busy(ring: RingView) -> bool:
+    return ring.report.lap_s > BUSY_SHARE * ring.generation.limits.token_gap_ms / 1000
