@@ -27,8 +27,8 @@ from ringserve.answer import Options
 from ringserve.backends.reference import Reference
 from ringserve.backends.stand_in import write_model
 from ringserve.bench.meter import MachineMeter
-from ringserve.bench.options import speeds
 from ringserve.bench.record import Traffic
+from ringserve.cli.options import speeds
 
 CHAT_TAIL_S = 240
 Figures = dict[str, Any]

@@ -81,6 +81,26 @@ def test_a_kill_is_judged_by_the_streams_that_it_interrupted():
     assert "fault.longest_gap_ms.p99=7000" in summary(figures).splitlines()[-1]
 
 
+def test_a_stream_that_never_resumed_has_the_longest_gap():
+    stuck = request(108.5, error=UNFINISHED, end=140.5)
+    fault = score(record([stuck], workload="fault", fault=FAULT))["fault"]
+    assert fault["longest_gap_ms"]["max"] == pytest.approx(30_000)
+
+
+def test_a_request_that_the_runs_end_cut_short_is_trouble_only_if_it_was_late():
+    def trouble_s(**changes):
+        cut_short = request(112, error=UNFINISHED, **changes)
+        return score(record([cut_short], workload="fault", fault=FAULT))["fault"]["trouble_s"]
+
+    assert (trouble_s(), trouble_s(tokens=0, end=113), trouble_s(tokens=0, end=120)) == (0, 0, 5)
+
+
+def test_every_miss_of_a_long_swap_counts_against_one_window():
+    requests = [request(due, wait=9 if due > 280 else 1) for due in range(101, 341)]
+    reload = {"at_s": 100, "took_s": 230, "generation": 2}
+    assert score(record(requests, workload="swap", reload=reload))["swap"]["good_share"] == 0.5
+
+
 def test_shards_add_up_only_if_they_are_all_of_one_run():
     good, late = record([request()], 0, 2), record([request(wait=5)], 1, 2)
     assert score(merge([late, good]))["good_share"] == 0.5

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from ringserve.bench.options import speeds
+from ringserve.cli.options import speeds
 from tests.bench.test_real_runs import BRIEF, SMALL, bench
 
 pytestmark = pytest.mark.skipif(
@@ -46,3 +46,16 @@ def test_a_fault_loses_no_stream_and_no_usage(tmp_path, fault):
     figures = bench(tmp_path, "fault", *BRIEF, "--event-at", 1, "--fault", *fault)
     assert figures["fault"]["lost"] == 0
     assert figures["usage"]["wrong"] == []
+
+
+@pytest.mark.parametrize("kind", ["cut-from-ring", "drop-large", "unkillable-stage"])
+def test_a_sickness_stops_a_ring_that_has_no_standby(tmp_path, kind):
+    options = ["--event-at", 1, "--tail", 1, "--no-standby", "--fault", kind]
+    figures = bench(tmp_path, "fault", *BRIEF, *options)
+    assert figures["fault"]["silence_s"] > 3 and figures["moves"] == 0
+
+
+def test_a_swap_cuts_no_stream(tmp_path):
+    figures = bench(tmp_path, "swap", *BRIEF, "--event-at", 1)
+    assert (figures["swap"]["lost"], figures["usage"]["wrong"]) == (0, [])
+    assert len(figures["by_generation"]) == 2

@@ -9,7 +9,8 @@ import pytest
 
 from ringserve.backends.reference import Reference
 from ringserve.backends.stand_in import write_model
-from ringserve.bench.traffic import MIXES, ChatTraffic, count_tokens, unique_turns
+from ringserve.bench.traffic import ChatTraffic, count_tokens, unique_turns
+from ringserve.mixes import MIXES
 
 
 def length(text):

@@ -3,7 +3,6 @@
 import argparse
 import math
 import os
-import re
 import secrets
 import time
 from collections.abc import Callable
@@ -21,9 +20,9 @@ from ringserve.bench.run import Settings
 from ringserve.bench.shape import SPARE, Shape, even_split, fleet_splits, place
 from ringserve.bench.target import Setup
 from ringserve.bench.trace import TraceTraffic
-from ringserve.bench.traffic import MIXES
-from ringserve.cli.options import names
+from ringserve.cli.options import names, speeds
 from ringserve.errors import RingserveError
+from ringserve.mixes import MIXES
 from ringserve.plan.file import read_file, read_plan
 from ringserve.plan.parse import parse_toml
 
@@ -70,16 +69,6 @@ def url(text: str) -> str:
 def weights(text: str) -> tuple[int | None, Path]:
     number, _, folder = text.partition("=")
     return (int(number), Path(folder)) if folder and number.isdecimal() else (None, Path(text))
-
-
-def speeds(text: str) -> Speeds:
-    found = []
-    for part in text.lower().split(","):
-        match = re.fullmatch(r"\s*(\d+\.?\d*|\.\d+)\s*([gm]?)(?:bit(?:/s)?|bps)?\s*", part)
-        if not match or not float(match[1]) or ("b" in part and not match[2]):
-            raise argparse.ArgumentTypeError(f"{part!r} is not a speed such as 10, 2.5G or 500M")
-        found.append(float(match[1]) * (1e6 if match[2] == "m" else 1e9))
-    return tuple(found)
 
 
 def change(text: str) -> tuple[float, Speeds]:

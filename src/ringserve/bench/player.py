@@ -29,6 +29,7 @@ from ringserve.bench.record import (
     Traffic,
 )
 from ringserve.bench.trace import TraceTraffic
+from ringserve.mixes import MIXES
 from ringserve.node import raise_file_limit
 from ringserve.proof import client
 from ringserve.proof.history import Exchange, now
@@ -148,7 +149,7 @@ class _Player:
         if traffic.trace:
             chat = TraceTraffic(traffic.seed, Path(traffic.trace))
         else:
-            chat = generate.ChatTraffic(traffic.seed, generate.MIXES[traffic.mix])
+            chat = generate.ChatTraffic(traffic.seed, MIXES[traffic.mix])
         arrivals = enumerate(chat.arrivals(self._traffic.rate))
         for number, due in itertools.islice(arrivals, self._part.first, None, self._part.step):
             conversation = chat.conversation(number)

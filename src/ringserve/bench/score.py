@@ -61,8 +61,12 @@ def miss_so_far(request: Request) -> str | None:
         return miss(request)
     if not request.tokens:
         return _missed_limit(msgspec.structs.replace(request, first=request.end, last=request.end))
-    gap_s = max(request.longest_gap_s, request.end - request.last)
-    return _missed_limit(msgspec.structs.replace(request, longest_gap_s=gap_s))
+    return _missed_limit(msgspec.structs.replace(request, longest_gap_s=_longest_gap_s(request)))
+
+
+def _longest_gap_s(request: Request) -> float:
+    """A stream that never finished may have been waiting for a token when it ended."""
+    return max(request.longest_gap_s, request.end - request.last if request.error else 0)
 
 
 def _missed_limit(request: Request) -> str | None:
@@ -211,9 +215,7 @@ def _of_fault(requests: Sequence[Request], at: float) -> Figures:
         "streaming": len(streaming),
         "interrupted": len(interrupted),
         "first_resumed_after_s": min(resumed, default=None),
-        "longest_gap_ms": _spread(
-            max(request.longest_gap_s, request.end - request.last) for request in streaming
-        ),
+        "longest_gap_ms": _spread(map(_longest_gap_s, streaming)),
         "interrupted_gap_ms": _spread(request.longest_gap_s for request in interrupted),
     }
 

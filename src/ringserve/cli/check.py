@@ -18,7 +18,7 @@ from ringserve.protocol.operator import CheckHosts, Fetched, GetLoad, HostMemory
 
 MAX_ROWS = 24
 SWITCH_S = 2.0
-"""A swap's time besides loading: to stop the old stages, to probe the ring and to try a chat."""
+"""A swap's time to start the stages from staged weights, to probe the ring and to try a chat."""
 
 
 class Comparison(Struct):
@@ -144,10 +144,11 @@ def _compare(folder: Path, plan: Plan, pin: Pin) -> Comparison:
     summary = f"Compared with generation {load.generation}:"
     comparison = Comparison(summary, load.generation, differences, bool(cause), cause)
     if diff.swap_stops_all(load.plan, plan):
-        comparison.outage_s = pin.load_s + SWITCH_S
+        comparison.outage_s = SWITCH_S
+        limit = "" if plan.reload.drain_s is None else f", at most {plan.reload.drain_s:g} s"
         comparison.advice.append(
-            f"No ring will answer for about {comparison.outage_s:.0f} s. A request that could "
-            f"outlast the running answers also waits for those, at most {plan.reload.drain_s:g} s."
+            f"No ring will answer for about {SWITCH_S:.0f} s. A request that could outlast the "
+            f"running answers also waits for those{limit}."
         )
     for ring in load.plan.rings:
         if placement := load.placements.get(ring.name):

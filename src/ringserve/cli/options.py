@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import re
 import socket
 from collections.abc import Callable
 from pathlib import Path
@@ -86,3 +87,14 @@ def state_dir(args: argparse.Namespace, role: str) -> Path:
     folder = Path(args.state_dir or args.cluster / f"{role}-{args.name}").resolve()
     make_folder(folder)
     return folder
+
+
+def speeds(text: str) -> tuple[float, ...]:
+    """Bits a second. A plain number is in Gbit/s."""
+    found = []
+    for part in text.lower().split(","):
+        match = re.fullmatch(r"\s*(\d+\.?\d*|\.\d+)\s*([gm]?)(?:bit(?:/s)?|bps)?\s*", part)
+        if not match or not float(match[1]) or ("b" in part and not match[2]):
+            raise argparse.ArgumentTypeError(f"{part!r} is not a speed such as 10, 2.5G or 500M")
+        found.append(float(match[1]) * (1e6 if match[2] == "m" else 1e9))
+    return tuple(found)

@@ -9,10 +9,10 @@ from pathlib import Path
 
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import backend_named
-from ringserve.bench.options import speeds
-from ringserve.bench.traffic import LONG_PROMPT_TOKENS, MEAN_TURNS, MIXES
+from ringserve.cli.options import speeds
 from ringserve.cli.terminal import listed, table
 from ringserve.errors import RingserveError
+from ringserve.mixes import LONG_PROMPT_TOKENS, MEAN_TURNS, MIXES
 from ringserve.plan.schema import Plan
 from ringserve.plan.values import read_number, suggestion
 from ringserve.protocol.control import LinkSpeed

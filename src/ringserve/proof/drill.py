@@ -18,10 +18,12 @@ from ringserve.backends.registry import backend_named
 from ringserve.backends.stand_in.weights import MODEL_TYPE
 from ringserve.errors import RingserveError
 from ringserve.plan.schema import Plan, Ring
-from ringserve.proof.history import Fault, Resources, now
+from ringserve.proof import relay, sickness
+from ringserve.proof.history import Fault, Resources, StageProcess, now
 from ringserve.proof.local import HANG_S, LocalCluster
 from ringserve.proof.mix import Mix
 from ringserve.proof.plans import PlanFile
+from ringserve.proof.processes import send_signal, title
 from ringserve.proof.schedule import Strike, draw
 from ringserve.proof.trial import Trial
 from ringserve.proof.watch import resources, settle, usage
@@ -32,6 +34,7 @@ MODELS = 3
 """A stand-in's reloads go round this many sets of weights. Other models reload their own."""
 RESOURCES_S = 2.0
 AUDIT_S = 5.0
+LONGEST_ANSWER_S = 180
 SOAK_RELOADS = 16
 SOAK_MIX = Mix(keyed=0.01, pause_s=0.2)
 """Few keys, since each is kept for a day, and enough conversations to fill a gateway's memory."""
@@ -39,6 +42,8 @@ TENANTS = ("north", "south", "west")
 
 
 class Drill:
+    """One cluster under load, for either a `run` or a `soak`."""
+
     def __init__(
         self, cluster: LocalCluster, plan: Plan, pin: Pin, seed: int, options: Sequence[object]
     ) -> None:
@@ -53,7 +58,8 @@ class Drill:
         if pin.backend == MODEL_TYPE:
             self._models += [cluster.model(1000 + n, pin.layers) for n in range(1, MODELS)]
         self._first = self._write(plan.rings, self._models[0], plan.reload.strategy)
-        self._load_s = HANG_S + len(plan.rings) * (plan.reload.drain_s + 2 * pin.load_s)
+        drain_s = min(plan.reload.drain_limit_s, LONGEST_ANSWER_S)
+        self._load_s = HANG_S + len(plan.rings) * (drain_s + 2 * pin.load_s)
         self.trial = Trial(
             cluster, self._first, "--spare-hosts", SPARE, *options, tenants=TENANTS, seed=seed
         )
@@ -81,7 +87,7 @@ class Drill:
         ]
         kinds = [kind for kind in kinds if kind != "slow" or self._pin.can_slow]
         waiting = draw(self._seed, seconds, gap_s, kinds, victims)[::-1]
-        if {"cut-host", "reset-host"} & set(kinds):
+        if {"cut-host", "reset-host", *relay.DELAYS} & set(kinds):
             for agent in cluster.role("agent"):
                 cluster.relay(agent)
             settle(cluster, self._load_s)
@@ -195,15 +201,21 @@ class Drill:
         victim = strike.victim
         what, _, whom = strike.kind.rpartition("-")
         under_load = bool(self.trial.traffic.calls)
-        if whom == "stage":
+        if "stage" in strike.kind.split("-"):
             stages = [stage for stage in cluster.stages() if stage.host == victim]
             if not stages:
                 return
-            stage = stages[strike.choice % len(stages)]
-            cluster.signal_stage(stage, signal.SIGKILL if what == "kill" else signal.SIGSTOP)
-            self._stop.wait(strike.lasts_s)
-            if what == "pause":
-                cluster.signal_stage(stage, signal.SIGCONT)
+            self._strike_stage(strike, stages[strike.choice % len(stages)])
+        elif strike.kind == "kill-keeper":
+            family = cluster.node(victim).family()
+            keepers = [each for each in family if title(each).startswith("ringserve keeper")]
+            if not keepers:
+                return
+            with sickness.noted(cluster, victim, "kill"):
+                send_signal(keepers, signal.SIGKILL)
+        elif strike.kind in relay.DELAYS:
+            with sickness.noted(cluster, victim, "cut"), cluster.relay(victim).sick(strike.kind):
+                self._stop.wait(strike.lasts_s)
         elif strike.kind == "replace":
             self._replace(victim, strike.lasts_s)
         elif strike.kind == "interrupt-replace":
@@ -227,6 +239,26 @@ class Drill:
         else:
             self._reload(strike)
         self.reached[strike.kind] += under_load
+
+    def _strike_stage(self, strike: Strike, stage: StageProcess) -> None:
+        cluster = self.cluster
+        if strike.kind == "pause-stage":
+            cluster.signal_stage(stage, signal.SIGSTOP)
+            self._stop.wait(strike.lasts_s)
+            cluster.signal_stage(stage, signal.SIGCONT)
+        elif strike.kind == "unkillable-stage":
+            with suppress(ProcessLookupError), sickness.unkillable(cluster, stage):
+                self._stop.wait(strike.lasts_s)
+        else:
+            cluster.signal_stage(stage)
+        if strike.kind == "kill-stage-twice":
+            # The second crash comes as soon as a successor shows, while the ring is recovering.
+            give_up_at = now() + strike.lasts_s + 1
+            while now() < give_up_at and not self._stop.wait(0.02):
+                for other in cluster.stages():
+                    if other != stage and msgspec.structs.replace(other, pid=stage.pid) == stage:
+                        cluster.signal_stage(other)
+                        return
 
     def _restart(self, strike: Strike, what: str, *, whole_host: bool) -> None:
         cluster = self.cluster

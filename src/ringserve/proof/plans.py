@@ -49,7 +49,8 @@ def write_plan(
 ) -> PlanFile:
     lines = [f"name = {_value(name)}", f"model = {_value(str(model))}"]
     for table, settings in tables.items():
-        lines += [f"[{table}]", *(f"{key} = {_value(value)}" for key, value in settings.items())]
+        given = ((key, value) for key, value in settings.items() if value is not None)
+        lines += [f"[{table}]", *(f"{key} = {_value(value)}" for key, value in given)]
     lines += map(ring_toml, rings)
     path.write_text("\n".join(lines) + "\n", encoding="utf-8")
     return PlanFile(path, name, model, tuple(rings))

@@ -1,21 +1,36 @@
-"""A TCP relay in front of a node, so that the links into it can be cut with no privileges."""
+"""A TCP relay in front of a node, so that the links into it can fail with no privileges."""
 
+import random
 import socket
 import threading
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 
 from ringserve.protocol.handshake import split_address
 
 CHUNK_BYTES = 1 << 18
+PACKET_BYTES = 1400
+LOST_SHARE = 0.125
+RESEND_S = 0.2
+SLOW_BYTES_PER_S = 2e6
+DELAYS: dict[str, Callable[[int], float]] = {
+    "drop-large": lambda size: threading.TIMEOUT_MAX if size > PACKET_BYTES else 0,
+    "lose-bursts": lambda size: RESEND_S if random.random() < LOST_SHARE else 0,
+    "slow-link": lambda size: size / SLOW_BYTES_PER_S,
+}
+"""For each fault of a network, how long TCP holds up a write of that many bytes."""
 
 
 class Relay:
+    """Others dial `address`, in place of the node's own."""
+
     def __init__(self, target: str) -> None:
         self._target = split_address(target)
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
         self._flows = {"in": threading.Event(), "out": threading.Event()}
         self._sockets: set[socket.socket] = set()
+        self._sickness: tuple[str, threading.Event] | None = None
         self.heal()
         threading.Thread(target=self._accept, daemon=True).start()
 
@@ -27,6 +42,17 @@ class Relay:
     def heal(self) -> None:
         for flow in self._flows.values():
             flow.set()
+
+    @contextmanager
+    def sick(self, kind: str) -> Iterator[None]:
+        """Hold up what passes, either way, by one of the `DELAYS`."""
+        ended = threading.Event()
+        self._sickness = kind, ended
+        try:
+            yield
+        finally:
+            self._sickness = None
+            ended.set()
 
     def reset(self) -> int:
         """Break every link, losing what it holds. Return how many there were."""
@@ -61,6 +87,9 @@ class Relay:
         buffer = memoryview(bytearray(CHUNK_BYTES))
         with suppress(OSError):
             while (size := source.recv_into(buffer)) and self._flows[direction].wait():
+                if sickness := self._sickness:
+                    kind, ended = sickness
+                    ended.wait(DELAYS[kind](size))
                 sink.sendall(buffer[:size])
         self._flows[direction].wait()  # News of a closed link is held too.
         _shut(source, sink)

@@ -6,7 +6,6 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-from ringserve.errors import RingserveError
 from ringserve.proof.history import Fault, StageProcess, now
 from ringserve.proof.local import LocalCluster
 from ringserve.proof.machines import Packets
@@ -49,7 +48,8 @@ def unkillable(cluster: LocalCluster, stage: StageProcess) -> Iterator[None]:
 def _trace(pid: int) -> None:
     for request, options in (_PTRACE_SEIZE, _PTRACE_O_TRACEEXIT), (_PTRACE_INTERRUPT, 0):
         if _libc.ptrace(request, pid, None, ctypes.c_void_p(options)):
-            raise RingserveError(f"cannot trace a stage: {os.strerror(ctypes.get_errno())}")
+            number = ctypes.get_errno()
+            raise OSError(number, f"cannot trace a stage: {os.strerror(number)}")
 
 
 @contextmanager
