@@ -9,6 +9,7 @@
 """
 
 import fcntl
+import itertools
 import queue
 import socket
 import struct
@@ -16,7 +17,7 @@ import termios
 import threading
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from typing import Any
+from typing import Protocol
 
 from ringserve import clock
 from ringserve.net.cipher import TAG_BYTES, Decryptor, Encryptor
@@ -26,7 +27,6 @@ from ringserve.net.records import (
     LAST_ROWS,
     MAX_RECORD_BYTES,
     PADDING,
-    Inbox,
     Outbox,
     Record,
 )
@@ -63,7 +63,6 @@ class _Thread:
         self._ended = ended
         self._stopping = False
         self._stopped = threading.Event()
-        self._records = 0
 
     def start(self) -> None:
         for sock in self.sockets:
@@ -95,9 +94,39 @@ class _Thread:
     def _run(self) -> None:
         raise NotImplementedError
 
-    def _next_socket(self) -> socket.socket:
-        self._records += 1
-        return self.sockets[self._records % len(self.sockets)]
+
+class Writer:
+    """Puts records on a link's blocking sockets, one socket after the other."""
+
+    def __init__(self, sockets: Sequence[socket.socket], encryptor: Encryptor | None) -> None:
+        self._sockets = itertools.cycle(sockets)
+        self._encryptor = encryptor
+        size = PREFIX.size + MAX_RECORD_BYTES + TAG_BYTES if encryptor else 0
+        self._encrypted = memoryview(bytearray(size))
+
+    def write(self, record: Record) -> int:
+        """Return the record's size on the wire."""
+        body = record.body
+        prefix = PREFIX.pack(record.kind, record.announces, len(body), record.ticket)
+        sock = next(self._sockets)
+        if self._encryptor:
+            whole = self._encrypted[: PREFIX.size + len(body) + TAG_BYTES]
+            whole[: PREFIX.size] = prefix
+            self._encryptor.encrypt(whole[: PREFIX.size], body, whole[PREFIX.size :])
+            sock.sendall(whole)
+            return len(whole)
+        size = PREFIX.size + len(body)
+        if (count := sock.sendmsg((prefix, body))) < size:  # A signal has cut it short.
+            sock.sendall((prefix + body)[count:])
+        return size
+
+
+class Destination(Protocol):
+    """What a receiver fills. See `Inbox`."""
+
+    def destination(self, kind: int, ticket: int, size: int) -> memoryview: ...
+    def received(self, record: Record) -> None: ...
+    def close(self) -> None: ...
 
 
 class Sender(_Thread):
@@ -125,8 +154,7 @@ class Sender(_Thread):
         """Bytes written since the last look at the backlog."""
         self.pads = False
         """It fills idle time with padding, until the meter wants no more."""
-        size = PREFIX.size + MAX_RECORD_BYTES + TAG_BYTES if encryptor else 0
-        self._encrypted = memoryview(bytearray(size))
+        self._writer = Writer(sockets, encryptor)
         if not encryptor:
             sockets[0].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, LOCAL_BUFFER_BYTES)
 
@@ -195,19 +223,7 @@ class Sender(_Thread):
         self.meter.observe(self._written - self._backlog, was_busy, clock.now())
 
     def _write(self, record: Record) -> None:
-        body = record.body
-        prefix = PREFIX.pack(record.kind, record.announces, len(body), record.ticket)
-        sock = self._next_socket()
-        if self._encryptor:
-            whole = self._encrypted[: PREFIX.size + len(body) + TAG_BYTES]
-            whole[: PREFIX.size] = prefix
-            self._encryptor.encrypt(whole[: PREFIX.size], body, whole[PREFIX.size :])
-            sock.sendall(whole)
-            size = len(whole)
-        else:
-            size = PREFIX.size + len(body)
-            if (count := sock.sendmsg((prefix, body))) < size:  # A signal has cut it short.
-                sock.sendall((prefix + body)[count:])
+        size = self._writer.write(record)
         self._written += size
         self._backlog += size
         self._unlooked += size
@@ -218,7 +234,7 @@ class Receiver(_Thread):
         self,
         sockets: Sequence[socket.socket],
         decryptor: Decryptor | None,
-        inbox: Inbox[Any],
+        inbox: Destination,
         ended: Callable[[str], object],
     ) -> None:
         super().__init__(sockets, ended)
@@ -229,8 +245,7 @@ class Receiver(_Thread):
         prefix = memoryview(bytearray(PREFIX.size))
         encrypted = memoryview(bytearray(MAX_RECORD_BYTES + TAG_BYTES if self._decryptor else 0))
         try:
-            while True:
-                sock = self._next_socket()
+            for sock in itertools.cycle(self.sockets):
                 _fill(sock, prefix)
                 kind, announces, size, ticket = PREFIX.unpack(prefix)
                 if size > MAX_RECORD_BYTES:
