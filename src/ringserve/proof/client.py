@@ -49,6 +49,10 @@ class Request:
         return "\r\n".join([*lines, "", ""]).encode() + content
 
 
+EARLY_HEAD_S = 30.0
+"""A stream that waits longer for its first token may get its headers first, with no generation."""
+
+
 class _Message(msgspec.Struct, gc=False):
     content: str | None = None
 
@@ -103,6 +107,9 @@ class Call:
         """Only the first ending counts."""
         if self.ended.done():
             return
+        generation = _number(self.headers.get(b"ringserve-generation", b"").decode())
+        if generation is None and self.chunks and self.chunks[0].at - self.began_at > EARLY_HEAD_S:
+            generation = self.chunks[0].generation
         exchange = Exchange(
             at=self.began_at,
             ended_at=now(),
@@ -111,7 +118,7 @@ class Call:
             outcome=outcome,
             chunks=tuple(self.chunks),
             status=self.status,
-            generation=_number(self.headers.get(b"ringserve-generation", b"").decode()),
+            generation=generation,
             tenant=self.request.tenant,
             key=self.request.key,
             error=error,

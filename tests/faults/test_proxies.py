@@ -1,0 +1,108 @@
+"""Waiting works through real proxies: HAProxy as the deployment guide sets it up, and plain nginx.
+
+`.ci/run` unpacks Debian's builds of both into the virtual environment.
+"""
+
+import os
+import re
+import sys
+from pathlib import Path
+
+import httpx
+import pytest
+
+from ringserve.cli.local.ports import reserve
+from ringserve.proof.client import Request
+from ringserve.proof.local import HANG_S, wait_for
+from ringserve.proof.plans import ring
+from tests.faults.scenario import BRISK, completion, http_status
+
+PROXIES = Path(sys.prefix, "proxies")
+GUIDE = Path(__file__).parents[2] / "docs" / "deployment.md"
+NGINX = """
+daemon off; master_process off; pid nginx.pid; events {}
+http {
+    access_log off;
+    client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .;
+    scgi_temp_path .;
+    server { listen %s; location / { proxy_pass %s; } }
+}
+"""
+pytestmark = pytest.mark.skipif(not PROXIES.exists(), reason="needs HAProxy and nginx")
+
+
+def free_address():
+    with reserve(0) as port:
+        return f"127.0.0.1:{port.getsockname()[1]}"
+
+
+def serve(cluster, address, program, *options):
+    libraries = os.pathsep.join(str(each) for each in {so.parent for so in PROXIES.rglob("*.so.*")})
+    argv = ["env", f"LD_LIBRARY_PATH={libraries}", PROXIES / "usr/sbin" / program, *options]
+    with (cluster.root / f"{program}.log").open("ab") as log:
+        cluster.spawn(argv, log)
+    wait_for(lambda: http_status(f"http://{address}/health") == 200, program)
+    return f"http://{address}"
+
+
+def haproxy(cluster):
+    address, path = free_address(), cluster.root / "haproxy.cfg"
+    [block] = re.findall(r"```text\n(defaults\n.*?)```", GUIDE.read_text(), re.S)
+    block = re.sub(r"bind .*", f"bind {address}", block)
+    for number, url in enumerate(cluster.gateways, 1):
+        block = block.replace(f"gw{number}:8000", url.removeprefix("http://"))
+    path.write_text(f"global\n    maxconn 500\n    nbthread 1\n{block}")
+    return serve(cluster, address, "haproxy", "-db", "-f", path)
+
+
+def ask_once_a_check_has_failed(run, url):
+    """Send requests only once HAProxy has seen that no gateway is healthy."""
+    log = run.cluster.root / "haproxy.log"
+    wait_for(lambda: "'ringserve' has no server available" in log.read_text(), "failed checks")
+    bodies = (completion(seed=seed, stream=bool(seed % 2)) for seed in range(12))
+    return [run.traffic.send(Request(url, body)) for body in bodies]
+
+
+def test_requests_wait_through_a_swap_behind_haproxy(cluster, start):
+    east, swap = ring("east", "h1 h2", 12), {"strategy": "swap"}
+    run = start(cluster.plan(east, stand_in=BRISK, reload=swap), "--gateways", 2)
+    url = haproxy(cluster)
+    long = run.traffic.send(Request(url, completion(answer=400)))
+    run.streams(1)
+    new = cluster.plan(east, model=cluster.model(2), stand_in=BRISK, reload=swap)
+    cluster.load(new, "--no-wait")
+    sent = ask_once_a_check_has_failed(run, url)
+    sent.append(run.traffic.send(Request(url, completion(answer=500))))
+    assert {each.result().outcome for each in (long, *sent)} == {"complete"}
+    assert (long.result().generation, sent[-1].result().generation) == (1, 2)
+    run.judge()
+
+
+def test_requests_wait_through_a_failure_behind_haproxy(cluster, start):
+    run = start(cluster.plan(ring("east", "h1 h2", 12), stand_in=BRISK), "--gateways", 2)
+    url = haproxy(cluster)
+    running = run.traffic.send(Request(url, completion(answer=200)))
+    run.streams(1)
+    cluster.kill("h1", whole_host=True)
+    sent = ask_once_a_check_has_failed(run, url)
+    cluster.restart("h1")
+    assert {each.result().outcome for each in (running, *sent)} == {"complete"}
+    run.judge()
+
+
+def test_a_prefill_of_over_a_minute_and_a_quick_refusal_both_pass_nginx_s_defaults(cluster):
+    slow, one = {"batch_ms": 1, "row_us": 3000}, ring("east", "h1", 1)
+    keys = cluster.root / "keys.toml"
+    keys.write_text('ann = { key = "k", sessions = 1 }')
+    cluster.up(cluster.plan(one, model=cluster.model(1, 1), stand_in=slow), "--api-keys", keys)
+    address, path = free_address(), cluster.root / "nginx.conf"
+    path.write_text(NGINX % (address, cluster.gateways[0]))
+    url = serve(cluster, address, "nginx", "-p", cluster.root, "-c", path, "-e", "stderr")
+    url += "/v1/completions"
+    options = {"headers": {"Authorization": "Bearer k"}, "timeout": HANG_S, "trust_env": False}
+    with httpx.stream("POST", url, json=completion(21_500, 3), **options) as long:
+        refused = httpx.post(url, json=completion(), **options)
+        lines = [line for line in long.iter_lines() if line]
+    assert (refused.status_code, "Retry-After" in refused.headers) == (429, True)
+    assert (long.status_code, long.headers["Ringserve-Generation"]) == (200, "1")
+    assert lines[0] == ": keep-alive" and lines[-1] == "data: [DONE]"
