@@ -347,3 +347,16 @@ def test_an_added_ring_starts_once_its_host_has_the_weights():
     world["h3"].bad_models.clear()
     world.run(12)
     assert world.routes() == {(1, "east"), (1, "north")}
+
+
+@pytest.mark.parametrize("strategy", ["overlap", "swap"])
+def test_a_rollback_leaves_no_ring_to_wait_for_its_turn(strategy):
+    world = six_rings()
+    world.load(plan("b", SIX))
+    world["g1"].busy = strategy == "overlap"
+    seen = []
+    world.observers.append(lambda: seen.append(sum(g == 3 for g, _ in world.routes())))
+    earlier = plan("a", SIX, strategy=strategy, rings_at_a_time=1)
+    world.save(earlier, force=True, rolls_back=1)
+    world.run(10)
+    assert set(seen) == ({0, 6} if strategy == "overlap" else {0, 1, 6})

@@ -18,10 +18,12 @@ from ringserve.protocol.operator import (
     Fetched,
     GetHistory,
     GetLoad,
+    GetStatus,
     History,
     Save,
     Saved,
     Settled,
+    Status,
     Unloaded,
     Wait,
 )
@@ -66,10 +68,6 @@ def add_plan(parser: argparse.ArgumentParser) -> None:
         metavar="FILE",
         help="take the model's digests from this output of `plan manifest`, and read no weights",
     )
-    add_keep_hosts(parser)
-
-
-def add_keep_hosts(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--keep-hosts",
         action="store_true",
@@ -85,10 +83,13 @@ def given_plan(args: argparse.Namespace) -> tuple[Plan, Pin]:
 
 
 def running_plan(client: Client) -> Plan:
-    load = client.call(GetLoad("newest"), Fetched).load
+    """That of the newest load that serves. A newer one may have hosts on which it cannot start."""
+    rows = client.call(GetStatus(), Status).loads
+    serving = [row.generation for row in rows if row.state == "serving" and row.share is None]
+    load = client.call(GetLoad(max(serving) if serving else "newest"), Fetched).load
     load = load or client.call(GetLoad("previous"), Fetched).load
     if load is None:
-        raise RingserveError("--keep-hosts: nothing has been loaded, so there are none to keep")
+        raise RingserveError("nothing has been loaded, so there are no hosts to keep")
     return load.plan
 
 

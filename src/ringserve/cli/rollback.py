@@ -8,7 +8,9 @@ from ringserve.cli import changes
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import listed
 from ringserve.errors import RingserveError
+from ringserve.plan.diff import on_todays_rings
 from ringserve.plan.parse import check_depth
+from ringserve.plan.values import PlanError
 from ringserve.protocol.control import Load
 from ringserve.protocol.operator import Fetched, GetLoad, Saved
 
@@ -20,7 +22,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         nargs="?",
         help="default: the last one that served before the current one",
     )
-    changes.add_keep_hosts(parser)
+    hosts = parser.add_mutually_exclusive_group()
+    hosts.add_argument(
+        "--keep-hosts", action="store_true", help="use today's rings and standbys (the default)"
+    )
+    hosts.add_argument(
+        "--old-hosts", action="store_true", help="use the rings and standbys of the earlier plan"
+    )
     changes.add_no_wait(parser)
     changes.add_change(parser)
 
@@ -28,12 +36,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> None:
     client = Client(args.cluster)
     load = earlier_load(client, args.generation)
-    if args.keep_hosts:
-        plan = replace(load.plan, rings=changes.running_plan(client).rings)
-        check_depth(plan, load.pin.layers)
+    origin = f"a rollback to generation {load.generation}"
+    if not args.old_hosts:
+        plan = on_todays_rings(load.plan, changes.running_plan(client))
+        try:
+            check_depth(plan, load.pin.layers)
+        except PlanError as error:
+            raise PlanError(f"today's rings do not fit: {error}; pass --old-hosts") from error
+        origin += " on today's hosts" * (plan.rings != load.plan.rings)
         load = replace(load, plan=plan)
     saved = save(client, load, changes.signature(args))
-    origin = f"a rollback to generation {load.generation}"
     news = f"is {origin} already" if saved.joined else f"is saved, as {origin}"
     changes.see_through(client, args, saved, news)
 

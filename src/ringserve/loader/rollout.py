@@ -10,6 +10,7 @@ Each review starts again from the journal and the nodes' reports, so a new loade
   start to serve at once too, so that a load which fails has answered nothing.
 - swap: old rings that share a host with a new one drain first, once its hosts have been verified.
   After a failure no more are drained, but rings that have had room made for them still start.
+- A rollback takes all new requests once its first ring serves, so the others do not take turns.
 - A ring whose host is silent holds the rollout up until its deadline, unless it is drained for
   maintenance or `dead_rings` excuses it. If only an undrain can help, the load says so at once.
 - Rings that an amendment removed count as old rings.
@@ -105,6 +106,9 @@ class _Rollout:
                 self.old_by_host.setdefault(host, []).append(old)
         self.swap = self.reload.strategy == "swap"
         self.width = self.reload.rings_at_a_time or (1 if self.swap else len(self.rings))
+        if live.load.rolls_back and (not self.swap or live.within(RingState.SERVING)):
+            # Safeguard: a rollback moves all rings
+            self.width = len(self.rings)
         self.together = not self.swap and self.width >= len(self.rings)
         self.dead = {ring.id.ring for ring in self.rings if self._is_dead(ring)}
         self.only_drained = self._only_drained()
@@ -202,7 +206,8 @@ class _Rollout:
         """Note what holds the load up, which becomes an error at the placement deadline."""
         self.waits.append(why := f"{ring}: {why}" if ring else why)
         if min(self.review.waited(self.live.generation, step, ring), self.tried_s) >= self.limit_s:
-            self.errors.setdefault(ring, f"gave up after {self.limit_s:g} s: {why}")
+            limit = "the limit is reload.place_s plus twice the model's load time"
+            self.errors.setdefault(ring, f"gave up after {self.limit_s:g} s: {why} ({limit})")
 
     def _fail(self, error: str, ring: RingId | None, *source: Hashable) -> None:
         """Note a node's failure. One from before the command counts once it has been retried."""

@@ -163,12 +163,14 @@ class LoaderNode:
         await _until_one_ends(links, self._stand(), self._follow_rotations(), stop.wait())
 
     async def _follow_rotations(self) -> NoReturn:
-        while True:
-            await asyncio.sleep(REREAD_S)
-            with suppress(RingserveError):  # The file may be half copied.
-                self._signer = credentials.signer(self._identity.cluster)
-            if self._leadership:
-                self._leadership.core.sign_with(self._signer)
+        read = partial(credentials.signer, self._identity.cluster)
+        with closing(Worker(lambda: None)) as worker:
+            while True:
+                await asyncio.sleep(REREAD_S)
+                with suppress(RingserveError):  # The file may be half copied.
+                    self._signer = await worker.call(read, within_s=None)
+                if self._leadership:
+                    self._leadership.core.sign_with(self._signer)
 
     def status(self) -> Status | None:
         """The cluster as this loader sees it, or None unless it leads."""

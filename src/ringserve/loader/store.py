@@ -7,14 +7,16 @@ where the server ends its session (`sql.STALLED_MS`).
 """
 
 import logging
+import shutil
 import time
-from contextlib import closing, suppress
+from contextlib import AbstractContextManager, closing, nullcontext, suppress
 from pathlib import Path
 
 import msgspec
 
 from ringserve.errors import RingserveError
 from ringserve.files import make_folder
+from ringserve.loader import reserve
 from ringserve.loader.core import Commit
 from ringserve.loader.election import Lead
 from ringserve.loader.records import Entry, JournalLost, Noted
@@ -66,13 +68,20 @@ class Store:
         self._database = Database(location, "journal")
         self._cluster_id = cluster_id
 
+    def _room(self, payload_bytes: int = 0) -> AbstractContextManager[None]:
+        """Put this around whatever may write to a SQLite journal. Opening one does."""
+        path = self._database.path
+        if path is None:
+            return nullcontext()
+        return reserve.lending(path.with_suffix(".reserve"), payload_bytes)
+
     def lead(self) -> Lead:
         """Who leads now. Raises a plain `RingserveError` if trying again cannot help."""
         database = self._database
         where = database.path or "the database"
         rows = []
         if database.path is None or database.path.exists():
-            with database.transaction():
+            with self._room(), database.transaction():
                 if database.has_table("leader"):
                     rows = database.execute(
                         "SELECT format, cluster_id, term, beat, holder FROM leader"
@@ -96,7 +105,7 @@ class Store:
 
     def claim(self, seen: Lead, name: str) -> int:
         """Begin the next term, unless the lead has changed since it was seen."""
-        with self._database.transaction():
+        with self._room(), self._database.transaction():
             won = self._database.change(
                 "UPDATE leader SET term = term + 1, holder = ? WHERE term = ? AND beat = ?",
                 (name, seen.term, seen.beat),
@@ -156,13 +165,18 @@ class Store:
         database = self._database
         term = commit.term
         rows = [(entry.sequence, term, msgspec.msgpack.encode(entry)) for entry in commit.entries]
-        with database.transaction():
+        snapshot = commit.snapshot
+        if snapshot and database.path and shutil.disk_usage(database.path).free < 2 * len(snapshot):
+            snapshot = None  # It is only a cache, and must not use up the reserve.
+        # Safeguard: the journal has room on a full disk
+        room = self._room(sum(len(row[2]) for row in rows)) if rows else nullcontext()
+        with room, database.transaction():
             if rows:
                 database.execute_many(APPEND, rows)
-            if commit.snapshot:
+            if snapshot:
                 database.execute(
                     "INSERT INTO snapshots VALUES (?, ?, ?, ?)",
-                    (rows[-1][0], term, SNAPSHOT_FORMAT, commit.snapshot),
+                    (rows[-1][0], term, SNAPSHOT_FORMAT, snapshot),
                 )
             if database.path and not rows:  # No standby watches a file, so spare the disk.
                 held = len(
@@ -177,7 +191,7 @@ class Store:
                 )
             if not held:
                 raise DeposedError("another loader has taken over")
-            if commit.snapshot:
+            if snapshot:
                 database.execute("DELETE FROM snapshots WHERE sequence < ?", (rows[-1][0],))
 
     def weakness(self) -> str:

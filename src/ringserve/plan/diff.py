@@ -75,6 +75,25 @@ def on_running_hosts(plan: Plan, running: Plan) -> Plan:
     return replace(plan, rings=tuple(rings))
 
 
+def on_todays_rings(earlier: Plan, today: Plan) -> Plan:
+    """An earlier plan on today's rings, hosts, devices and standbys, with their way to reload.
+
+    A ring gets its earlier split back if it had as many stages then.
+    """
+    namesakes = {ring.name: ring for ring in earlier.rings}
+    rings = []
+    for ring in today.rings:
+        split = namesakes.get(ring.name, ring).stages
+        if len(split) != len(ring.stages):
+            split = ring.stages
+        stages = tuple(
+            replace(then, host=now.host, device=now.device)
+            for then, now in zip(split, ring.stages, strict=True)
+        )
+        rings.append(replace(ring, stages=stages))
+    return replace(earlier, rings=tuple(rings), reload=today.reload)
+
+
 def _model(plan: Plan, pin: Pin) -> dict[str, object]:
     return {
         "name": plan.name,

@@ -1,0 +1,34 @@
+"""Room on the journal's disk that nothing else can fill.
+
+A move needs a commit, so without this a full disk would stop a failover. The reserve is a file of
+allocated blocks. Each commit is lent a part of it, and afterwards the file grows back as far as the
+disk allows. Only a part is lent, since the ledger may take whatever is free in that moment.
+"""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+
+RESERVE_BYTES = 8 << 20
+STEP_BYTES = 32 << 10
+LENT_BYTES = 256 << 10
+"""SQLite's own needs: a new log and its index, and the pages around the new rows."""
+
+
+@contextmanager
+def lending(path: Path, payload_bytes: int) -> Iterator[None]:
+    """Free the room to store this much twice, in SQLite's log and then in its file."""
+    with suppress(OSError):
+        os.truncate(path, max(0, path.stat().st_size - LENT_BYTES - 2 * payload_bytes))
+    try:
+        yield
+    finally:
+        _refill(path)
+
+
+def _refill(path: Path) -> None:
+    with suppress(OSError), open(path, "ab", opener=partial(os.open, mode=0o600)) as file:
+        for size in range(file.tell(), RESERVE_BYTES, STEP_BYTES):
+            os.posix_fallocate(file.fileno(), size, min(STEP_BYTES, RESERVE_BYTES - size))
