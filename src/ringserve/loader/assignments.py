@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from ringserve.loader import staging
+from ringserve.loader import runs, staging
 from ringserve.loader.records import NodeRole
 from ringserve.loader.state import LiveLoad, LiveRing, State
 from ringserve.protocol.control import AssignedLoad, Assignment, Completion, RingState
@@ -32,10 +32,13 @@ class Assignments:
             if live.completion
         }
         self._staging = staging.by_host(state)
-        self._for_gateways = self._gateway()
+        self._runs = runs.remembered_by(state)
+        self._for_gateways = replace(self._gateway(), runs=tuple(state.runs.values()))
 
     def of(self, role: NodeRole, name: str) -> Assignment:
-        return self._agent(name) if role == "agent" else self._for_gateways
+        if role == "gateway":
+            return self._for_gateways
+        return replace(self._agent(name), runs=self._runs.get(name, self._runs[None]))
 
     def _gateway(self) -> Assignment:
         state = self._state

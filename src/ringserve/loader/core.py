@@ -10,6 +10,7 @@ A new leader listens before it decides anything, because its journal may be an o
 believes only what a loader has signed, and turns away a node that has other news.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import assert_never
 
@@ -24,6 +25,7 @@ from ringserve.loader import (
     records,
     retirement,
     rollout,
+    runs,
     summary,
 )
 from ringserve.loader.assignments import Assignments, differs
@@ -38,6 +40,7 @@ from ringserve.protocol.control import SILENT_S, STATUS_S
 from ringserve.protocol.handshake import Hello
 from ringserve.protocol.operator import Failure, LoaderToOperator, OperatorToLoader, Progress
 from ringserve.protocol.signing import Signer
+from ringserve.protocol.usage import Run
 
 TICK_S = 0.02
 """How often to call `tick`, and so the least time between reviews."""
@@ -103,6 +106,8 @@ class Loader:
         self.state = state
         """For reading only. Between a review and `committed`, it is ahead of the store."""
         self.ledger_problem = ""
+        self.runs_known_at = 0.0
+        """Every run that began before this Unix time is in `state`. It is 0 while listening."""
         self._name = name
         self._signer = signer
         self._held_term = term
@@ -191,9 +196,23 @@ class Loader:
 
     def committed(self, now: float) -> None:
         self._committing = False
+        self.runs_known_at = 0 if self._listening else self.unix_time(self._review.now)
         self.out += [Send(link, message) for link, message in self._review.messages]
         self._review.messages = []
         self._requests = {link: r for link, r in self._requests.items() if not r.answered}
+
+    def unix_time(self, now: float) -> float:
+        """The cluster's time. No step of this machine's clock moves it."""
+        return now + self._unix_offset
+
+    def has_heard(self, role: str, name: str) -> bool:
+        """Whether that node's memory has been merged in this term."""
+        return (role, name) in self.fleet.heard
+
+    def note_runs(self, news: Iterable[Run], dropped: Iterable[int]) -> None:
+        """Keep what the ledger has decided, so that it outlives the ledger."""
+        runs.note(self._journal, news, dropped)
+        self._news |= bool(self._journal.unsaved)
 
     def status(self) -> operator.Status:
         return summary.status(self._review, self._name, self._outlooks, self.ledger_problem)
@@ -243,6 +262,7 @@ class Loader:
         self.fleet.heard[key] = self.fleet.heard.get(key, False) or known is not None
         if journal.state.roster(node.role).get(node.hello.name) != join.address:
             journal.write(records.NodeJoined(*key, join.address))
+        runs.begin(journal, node.hello.incarnation, *key)
         return None
 
     def _listen(self, now: float) -> None:
@@ -301,6 +321,7 @@ class Loader:
                 reply = Failure(str(error))
             request.begun = True
             self._tell(link, request, reply)
+        runs.follow_rings(self._journal, self.fleet)
         nodes = self.fleet.joined()
         fresh = review.state.sequence != self._assigned
         if due := [node for node in nodes if fresh or node.sent is None]:
@@ -308,9 +329,8 @@ class Loader:
         recovering = moves.recovering(review)
         for node in nodes:
             if node.asked_at is not None:
-                current = control.Current(
-                    node.asked_at, recovering if node.role == "gateway" else ()
-                )
+                rings = recovering if node.role == "gateway" else ()
+                current = control.Current(node.asked_at, rings, self.unix_time(review.now))
                 review.messages.append((node.link, current))
                 node.asked_at = None
 

@@ -8,7 +8,7 @@ being unknown.
 
 from msgspec.structs import replace
 
-from ringserve.loader import records
+from ringserve.loader import records, runs
 from ringserve.loader.journal import Journal
 from ringserve.loader.state import LiveLoad, LiveRing
 from ringserve.plan.schema import Plan, Ring
@@ -73,6 +73,7 @@ def merge(journal: Journal, known: Assignment, *, term_is_ours: bool) -> None:
     journal.retire(known.tombstones)
     # Safeguard: drains and undrains come back from the nodes
     journal.rest(known.rest_orders)
+    runs.note(journal, known.runs)
     for assigned in known.loads:
         # Safeguard: a retired load is not learnt again
         if not state.tombstones.covers_generation(assigned.load.generation):

@@ -11,6 +11,7 @@ from msgspec import Struct
 from ringserve.protocol.control import Completion, Load, RestOrder, RingState
 from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.operator import Event
+from ringserve.protocol.usage import Run
 
 NodeRole = Literal["agent", "gateway"]
 
@@ -111,6 +112,12 @@ class NodeLeft(Struct, frozen=True, tag=True):
     name: str
 
 
+class RunsNoted(Struct, frozen=True, tag=True):
+    runs: tuple[Run, ...]
+    dropped: tuple[int, ...] = ()
+    """Ended runs that the ledger no longer needs by name."""
+
+
 class Slowed(Struct, frozen=True, tag=True):
     ring: str
     stage: int
@@ -135,7 +142,7 @@ class Noted(Struct, frozen=True, tag=True):
 Record = (
     TermBegan | JournalLost | NumbersRaised | LoadSaved | RingsMoved | LoadCompleted | LoadStopped
     | Retired | Silenced | StagesGone | NodeJoined | NodeLeft | Slowed | RestingSet | Noted
-    | MoveBegan | MoveCalledOff | HandedOver
+    | MoveBegan | MoveCalledOff | HandedOver | RunsNoted
 )  # fmt: skip
 
 

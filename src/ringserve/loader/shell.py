@@ -56,6 +56,7 @@ class Leadership:
             lambda: self._loads.values(),
             lambda: core.state.gateways,
             has_a_past=core.state.lost or core.state.highest_generation > 0,
+            journal=core,
         )
         self._loads: dict[int, JournaledLoad] = {}
         self._live: list[int] = []

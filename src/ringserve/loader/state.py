@@ -13,6 +13,7 @@ from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Completion, Load, RestOrder, RingState
 from ringserve.protocol.fence import Move, RingId, Tombstones
 from ringserve.protocol.operator import Change, Event, LoadRow, LoadState
+from ringserve.protocol.usage import Run
 
 KEPT_PLANS = 50
 """How many ended loads a rollback can reach."""
@@ -157,6 +158,7 @@ class State(Struct):
     rested_at: int = 0
     """The entry that last changed which rings rest."""
     events: list[Event] = []
+    runs: dict[int, Run] = {}
 
     @property
     def newest(self) -> LiveLoad | None:
@@ -268,6 +270,10 @@ class State(Struct):
                 del self.roster(record.role)[record.name]
                 if record.role == "agent":
                     self.leftovers.pop(record.name, None)
+            case records.RunsNoted():
+                self.runs |= {run.number: run for run in record.runs}
+                for number in record.dropped:
+                    del self.runs[number]
             case records.Slowed():
                 self.slowdowns[record.ring, record.stage] = record
                 if record.factor == 1:

@@ -17,6 +17,7 @@ from ringserve.protocol.fence import Notice, RingId, Tombstones
 from ringserve.protocol.health import Neighbour
 from ringserve.protocol.sessions import RingReport
 from ringserve.protocol.traffic import Traffic
+from ringserve.protocol.usage import Run
 
 STATUS_S = 1.0
 SILENT_S = 3.0
@@ -141,6 +142,8 @@ class Assignment(Struct, frozen=True, tag=True):
     notices: tuple[Notice, ...] = ()
     """The proof of each tombstone."""
     seal: Seal | None = None
+    runs: tuple[Run, ...] = ()
+    """Only to be remembered for a loader with an old journal."""
     staging: tuple[Staging, ...] = ()
 
 
@@ -250,6 +253,8 @@ class Current(Struct, frozen=True, tag=True):
     asked_at: float
     recovering: tuple[RingId, ...] = ()
     """For a gateway: broken rings whose stages are starting again, or moving to another host."""
+    unix_time: float = 0
+    """The loader's, between the status and this answer. Usage is dated by that clock alone."""
 
 
 class Verify(Struct, frozen=True, tag=True):
