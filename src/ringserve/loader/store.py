@@ -24,9 +24,9 @@ from ringserve.loader.state import State
 from ringserve.protocol.operator import Event
 from ringserve.sql import Database, StoreError
 
-FORMAT = 2
-"""Format 1 has no moves between hosts. A loader reads both, and raises the format when it leads."""
-SNAPSHOT_FORMAT = 4
+FORMAT = 3
+"""Format 2 has no runs, and 1 no moves either. A loader reads all, and raises it when it leads."""
+SNAPSHOT_FORMAT = 5
 """Raise this with any change to `State`. A snapshot in another format is ignored."""
 
 TABLES = (
