@@ -40,6 +40,8 @@ ENTRY = np.dtype(
         ("request", "<u8", (2,)),  # The same for every attempt at a request.
         ("session", "<u8"),  # Different for every attempt, and never 0.
         ("tenant", "<u8"),  # `tenant_id` of the tenant's name.
+        ("began", "<f8"),  # When the attempt began, on the loader's clock. Usage is dated by it.
+        ("placement", "<u8"),  # The ring's, so that usage names the hosts that ran the row.
         ("seed", "<u8"),
         ("temperature", "<f4"),
         ("top_p", "<f4"),

@@ -28,6 +28,7 @@ from ringserve.protocol.control import SILENT_S, Assignment, Current, Join, Load
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link, serve, stay_with_loader
 from ringserve.protocol.sessions import GatewayToHead
+from ringserve.protocol.usage import Delivered
 from ringserve.stage.flags import ReadyFlags
 from ringserve.stage.linux import memory_file
 from ringserve.state_file import StateFile
@@ -35,7 +36,7 @@ from ringserve.usage.reporter import Reporter
 
 SHUT_DOWN_S = 3.0
 _FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent)
-_FROM_GATEWAY = msgspec.msgpack.Decoder(GatewayToHead)
+_FROM_GATEWAY = msgspec.msgpack.Decoder(GatewayToHead | Delivered)
 log = logging.getLogger(__name__)
 
 
@@ -134,6 +135,7 @@ class Shell:
         while True:
             message = await link.receive(_FROM_LOADER, SILENT_S)
             if isinstance(message, Assignment):
+                self._reporter.assigned(message)
                 self._core.assign(message, clock.now())
             elif isinstance(message, Current):
                 self._core.current(message.asked_at, clock.now())
@@ -161,7 +163,10 @@ class Shell:
             while True:
                 self._drain()
                 message = await link.receive(_FROM_GATEWAY)
-                self._core.from_gateway(number, message, clock.now())
+                if isinstance(message, Delivered):
+                    self._reporter.add(message.delivery)
+                else:
+                    self._core.from_gateway(number, message, clock.now())
         finally:
             self._core.gateway_left(number)
             self._drain()

@@ -38,7 +38,7 @@ from ringserve.gateway.tally import Tally
 from ringserve.protocol.control import Bind, Bound
 from ringserve.protocol.fence import admits
 from ringserve.protocol.sessions import Cancel, Ended, Open, Progress, Tokens
-from ringserve.protocol.usage import Result
+from ringserve.protocol.usage import NEVER, Delivered, Delivery, Result
 
 INLINE_SIZE = 16_384
 """A prompt of more characters is tokenized away from the streams."""
@@ -68,6 +68,8 @@ class Answers:
         """Those with no session, or with one on a broken ring."""
         self.emptied = False
         """Set when a leaving ring may have seen its last session."""
+        self.loader_clock = -NEVER, NEVER
+        """The least and the most by which the loader's Unix time is ahead of `now`."""
         self._sessions: dict[int, Request] = {}
         self._questions: dict[int, Request] = {}
         self._backlog = Backlog(rings)
@@ -280,6 +282,14 @@ class Answers:
                 count += min(unanswered, view.report.waiting)
         return min(count, len(self.requests))
 
+    def deliveries(self) -> list[Delivery]:
+        """What has been passed on so far, for each request that a ring has been given."""
+        return [
+            request.delivery(request.draft, "unknown")
+            for request in self.requests.values()
+            if request.draft and request.attempts
+        ]
+
     def check_invariants(self) -> None:
         for client, request in self.requests.items():
             ring = request.ring
@@ -397,6 +407,10 @@ class Answers:
             draft = request.draft = Draft(ring.generation, prompt, prompt.answer_text(), ring)
         request.ring = ring
         request.cached_on = None
+        if not request.began:
+            # This machine's clock counts only as far as it agrees with the loader's.
+            least, most = (request.arrived_at + ahead for ahead in self.loader_clock)
+            request.began = min(max(request.arrival.unix_time, least), most)
         request.attempts += 1
         request.session = self._random.randrange(1, 1 << 63)
         self._sessions[request.session] = request
@@ -420,6 +434,7 @@ class Answers:
             conversation=request.conversation.key,
             resumed=request.resumed,
             waited_s=max(0, now - request.token_at),
+            began=request.began + (now - request.arrived_at),
             outcome=request.outcome(draft, "unknown", final=False),
         )
         self._out.append(ToHead(ring.head, message))
@@ -445,7 +460,8 @@ class Answers:
         draft = request.draft
         if draft and request.attempts:
             outcome = request.outcome(draft, result, final=True)
-            self._out.append(outcome)
+            delivery = request.delivery(draft, result)
+            self._out += outcome, delivery, ToHead(draft.last_ring.head, Delivered(delivery))
             if result != "completed":
                 ring = draft.last_ring
                 # Safeguard: a client that hangs up is cancelled
@@ -498,6 +514,7 @@ class Answers:
         prompt = draft.prompt
         if not draft.flowing:
             draft.flowing = True
+            draft.completion_id = str(request.completion_id(load))
             # Safeguard: the first token fixes the generation
             request.fixed = load.generation
             heading = Heading(

@@ -13,7 +13,7 @@ from ringserve.api.response import Heading
 from ringserve.backends.interface import Tokenizer
 from ringserve.protocol.control import GatewayToLoader, Load
 from ringserve.protocol.sessions import GatewayToHead
-from ringserve.protocol.usage import Outcome
+from ringserve.protocol.usage import Delivered, Delivery, Outcome
 
 
 class Announce(Struct, frozen=True):
@@ -48,7 +48,7 @@ class Fail(Struct, frozen=True):
 
 class ToHead(Struct, frozen=True):
     host: str
-    message: GatewayToHead
+    message: GatewayToHead | Delivered
 
 
 class ToLoader(Struct, frozen=True):
@@ -82,5 +82,15 @@ class Tokenize(Struct, frozen=True):
 
 
 Instruction = (
-    Announce | Begin | Text | Fail | ToHead | ToLoader | Dial | LoadTokenizer | Tokenize | Outcome
+    Announce
+    | Begin
+    | Text
+    | Fail
+    | ToHead
+    | ToLoader
+    | Dial
+    | LoadTokenizer
+    | Tokenize
+    | Outcome
+    | Delivery
 )

@@ -14,7 +14,7 @@ from ringserve.gateway.rings import Generation, RingView
 from ringserve.protocol.control import Load
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.sessions import Share
-from ringserve.protocol.usage import Outcome, Result
+from ringserve.protocol.usage import Delivery, Outcome, Result
 
 
 class Arrival(Struct, frozen=True):
@@ -58,6 +58,7 @@ class Draft:
     finish: int = 0
     cached_tokens: int = 0
     """That of the session which gave the first token."""
+    completion_id: str = ""
     first_token_at: float = 0
     flowing: bool = False
     """The client has had its first token, and gets each later one at once."""
@@ -82,6 +83,8 @@ class Request:
     """When it last got a token, or else began to wait for one."""
     exchange: int
     """Random. Usage tells a resend from another attempt by it."""
+    began: float = 0
+    """When it arrived, on the loader's clock. It is set with the first session."""
     progress_at: float = 0
     """When its head last said that the ring is working towards its next token."""
     id: bytes = field(init=False)
@@ -119,6 +122,14 @@ class Request:
         # A key that was stored with no load id was first answered under an id with none.
         load_id = NO_LOAD if self.origin and not self.origin.load_id else load.load_id
         return CompletionId(chat, load.generation, self.nonce, self.input_hash, load_id)
+
+    def delivery(self, draft: Draft, result: Result) -> Delivery:
+        """Only tokens that the client has been sent are billed."""
+        known = self.id, draft.generation.number, self.arrival.tenant, self.began, result
+        if not draft.flowing:
+            return Delivery(*known, completion_id=str(self.completion_id(draft.generation.load)))
+        tokens = len(draft.prompt.tokens), draft.cached_tokens, len(draft.tokens)
+        return Delivery(*known, *tokens, draft.completion_id)
 
     def outcome(self, draft: Draft, result: Result, *, final: bool) -> Outcome:
         return Outcome(

@@ -116,6 +116,7 @@ class Shell:
             log.warning("the file limit of %d allows only %d connections", files, connections)
         self._site = Site(self._core, self._act, settings.access, connections)
         self._outcomes = Reporter(identity, settings.state_dir)
+        self._outcomes.running = self._core.answers.deliveries
         self._outcomes.peers = lambda: {
             host: link.peer.incarnation for host, link in self._heads.items()
         }

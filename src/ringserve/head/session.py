@@ -21,7 +21,7 @@ from ringserve.protocol.sessions import Open, Share
 from ringserve.protocol.usage import Outcome, Result
 from ringserve.rows import BLOCK_ROWS, HAS_SAMPLER, PROBE, SAMPLE, tenant_id
 
-_CONSTANT = struct.Struct("<16sQQQffI")
+_CONSTANT = struct.Struct("<16sQQdQQffI")
 """The leading fields of `rows.ENTRY`, which are the same for all of an attempt's rows."""
 _STAMP = struct.Struct("<16s8sII")
 """The fields of `rows.STAMP`."""
@@ -90,6 +90,7 @@ class Session:
         # Its attempt.
         self.attempt = 0
         """0 until it first starts."""
+        self.began = 0.0
         self.seat = NO_SEAT
         self.entry_prefix = b""
         self.flags = 0 if request.purpose == "client" else PROBE
@@ -159,11 +160,15 @@ class Session:
         options = request.options
         self.seat = seat
         # Safeguard: rows that run again are a new attempt
+        # Usage tells which attempt was the first by this time.
+        self.began = self.began + 1e-5 if self.attempt else request.began
         self.attempt = _following(self.attempt) if self.attempt else self.id
         self.entry_prefix = _CONSTANT.pack(
             request.request,
             self.attempt,
             tenant_id(request.tenant),
+            self.began,
+            request.ring.placement,
             options.seed,
             options.temperature,
             options.top_p,

@@ -51,6 +51,8 @@ class Open(Struct, frozen=True, tag=True):
     """The request was accepted before, and lost its session. It is not refused for load."""
     waited_s: Annotated[float, Meta(ge=0)] = 0
     """How much of the time to the first token has gone already."""
+    began: float = 0
+    """Now, on the loader's clock."""
     outcome: Outcome | None = None
     """The request's usage so far, which the head records again as the answer begins and ends."""
 

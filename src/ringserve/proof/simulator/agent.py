@@ -22,6 +22,7 @@ from ringserve.protocol import control
 from ringserve.protocol.fence import Refused, RingId
 from ringserve.protocol.handshake import Hello
 from ringserve.protocol.sessions import GatewayToHead
+from ringserve.protocol.usage import Delivered
 from ringserve.stage.messages import StageMessage
 
 
@@ -118,7 +119,10 @@ class Agent(Process):
         self._feed(self.core.gateway_left, number)
         del self._gateways[number]
 
-    def _from_gateway(self, number: int, message: GatewayToHead) -> None:
+    def _from_gateway(self, number: int, message: GatewayToHead | Delivered) -> None:
+        if isinstance(message, Delivered):
+            self._site.usage.add(self, message.delivery)
+            return
         if isinstance(message, Refused) and message.notice and message.ring.unplaced in self.pools:
             self.world.reached["agent fenced by a gateway"] += 1
         self._feed(self.core.from_gateway, number, message, self.clock)

@@ -213,7 +213,7 @@ class Gateway(Process):
                     self._loader.send(message)
                 case do.Dial(host, address):
                     self._dial(host, address)
-                case usage.Outcome():
+                case usage.Outcome() | usage.Delivery():
                     self._site.usage.add(self, order)
                 case do.Tokenize():
                     self.after(0.001, partial(self._tokenize, order))
