@@ -107,8 +107,9 @@ def test_numbers_go_on_after_a_restart_but_jump_if_a_node_is_missing(world):
 
 
 @pytest.mark.parametrize("journal", ["kept", "lost"])
-def test_what_release_0_4_0_stored_opens_whole_and_can_move(tmp_path, journal):
-    stored = Path(__file__).with_name("release-0.4.0")
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_what_a_release_stored_opens_whole_and_can_move(tmp_path, release, journal):
+    stored = Path(__file__).with_name(f"release-{release}")
     world = World("h1 h2 h3 h4 h5")
     for name, node in world.nodes.items():
         node.known = StateFile(stored / name, "c").read()
@@ -126,7 +127,9 @@ def test_what_release_0_4_0_stored_opens_whole_and_can_move(tmp_path, journal):
         assert world.replayed() == state
         world.restart()
         assert world.states() == {1: "retired", 2: "serving"}
-    assert world.save(plan("b")).joined
+    running = world.ask(GetLoad("newest")).load.plan
+    assert (running.rings, running.reload.drain_s) == (plan("b").rings, 180)
+    assert world.save(running).joined
     assert world.placed() == placed
     assert world.ask(Replace("h2", "h5")) == Done()
 

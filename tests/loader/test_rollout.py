@@ -79,7 +79,7 @@ def test_a_swap_onto_crossed_hosts_never_doubles_a_host(world):
     [
         ("h4", "bad_models", "ring west stage 1 on host h4 failed: bad bytes"),
         ("h4", "crashing_models", "on host h4 failed: no memory"),
-        ("h4", "slow_models", "gave up after 60 s: generation 2 ring west: stage 1 starting"),
+        ("h4", "slow_models", "place_s plus twice the load time): generation 2 ring west: stage 1"),
         ("g1", "bad_models", "gateway g1 cannot load the tokenizer: bad tokenizer"),
         ("g1", "slow_models", "the tokenizer on gateway g1"),
     ],

@@ -6,13 +6,17 @@ from msgspec.structs import replace
 
 from ringserve import credentials
 from ringserve.cluster import Cluster, Settings
+from ringserve.loader.records import RunsNoted
+from ringserve.loader.store import ENTRY
 from ringserve.protocol import signing
 from ringserve.protocol.control import RestOrder, RingState
 from ringserve.protocol.fence import RingId, Tombstones
 from ringserve.protocol.operator import Unload
+from ringserve.protocol.usage import Run
 from tests.loader.world import World, placement, plan
 
 THIEF = signing.Signer(Ed25519PrivateKey.generate())
+FALSE_RUN = Run(2**40, "gateway", "g9", 0)
 
 
 def with_load(known, states=None, **changes):
@@ -27,6 +31,7 @@ LIES = {
     "state": lambda known: with_load(known, {"east": RingState.DRAINING}),
     "retirement": lambda known: replace(known, tombstones=Tombstones(((1, 2**53),))),
     "drain": lambda known: replace(known, rest_orders=(RestOrder("host", "h3", True, 1e12),)),
+    "run": lambda known: replace(known, runs=(FALSE_RUN,)),
     "numbers": lambda known: replace(known, term=2**53, highest_generation=2**53),
 }
 DISGUISES = {
@@ -64,7 +69,10 @@ def test_a_false_memory_changes_nothing(world, lie, disguise):
     world["h1"].known, world["h1"].link = DISGUISES[disguise](LIES[lie](world["h1"].known)), None
     world["h1"].incarnation += 1
     world.run(10)
-    assert (world.disk, world.term) == (written, term)
+    records = [ENTRY.decode(entry).record for entry in world.disk[len(written) :]]
+    assert all(isinstance(record, RunsNoted) for record in records), "only the new process is news"
+    assert FALSE_RUN.number not in world.replayed().runs
+    assert world.term == term
 
 
 def test_a_node_whose_news_is_not_signed_is_named_and_left_as_it_is(world):

@@ -206,8 +206,8 @@ class _Rollout:
         """Note what holds the load up, which becomes an error at the placement deadline."""
         self.waits.append(why := f"{ring}: {why}" if ring else why)
         if min(self.review.waited(self.live.generation, step, ring), self.tried_s) >= self.limit_s:
-            limit = "the limit is reload.place_s plus twice the model's load time"
-            self.errors.setdefault(ring, f"gave up after {self.limit_s:g} s: {why} ({limit})")
+            limit = f"{self.limit_s:g} s (reload.place_s plus twice the load time)"
+            self.errors.setdefault(ring, f"gave up after {limit}: {why}")
 
     def _fail(self, error: str, ring: RingId | None, *source: Hashable) -> None:
         """Note a node's failure. One from before the command counts once it has been retried."""
