@@ -108,7 +108,8 @@ class Cluster:
             return "nodes have not joined the loader"
         if any(ring.state != "serving" or not ring.healthy for ring in status.rings):
             return f"rings are not serving: {status.rings}"
-        if moving := [row for row in status.stages if row.state in ("incoming", "outgoing")]:
+        transient = ("incoming", "outgoing", "stopping")
+        if moving := [row for row in status.stages if row.state in transient]:
             return f"stages are still moving: {moving}"
         serving = {(ring.generation, ring.ring) for ring in status.rings}
         if left := [s for s in self.site.stages if (s.generation, s.ring) not in serving]:
