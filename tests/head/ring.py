@@ -123,6 +123,14 @@ class Pipeline:
         self.open(request)
         return request
 
+    def replay(self, rows, max_tokens, **fields):
+        """An answer that had its first token on another ring."""
+        prompt = list(array("I", self.random.randbytes(4 * rows)))
+        request = Request(prompt, Options(max_tokens), self.now, {"tenant": "t"} | fields)
+        request.tokens.append(0)
+        self.open(request, resumed=True)
+        return request
+
     def offer(self, per_s, seconds, *arguments, **fields):
         """Requests at random times. The list fills as time passes."""
         requests = []

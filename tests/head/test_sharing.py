@@ -178,6 +178,22 @@ def test_a_fixed_set_of_clients_waits_and_is_not_refused():
     assert ring.head.report(True, ring.now).wait_s > 2
 
 
+def test_refusals_and_rests_end_with_the_crowd_that_caused_them():
+    ring = small()
+    steady = [ring.offer(rate, 120, 50, 30, tenant=name) for name, rate in (("a", 3), ("b", 1))]
+    crowd = ring.offer(200, 5, 3, 60, tenant="a")
+    ring.run(6)
+    assert ring.head.work.tenants["a"].resting
+    while not all(request.finished or request.ended for request in crowd):
+        ring.run(0.25)
+    ended_at = ring.now
+    ring.run(30)
+    later = [each for requests in steady for each in requests if each.arrived > ended_at]
+    assert len(later) > 60
+    assert not refused(later)
+    assert not any(tenant.resting for tenant in ring.head.work.tenants.values())
+
+
 def test_warming_takes_only_idle_time_and_a_trial_is_never_refused():
     ring = small(sessions=2)
     prompt = list(range(5000))
@@ -204,7 +220,6 @@ def test_a_broken_link_costs_each_stream_a_block_and_a_short_pause(fault):
     rows = ring.rows_run + sum(120 - len(request.tokens) for request in requests)
     prompts = [ring.ask(2000, 2) for _ in range(3)]
     getattr(ring, fault)()
-    assert not ring.head.work.is_mostly_replays
     new = ring.ask(100, 2)
     ring.run_dry()
     assert all(request.finished for request in (*requests, *prompts, new))
@@ -214,7 +229,7 @@ def test_a_broken_link_costs_each_stream_a_block_and_a_short_pause(fault):
 
 def test_replays_run_at_the_rings_full_speed_and_are_never_refused():
     ring = Pipeline(sessions=10)
-    requests = [ring.ask(30_000, 10, resumed=True) for _ in range(20)]
+    requests = [ring.replay(30_000, 10) for _ in range(20)]
     began = ring.now
     ring.run_dry()
     assert all(request.finished for request in requests)
@@ -223,9 +238,9 @@ def test_replays_run_at_the_rings_full_speed_and_are_never_refused():
 
 def test_a_started_prompt_goes_on_behind_any_number_that_wait_for_its_room():
     ring = small(cache_rows=4000)
-    long = ring.ask(3000, 2, resumed=True)
+    long = ring.replay(3000, 2)
     ring.run(0.2)
-    shorter = [ring.ask(1500, 2, resumed=True) for _ in range(40)]
+    shorter = [ring.replay(1500, 2) for _ in range(40)]
     ring.run_dry(100)
     assert all(request.finished for request in (long, *shorter))
 

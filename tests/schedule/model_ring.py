@@ -139,14 +139,15 @@ class ModelRing:
                 host, "assign", Assignment(1, generation, generation, loads, Tombstones(), {})
             )
 
-    def ask(self, tokens, answer, *, generation=1, tenant="", generated=0, then=None):
+    def ask(self, tokens, answer, *, generation=1, tenant="", then=None, **fields):
         """`tokens` is a prompt, or the length of a new one. Every token of the answer is 0."""
         if isinstance(tokens, int):
             tokens = array("I", self.rng.randbytes(4 * tokens))
         number = len(self.requests) + 2
         request = self.requests[number] = Request(tokens, answer, self.now, then)
-        ring, options = self.loads[generation].ring_id("ring"), Options(answer + generated)
-        message = Open(ring, number, bytes(16), tenant, tokens.tobytes(), options, generated)
+        ring = self.loads[generation].ring_id("ring")
+        options = Options(answer + fields.get("generated", 0))
+        message = Open(ring, number, bytes(16), tenant, tokens.tobytes(), options, **fields)
         self._call("h0", "from_gateway", 0, message)
         return request
 

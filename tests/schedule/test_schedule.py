@@ -7,13 +7,13 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from ringserve.head.work import Capacity
+from ringserve.head.capacity import Capacity
 from ringserve.plan.schema import Limits
 from ringserve.protocol.ring import Lane, StageCost
 from ringserve.rows import MAX_BATCH_ROWS
 from ringserve.schedule.capacity import use
 from ringserve.schedule.costs import RingCosts
-from ringserve.schedule.planner import Planner
+from ringserve.schedule.planner import Planner, Workload
 from ringserve.schedule.rounds import MAX_STEP_ROWS, Conditions
 from tests.schedule.model_ring import ModelRing, Shape
 
@@ -202,12 +202,14 @@ def test_any_costs_and_targets_give_a_plan_that_makes_progress(
     planner = Planner()
     planner.observe(hops_s, hops_s)
     planner.observe(hops_s, hops_s)
-    plan = planner.plan(RingCosts(stages, [1] * len(lines)), limits, streams, 1000, 0, [hops_s], 0)
+    workload = Workload(streams, 1000, 0, [hops_s])
+    plan = planner.plan(RingCosts(stages, [1] * len(lines)), limits, workload, 0)
     assert 1 <= plan.round.microbatch_rows <= MAX_STEP_ROWS
     assert 1 <= plan.batch_rows <= MAX_BATCH_ROWS
     assert plan.conditions.costs.slowest_stage.rows_within(plan.step_s(1000)) >= plan.batch_rows
     capacity = Capacity.of(plan, 1000)
     assert capacity.prefill_rows_per_s > 0
+    assert 0 <= plan.room_for_streams(100) <= 2
     assert all(0 < each < math.inf for each in capacity.transit_s.values())
     assert use(plan.conditions, 100, 100).share > 0
 
@@ -250,14 +252,12 @@ def test_a_prompt_that_has_started_goes_on_while_streams_fill_every_round():
     ring.run(0.5)
     requests = offer(ring, 5, 30, 400, 100)
     long_ones = offer(ring, 0.4, 30, 8000, 10)
-    replayed_at = max(stream.first for stream in crowd(ring, 300))
+    crowd(ring, 300)
     assert ring.plan.round.microbatch_rows > 160, "smaller ones would only lengthen the wait"
     replay = ring.ask(1000, 10, generated=5)
     ring.run(35)
     assert replay.first - replay.arrived < 5
-    assert all(min(r.first, r.refused) - r.arrived < 20 for r in requests)
-    # The crowd comes as replays, which rightly go first.
-    assert all(min(r.first, r.refused) - max(r.arrived, replayed_at) < 20 for r in long_ones)
+    assert all(min(r.first, r.refused) - r.arrived < 20 for r in requests + long_ones)
     assert long.count == 10
 
 

@@ -1,170 +1,156 @@
 """Whether a ring takes a new prompt, or refuses it at once.
 
-- A prompt is refused if it would wait too long for prefill or for room in the cache. The wait is
-  that of its own tenant, so a flood gets no other tenant refused.
-- A burst waits, for most of `queue_s`. So do the backlog of a reload, and a fixed set of clients
-  that each wait for their answers.
-- A queue that keeps growing or overflowing would make every prompt late. Its tenant is then
-  *overloaded*, and may wait only about as long as leaves its prompts on time.
-- A full ring keeps some sessions in reserve for tenants that are below their share of them.
-- What was accepted before is not refused for load, since its client may be in mid-answer.
+A prompt is accepted if its predicted wait fits. The wait is its own tenant's, at the rate that the
+ring has now, so a flood gets no other tenant refused. What fits depends on the tenant's backlog:
 
-journal/overload.md has the measurements.
+- As a rule, `queue_s`.
+- A backlog that will not grow may be several times as long: a burst, what a recovery has held up,
+  or a fixed set of clients that each wait for their answers. Its prompts are *deferred*: they run
+  in the time that newer prompts leave.
+- A backlog that keeps growing or overflowing would make every prompt late. Its tenant is then
+  *overloaded*, and a prompt may wait only as long as leaves it on time.
+
+A backlog is forgotten once it has cleared and refusals have stopped. What was accepted before is
+never refused for load, since its client may be in mid-answer. journal/admission.md has the
+measurements.
 """
 
 import math
-from collections import deque
 from dataclasses import dataclass
 
-from ringserve.head.session import Session
+from ringserve.head.session import Priority, Session, Tenant
 from ringserve.head.work import Work
 from ringserve.plan.schema import Limits
+from ringserve.protocol.ring import Lane
 from ringserve.rows import MAX_SESSIONS
 
-ACCEPTED_QUEUE = 0.8
-"""The longest expected wait, as a share of `queue_s`. The rest is for error in the estimate, so
-that few prompts are accepted only to be refused when `queue_s` is up."""
+USABLE = 0.8
+"""Of any longest wait. The rest is for error in the prediction."""
 LATE_QUEUE = 0.75
 """A prompt that will be late anyway lets others pass until this share of `queue_s` has gone. The
-longer that is, the fewer of them a burst makes late."""
-GROWING_QUEUE = 0.2
-"""A wait past this share of `queue_s` is overload, if the queue has stood and grown."""
-LEAST_GROWTH = 0.05
-"""Of `queue_s`. The queue has been this long throughout `TREND_SAMPLES`, and has grown by as much.
-A burst fails the first test, and a fixed set of clients the second."""
-TREND_SAMPLES = 6
+longer that is, the fewer of them it makes late."""
+DEFERRED_QUEUES = 4
+"""Times `queue_s`. It lets 800 clients start together, and outlasts the replay of a busy ring."""
+BACKLOG = 0.5
+"""A wait past this share of `first_token_s` is a backlog."""
+BURST_S = 2.0
+"""What arrives within this time is a burst. Refusals that go on for longer are overload."""
+GROWTH = 1.05
+"""A backlog may grow for `queue_s`. After that, its tenant's sessions may grow by this factor."""
+CALM_S = 5.0
+"""Overload is over after this long with no refusal."""
 OWN_TIME_SHARE = 0.5
-"""How much of its own prefill time a prompt's rank allows for. With none, a passing overload makes
-mostly long prompts late, and with all of it mostly short ones."""
-WARMING_S = 30.0
-"""For this long after a start or a reload the cache is cold, so a growing queue says little."""
-BUSY_QUEUE = 0.15
-"""A wait of this share of `first_token_s` is always accepted, so that the ring never runs dry."""
+"""How much of its own prefill time a prompt's deadline allows for. With none, a passing overload
+makes mostly long prompts late, and with all of it mostly short ones."""
 RESERVED_SESSIONS = 0.25
-"""Of `sessions`, on top of it."""
-MEMORY_S = 2.0
-"""The time over which the queue's speed and growth are judged, and that refusals must last."""
-LEAST_ACHIEVED = 0.1
-FIRST_WAIT = 0.5
-"""An overloaded tenant's longest wait begins at this share of `first_token_s`."""
-LATE_FACTOR = 0.5
-ACCEPTED_FACTOR = 1.003
-"""What that wait is multiplied by when it has made a prompt late, and for each accepted prompt."""
-FLOODED_GAP = 0.97
-CALM_S = 15.0
-"""While nothing is refused, that wait grows e-fold in this time."""
+"""Of `sessions`, on top of it, for tenants that are below their share."""
 
 
 @dataclass(slots=True)
-class _Pressure:
-    """A tenant whose prompts have lately been refused. Times are by the clock of time served."""
+class _Backlog:
+    """A spell in which one tenant's prompts wait long. Times are by the clock of time served."""
 
     since: float
-    refused_at: float
-    longest_wait_s: float = math.inf
-    """Finite while it is overloaded."""
-    shortened_at: float = 0
+    most_sessions: int = 0
+    """The most that the tenant had while the backlog was free to grow."""
+    first_refusal: float = math.inf
+    last_refusal: float = -math.inf
+
+    @property
+    def overloaded(self) -> bool:
+        return self.last_refusal > self.first_refusal + BURST_S
 
 
 class Admission:
+    """Judges the new sessions of one ring."""
+
     def __init__(self, work: Work, served_s: float) -> None:
         self._work = work
-        self._born_at = served_s
-        self._warm_at = served_s + WARMING_S
         self._served_s = served_s
         """The head's clock of time served."""
-        self._achieved = 1.0
-        """The share of the planner's rate at which a standing queue has lately moved. The planner
-        knows nothing of a full cache."""
-        self._rows_served = 0
-        self._backlogs = deque([0], maxlen=TREND_SAMPLES)
-        """The waiting rows, every `MEMORY_S`."""
-        self._shared_slot = False
-        self._pressures: dict[str, _Pressure] = {}
+        self._backlogs: dict[str, _Backlog] = {}
 
-    def tick(self, limits: Limits, served_s: float) -> None:
-        waiting = self._work.waiting
-        if (self._served_s + served_s) // MEMORY_S > self._served_s // MEMORY_S:
-            self._backlogs.append(waiting.rows - waiting.replay_rows)
-        self._served_s += served_s
-
-        rows_per_s = self._work.capacity.prefill_rows_per_s
-        moved_s = (waiting.rows_served - self._rows_served) / rows_per_s
-        self._rows_served = waiting.rows_served
-        if waiting.rows / rows_per_s < BUSY_QUEUE * limits.first_token_s:
-            moved_s = served_s
-        achieved = self._achieved + (moved_s - self._achieved * served_s) / MEMORY_S
-        self._achieved = min(max(achieved, LEAST_ACHIEVED), 1)
-
-        if self._work.shares_slot and not self._shared_slot:
-            self._pressures.clear()  # A reload's backlog must not be blamed on an earlier spell.
-        self._shared_slot = self._work.shares_slot
-        if self._shared_slot:
-            self._warm_at = self._served_s + WARMING_S
-        for session in waiting if self._pressures else ():
-            pressure = self._pressures.get(session.tenant.name)
-            # A prompt from before the last change says nothing about the present wait.
-            if pressure and session.stepped_back and session.opened_at > pressure.shortened_at:
-                pressure.longest_wait_s *= LATE_FACTOR
-                pressure.shortened_at = self._served_s
-        for tenant, pressure in list(self._pressures.items()):
-            if self._served_s > pressure.refused_at + MEMORY_S:
-                pressure.longest_wait_s *= math.exp(served_s / CALM_S)
-                if pressure.longest_wait_s >= ACCEPTED_QUEUE * limits.queue_s:
-                    del self._pressures[tenant]
-
-    @property
-    def inter_token_s(self) -> float:
-        """How far a stream's deadline moves with each token.
-
-        The planner leaves streams hardly any margin, so that prefill gets the most room. That is a
-        poor trade for the other tenants while the room goes to a flood.
-        """
-        is_flooded = bool(self._pressures) and len(self._work.tenants) > 1
-        return self._work.capacity.inter_token_s * (FLOODED_GAP if is_flooded else 1)
-
-    def set_deadlines(self, session: Session, limits: Limits, now: float) -> None:
-        allowed_s = limits.first_token_s + len(session.tokens) * limits.first_token_row_ms / 1000
-        session.token_due = now - session.request.waited_s + allowed_s
-        prefill_s = session.unsent_rows / self._work.capacity.prefill_rows_per_s
-        # Ranks below 0 are for sessions that were interrupted.
-        session.rank = max(session.token_due - OWN_TIME_SHARE * prefill_s, 0)
-        session.late_rank = now + LATE_QUEUE * limits.queue_s
-        if session.request.purpose == "warm":
-            session.rank = session.late_rank
-
-    def refusal(self, session: Session, limits: Limits, trip_s: float) -> float | None:
-        """Return None to accept the session, or else how long its client should stay away."""
+    def judge(self, session: Session, limits: Limits, trip_s: float, now: float) -> float | None:
+        """Give a new session its deadlines. To refuse it, return when its client should retry."""
         work = self._work
+        self._set_deadlines(session, limits, now)
         if len(work.sessions) >= MAX_SESSIONS:
             return 1
-        if session.resumed or session.request.purpose == "trial":
-            return None
-        rows_per_s = work.capacity.prefill_rows_per_s * self._achieved
-        if session.request.purpose == "warm":
-            is_idle = work.waiting.rows / rows_per_s < BUSY_QUEUE * limits.first_token_s / 2
+        if session.priority is Priority.WARMING:
+            is_idle = work.waiting.rows <= work.capacity.round_rows
             return None if is_idle and work.cache.held < work.cache.size / 2 else 1
+        if session.resumed or session.request.purpose == "trial":
+            if session.priority is Priority.PROMPT and now > session.token_due:
+                self._defer(session, limits, now)
+            return None
         # Safeguard: the limit on sessions
         if not self._has_seat(session, limits):
             return 1
-        wait_s = work.waiting.rows_ahead(session.tenant) / rows_per_s
-        if work.predecessor_sessions and self._served_s < self._born_at + limits.queue_s:
-            wait_s = 0  # Its few rounds beside the old head's are no basis for an estimate.
-        wait_s = max(wait_s, session.opened_at - work.waiting.waits_since(session.tenant))
-        longest_s = self._longest_wait_s(session.tenant.name, wait_s, limits)
+
+        backlog = self._backlogs.get(session.tenant.name) or _Backlog(self._served_s)
+        wait_s = self._wait_s(session.tenant)
+        longest_s = USABLE * limits.queue_s
+        if backlog.overloaded or self._keeps_growing(backlog, session.tenant, wait_s, limits):
+            longest_s = min(longest_s, self._on_time_s(session, now))
+        elif self._may_defer(backlog, wait_s, limits):
+            self._defer(session, limits, now)
+            wait_s = self._wait_s(session.tenant, deferred=True)
+            longest_s *= DEFERRED_QUEUES
         # Safeguard: a long wait is refused at once
         accepted = wait_s <= longest_s
-        steps = longest_s / max(trip_s, 1e-6)
         # Safeguard: a prompt that would find no room is refused at once
-        accepted = accepted and work.will_have_room(session, steps)
-        self._count(session.tenant.name, accepted, limits)
-        return None if accepted else max(1, wait_s / 2)
+        if accepted and work.will_have_room(session, longest_s / max(trip_s, 1e-6)):
+            return None
+        self._backlogs[session.tenant.name] = backlog
+        backlog.first_refusal = min(backlog.first_refusal, self._served_s)
+        backlog.last_refusal = self._served_s
+        return max(1, wait_s / 2)
 
-    def _overload(self, tenant: str, limits: Limits) -> None:
-        pressure = self._pressures.setdefault(tenant, _Pressure(self._served_s, self._served_s))
-        if pressure.longest_wait_s == math.inf:
-            pressure.longest_wait_s = FIRST_WAIT * limits.first_token_s
-            pressure.shortened_at = self._served_s
+    def _wait_s(self, tenant: Tenant, *, deferred: bool = False) -> float:
+        """The predicted wait of a new prompt."""
+        waiting, capacity = self._work.waiting, self._work.capacity
+        rows = waiting.rows_ahead(tenant, deferred=deferred)
+        rows += min(rows, capacity.rival_rows)
+        # A queue can also stand still, for want of room in the cache or among the streams.
+        waited_s = self._served_s - waiting.waits_since(tenant)
+        return max(rows / capacity.prefill_rows_per_s, waited_s)
+
+    def _keeps_growing(
+        self, backlog: _Backlog, tenant: Tenant, wait_s: float, limits: Limits
+    ) -> bool:
+        """Sessions are counted, and not rows, since a fixed set of clients comes in waves."""
+        is_old = self._served_s > backlog.since + limits.queue_s
+        has_grown = tenant.sessions > GROWTH * backlog.most_sessions
+        return is_old and has_grown and wait_s > limits.first_token_s
+
+    def _may_defer(self, backlog: _Backlog, wait_s: float, limits: Limits) -> bool:
+        age_s = self._served_s - backlog.since
+        longest_s = USABLE * limits.queue_s
+        if wait_s < limits.first_token_s:
+            return False
+        if age_s < BURST_S:
+            return wait_s > longest_s / 2  # The other half stays free for what follows the burst.
+        return age_s > limits.queue_s and wait_s > longest_s
+
+    def _on_time_s(self, session: Session, now: float) -> float:
+        """The longest wait that leaves a prompt on time, and does not let the ring run dry."""
+        capacity = self._work.capacity
+        prefill_s = session.unsent_rows / capacity.prefill_rows_per_s
+        slack_s = session.token_due - now - prefill_s - capacity.transit_s[Lane.PREFILL]
+        # A round's prefill leaves all at once, so the queue must last a round and a little.
+        return max(slack_s, 1.5 * capacity.inter_token_s)
+
+    def _set_deadlines(self, session: Session, limits: Limits, now: float) -> None:
+        allowed_s = limits.first_token_s + len(session.tokens) * limits.first_token_row_ms / 1000
+        session.token_due = now - session.request.waited_s + allowed_s
+        prefill_s = session.unsent_rows / self._work.capacity.prefill_rows_per_s
+        session.deadline = session.token_due - OWN_TIME_SHARE * prefill_s
+        session.late_deadline = now + LATE_QUEUE * limits.queue_s
+
+    def _defer(self, session: Session, limits: Limits, now: float) -> None:
+        session.deferred = session.late = True
+        session.deadline = now
+        session.postpone(USABLE * DEFERRED_QUEUES * limits.queue_s)
 
     def _has_seat(self, session: Session, limits: Limits) -> bool:
         tenant = session.tenant
@@ -177,32 +163,47 @@ class Admission:
             most += int(RESERVED_SESSIONS * limits.sessions)
         return len(self._work.sessions) < most
 
-    def _longest_wait_s(self, tenant: str, wait_s: float, limits: Limits) -> float:
-        # A round's prefill leaves all at once, so the queue must last a round and a little.
-        least_s = max(BUSY_QUEUE * limits.first_token_s, 1.5 * self._work.capacity.inter_token_s)
-        if wait_s > GROWING_QUEUE * limits.queue_s and self._keeps_growing(limits):
-            self._overload(tenant, limits)
-        pressure = self._pressures.get(tenant)
-        if pressure is None:
-            return ACCEPTED_QUEUE * limits.queue_s
-        pressure.longest_wait_s = max(pressure.longest_wait_s, least_s)
-        return min(pressure.longest_wait_s, ACCEPTED_QUEUE * limits.queue_s)
+    # Time
 
-    def _keeps_growing(self, limits: Limits) -> bool:
-        if self._served_s < self._warm_at:
-            return False
-        least = LEAST_GROWTH * limits.queue_s * self._work.capacity.prefill_rows_per_s
-        backlogs = list(self._backlogs)
-        return min(backlogs) > least and min(backlogs[-2:]) > max(backlogs[:2]) + least
-
-    def _count(self, tenant: str, accepted: bool, limits: Limits) -> None:
-        pressure = self._pressures.get(tenant)
-        if accepted:
-            if pressure:
-                pressure.longest_wait_s *= ACCEPTED_FACTOR
-        elif pressure is None:
-            self._pressures[tenant] = _Pressure(self._served_s, self._served_s)
+    def tick(self, limits: Limits, served_s: float) -> None:
+        self._served_s += served_s
+        work = self._work
+        self._watch_backlogs(limits)
+        work.flooded = any(backlog.overloaded for backlog in self._backlogs.values())
+        if any(map(work.waiting.has_replays, work.tenants.values())):
+            # All that a recovery holds up is one burst, which starts to wait when that is over.
+            for backlog in self._backlogs.values():
+                backlog.since = self._served_s
+            for session in work.waiting:
+                session.waits_since += served_s
         else:
-            pressure.refused_at = self._served_s
-            if self._served_s > pressure.since + MEMORY_S:
-                self._overload(tenant, limits)
+            for tenant in work.tenants.values():
+                has_prompts = work.waiting.waits_since(tenant) < math.inf
+                tenant.stuck_s = tenant.stuck_s + served_s if has_prompts else 0
+
+    def _watch_backlogs(self, limits: Limits) -> None:
+        backlogged = {
+            name: tenant
+            for name, tenant in self._work.tenants.items()
+            if self._wait_s(tenant) > BACKLOG * limits.first_token_s
+        }
+        for name, backlog in list(self._backlogs.items()):
+            if self._served_s > backlog.last_refusal + CALM_S:
+                backlog.first_refusal = math.inf
+                if name not in backlogged:
+                    del self._backlogs[name]
+        for name, tenant in backlogged.items():
+            backlog = self._backlogs.setdefault(name, _Backlog(self._served_s))
+            if self._served_s <= backlog.since + limits.queue_s:
+                backlog.most_sessions = max(backlog.most_sessions, tenant.sessions)
+
+    def overdue(self, limits: Limits) -> list[Session]:
+        """The prompts whose wait was predicted wrongly, and which must be refused after all."""
+        oldest = self._served_s - limits.queue_s
+
+        def is_overdue(session: Session) -> bool:
+            # Letting others pass excuses a long wait only while some do pass.
+            is_stuck = session.tenant.stuck_s > limits.queue_s
+            return (session.opened_at if is_stuck else session.waits_since) < oldest
+
+        return [each for each in self._work.waiting if each.refusable and is_overdue(each)]

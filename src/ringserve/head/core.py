@@ -21,10 +21,11 @@ from ringserve.answer import Finish
 from ringserve.backends.interface import Token
 from ringserve.head import survey
 from ringserve.head.admission import Admission
+from ringserve.head.capacity import Capacity
 from ringserve.head.epoch import Epoch, Flight
-from ringserve.head.session import Session
+from ringserve.head.session import Priority, Session
 from ringserve.head.tables import rows_of
-from ringserve.head.work import Capacity, Work
+from ringserve.head.work import Work
 from ringserve.plan.schema import Limits, Ring
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import (
@@ -49,7 +50,7 @@ from ringserve.protocol.usage import Outcome
 from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, blocks_for, cache_blocks
 from ringserve.schedule.capacity import Use, use
 from ringserve.schedule.costs import RingCosts
-from ringserve.schedule.planner import Planner, Rate
+from ringserve.schedule.planner import Planner, Rate, Workload
 
 IDLE_PROBE_S = 3.0
 """An idle ring is probed this often, so that a hung or slow stage shows before a request comes."""
@@ -59,6 +60,9 @@ GRACE_S = 0.75
 gateways would otherwise move every stream to a ring that lacks its cache."""
 PROGRESS_S = 1.0
 RECENT_CONVERSATIONS = 4096
+MOST_LEAD_S = 1.2
+"""How far ahead of the inter-token target, or behind it, a stream is counted. The most urgent go
+first, so a wider range would leave some streams silent for long."""
 
 
 @dataclass(slots=True)
@@ -205,7 +209,7 @@ class Head:
     def _take_costs(self, residence: _Residence, heartbeat: Heartbeat) -> None:
         costs = RingCosts(heartbeat.stage_costs(), self._layers)
         if residence.costs is None:  # Sessions may come before the timetable has planned a round.
-            plan = Planner().plan(costs, self.limits, [], 0, 0, [], 0)
+            plan = Planner().plan(costs, self.limits, Workload(), 0)
             residence.work.capacity = Capacity.of(plan, 0)
         residence.costs = costs
 
@@ -309,19 +313,14 @@ class Head:
         elif epoch.costs:
             self._served_s += served_s
             self._residence.admission.tick(self.limits, served_s)
-            epoch.work.tick(served_s, now)
-            self._refuse_overdue(epoch.work)
+            epoch.work.tick(now)
+            for session in self._residence.admission.overdue(self.limits):
+                epoch.work.close(session)
+                self._refuse(session, max(1, self.limits.queue_s / 2))
             self._report_progress(epoch.work)
             idle_s = SLOW_PROBE_S if epoch.costs.slow_stages else IDLE_PROBE_S
             if self._quiet_s > idle_s and not epoch.in_flight and not epoch.probes:
                 epoch.probes.append((Lane.DECODE, 1))
-
-    def _refuse_overdue(self, work: Work) -> None:
-        oldest = self._served_s - self.limits.queue_s
-        for session in list(work.waiting):
-            if session.refusable and session.waits_since < oldest:
-                work.close(session)
-                self._refuse(session, max(1, self.limits.queue_s / 2))
 
     def _report_progress(self, work: Work) -> None:
         if self._served_s < self._progress_at + min(PROGRESS_S, self.limits.stall_s / 4):
@@ -355,8 +354,7 @@ class Head:
         if blocks_for(len(session.tokens)) > work.cache.whole_size:
             self.out.append((gateway, Ended(self.id, session.id, "too_large")))
             return
-        admission.set_deadlines(session, self.limits, now)
-        if retry_after_s := admission.refusal(session, self.limits, self._trip_s):
+        if retry_after_s := admission.judge(session, self.limits, self._trip_s, now):
             self._refuse(session, retry_after_s)
         else:
             work.add(session)
@@ -463,9 +461,8 @@ class Head:
         """Take one batch's results. Return the sessions that have outgrown the whole cache."""
         sampled = iter(tokens)
         outgrown = []
-        assert self._residence
-        inter_token_s = self._residence.admission.inter_token_s
-        latest = now + work.capacity.most_lead_s
+        gap_s = work.capacity.inter_token_s
+        earliest, latest = now + gap_s - MOST_LEAD_S, now + gap_s + MOST_LEAD_S
         for session, _, end in flight.spans:
             if end < len(session.tokens):
                 work.rows_returned(session, end)
@@ -485,7 +482,7 @@ class Head:
             message.tokens.append((session.id, index, token, text, finish))
             if not session.streaming:
                 self._begin_stream(session, message, index, finish, now)
-            session.token_due = min(session.token_due + inter_token_s, latest)
+            session.token_due = min(max(session.token_due + gap_s, earliest), latest)
             # Safeguard: no row runs past the last token
             if finish:
                 self._finish(work, session, finish, now)
@@ -547,12 +544,13 @@ class Head:
             decode_tokens=totals.decode_tokens,
             rows_done=totals.rows_done,
         )
-        if not (work and work.capacity.conditions and self._residence and self._residence.costs):
+        if not (work and work.capacity.plan and self._residence and self._residence.costs):
             return report
         waiting = sum(not session.attempt for session in work.waiting)
+        replays = [each for each in work.waiting if each.priority is Priority.REPLAY]
         costs = self._residence.costs
         # The timetable plans by the busiest generation, whose ring may have another shape.
-        conditions = dataclasses.replace(work.capacity.conditions, costs=costs)
+        conditions = dataclasses.replace(work.capacity.plan.conditions, costs=costs)
         tokens_per_s = self._tokens.per_s(now)
         used = use(conditions, tokens_per_s, self._prompt_rows.per_s(now))
         cache_used = work.cache.held / work.cache.whole_size
@@ -564,6 +562,9 @@ class Head:
             report,
             running=len(work.sessions) - waiting,
             waiting=waiting,
+            replaying=len(replays),
+            replay_rows=sum(session.unsent_rows for session in replays),
+            tokens_left=max((each.tokens_left for each in work.sessions.values()), default=0),
             wait_s=work.waiting.rows / work.capacity.prefill_rows_per_s,
             lap_s=self._trip_s,
             rows_per_s=work.capacity.prefill_rows_per_s,

@@ -3,9 +3,12 @@
 In this order:
 
 1. Probes, since a ring that waits for one can do nothing else.
-2. Recovery. Streams that a loss has interrupted are silent, so their rows go back to back in the
-   decode lane, whatever the timetable says. Streams that are ready ride with them.
-3. Whatever the timetable has next. It decides when a step leaves and how many rows it has, and
+2. Streams that lack only a few rows after a loss. They are silent, so their rows go back to back
+   in the decode lane, whatever the timetable says.
+3. Replays, in the same way and in large steps, if every tenant has some. Streams then get a token
+   with each trip, which can take a second. Otherwise replays are only their tenant's most urgent
+   prefill, so that the other tenants keep their pace.
+4. Whatever the timetable has next. It decides when a step leaves and how many rows it has, and
    `work` decides whose rows those are.
 """
 
@@ -14,19 +17,17 @@ from collections.abc import Sequence
 
 from ringserve.head.core import Head
 from ringserve.head.epoch import Epoch, NewBatch, Step
-from ringserve.head.tables import Span
+from ringserve.head.tables import rows_of
 from ringserve.head.timetable import Timetable
+from ringserve.head.work import CATCH_UP_ROWS
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Hint, Lane
 from ringserve.rows import MAX_BATCH_ROWS
-from ringserve.schedule.costs import RingCosts
-
-REPLAY_EFFICIENCY = 0.9
-"""The share of a replay's step that the slowest stage spends on rows, and not on its fixed cost."""
-MAX_REPLAY_BATCHES = 8
-"""In one step."""
+from ringserve.schedule.rounds import MAX_STEP_ROWS
 
 
 class Scheduler:
+    """There is one in each ring's first device slot."""
+
     def __init__(self) -> None:
         self._timetable = Timetable()
 
@@ -42,9 +43,7 @@ class Scheduler:
                 return head.epoch.send_probe(now)
         epochs = _carrying_sessions(heads)
         for epoch in epochs:
-            epoch.work.shares_slot = len(heads) > 1
-        for epoch in epochs:
-            if step := _recovery_step(epoch, now):
+            if step := _catch_up_step(epoch) or _replay_step(epoch, now):
                 return epoch.send(step, now)
         step = self._timetable.next_step(epochs, now) if epochs else None
         return step.epoch.send(step, now) if step else []
@@ -54,32 +53,30 @@ def _carrying_sessions(heads: Sequence[Head]) -> list[Epoch]:
     return [head.epoch for head in heads if head.epoch and head.epoch.costs]
 
 
-def _recovery_step(epoch: Epoch, now: float) -> Step | None:
+def _catch_up_step(epoch: Epoch) -> Step | None:
     work = epoch.work
-    if not (work.catching_up or work.waiting.replay_rows) or not epoch.costs:
+    if not work.catching_up or epoch.in_flight >= MAX_BATCHES_IN_FLIGHT:
         return None
-    if epoch.in_flight > MAX_BATCHES_IN_FLIGHT - MAX_REPLAY_BATCHES:
+    spans = work.take_catch_up(MAX_BATCH_ROWS)
+    spans += work.take_decodes(MAX_BATCH_ROWS - rows_of(spans))
+    hint = Hint(target_s=work.capacity.inter_token_s)
+    return Step(epoch, Lane.DECODE, spans, hint) if spans else None
+
+
+def _replay_step(epoch: Epoch, now: float) -> Step | None:
+    work, costs = epoch.work, epoch.costs
+    if not costs or epoch.in_flight > MAX_BATCHES_IN_FLIGHT - MAX_STEP_ROWS // MAX_BATCH_ROWS:
         return None
-    spans: list[Span] = []
-    rows = MAX_BATCH_ROWS
-    if work.catching_up:
-        spans = work.take_decodes(rows // 2)
-        spans += work.take_catch_up(rows - len(spans))
-    # Large steps would spoil sound streams, so replays get them only where they are the majority.
-    elif work.is_mostly_replays:
-        costs = epoch.costs
-        rows = _replay_rows(costs)
-        # Links hold steps too, and more than this would only queue.
-        if epoch.decode_steps < 2 * len(costs.stages):
-            decodes = min(len(work.ready), rows // 2)
-            if spans := work.take_prefill(rows - decodes, Lane.DECODE, now, owed=True):
-                spans += work.take_decodes(decodes)
+    # A step at each stage and one on each link keep the ring busy. More would only queue.
+    if epoch.decode_steps >= 2 * len(costs.stages) or not work.all_replaying:
+        return None
+    # Each step adds a fixed cost, and each row of the last step adds to its trip. This is the size
+    # at which their sum is least. A few replays thus go in steps that hold no stream up for long.
+    best = math.sqrt(work.waiting.replay_rows * costs.slowest_stage.step(0) / costs.row_s)
+    rows = min(max(math.ceil(best), CATCH_UP_ROWS), MAX_STEP_ROWS)
+    decodes = min(len(work.ready), rows // 2)
+    spans = work.take_prefill(rows - decodes, Lane.DECODE, now, owed=True)
     if not spans:
         return None
-    return Step(epoch, Lane.DECODE, spans, Hint(target_s=work.capacity.inter_token_s))
-
-
-def _replay_rows(costs: RingCosts) -> int:
-    slowest = costs.slowest_stage
-    rows = slowest.step(0) / slowest.row_s * REPLAY_EFFICIENCY / (1 - REPLAY_EFFICIENCY)
-    return min(math.ceil(rows / MAX_BATCH_ROWS), MAX_REPLAY_BATCHES) * MAX_BATCH_ROWS
+    hint = Hint(target_s=work.capacity.inter_token_s)
+    return Step(epoch, Lane.DECODE, spans + work.take_decodes(decodes), hint)

@@ -6,7 +6,9 @@ positions are run again: usage records count each attempt's positions once, in r
 
 import struct
 from array import array
+from collections import deque
 from dataclasses import dataclass, field
+from enum import IntEnum
 from hashlib import blake2b
 
 import numpy as np
@@ -28,6 +30,18 @@ _STAMP = struct.Struct("<16s8sII")
 NO_SEAT = -1
 
 
+class Priority(IntEnum):
+    """Why a session needs prefill. Within a tenant, a lower one goes first."""
+
+    REPLAY = 0
+    """A failure has interrupted its answer."""
+    PREEMPTED = 1
+    """It gave up its blocks to a full cache."""
+    PROMPT = 2
+    WARMING = 3
+    """It only fills the prefix cache."""
+
+
 @dataclass(eq=False, slots=True)
 class Tenant:
     """What one tenant holds of a ring. It exists while it has a session there."""
@@ -42,9 +56,18 @@ class Tenant:
     blocks: int = 0
     """What those hold. A shared block counts for each."""
     streams: int = 0
+    """Its sessions that are `streaming`."""
+    resting: deque["Session"] = field(default_factory=deque)
+    """Streams that sit out for a time, and so are not `streaming`."""
+    stuck_s: float = 0
+    """For how long it has had prompts waiting, and none has started."""
+    to_rest: int = 0
+    """How many should (see `rests`)."""
 
 
 class Session:
+    """One request on this ring, from its `Open` until its last rows are back."""
+
     def __init__(self, gateway: int, request: Open, tenant: Tenant, served_s: float) -> None:
         self.gateway = gateway
         self.id = request.session
@@ -58,9 +81,7 @@ class Session:
         self.opened_at = served_s
         """By the head's clock of time served."""
         self.resumed = request.resumed or request.generated > 0
-        """It had been accepted before it came here, so it is not refused, and goes first."""
-        self.replayed = False
-        """It was `resumed`, and its rows were not in the prefix cache."""
+        """It had been accepted before it came here, so it is not refused."""
         self.ending = Ending(request.options, request.generated, request.text)
         self.tokens = array("I", request.tokens)
         """The prompt, and each token as it is generated."""
@@ -101,18 +122,28 @@ class Session:
         self.lane = Lane.DECODE
         """Where its rows in flight are. Lanes overtake each other, so they are never in both."""
 
-        # Its deadlines.
+        # Its place among the sessions that wait for prefill.
+        self.priority = Priority.REPLAY if request.generated else Priority.PROMPT
+        if request.purpose == "warm":
+            self.priority = Priority.WARMING
+        self.replay_rows = 0
+        """What it lacked when its replay was queued."""
+        self.deadline = 0.0
+        """When its prompt should be on its way."""
+        self.late = False
+        """It cannot have its first token in time, so it lets others pass."""
+        self.late_deadline = 0.0
+        """For how long it does that."""
+        self.deferred = False
+        """It came in a burst or a recovery, and lets others pass for longer still."""
+        self.waits_since = served_s
+        """`opened_at`, plus any time that does not count as waiting."""
+
+        # Its tokens' deadlines.
         self.streaming = False
         """It has had a token, and needs no prefill for the next."""
         self.token_due = 0.0
         """When the next token must be back, for the answer to meet the plan's targets so far."""
-        self.passed_over_s = 0.0
-        """How long its newest token has waited for a decode step, as far as ticks have seen."""
-        self.rank = 0.0
-        """Its place among waiting prompts: `token_due`, less some of its prefill time."""
-        self.late_rank = 0.0
-        """Where it steps back to, once it cannot meet `token_due`."""
-        self.stepped_back = False
         self.first_token_at = 0.0
         self.first_token_late = False
         self.progress_mark = 0
@@ -137,9 +168,13 @@ class Session:
         return self.ending.count - self.request.generated
 
     @property
-    def waits_since(self) -> float:
-        """When it was opened, plus any time for which it has let others pass."""
-        return self.opened_at + max(0, self.rank - self.token_due)
+    def tokens_left(self) -> int:
+        """The most that it may still make."""
+        return self.request.options.max_tokens - self.ending.count
+
+    def postpone(self, seconds: float) -> None:
+        self.deadline += seconds
+        self.waits_since += seconds
 
     def digest(self, index: int) -> bytes:
         """Names the contents of one whole block. It is cryptographic, so it cannot be forged."""

@@ -17,12 +17,12 @@ from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+from ringserve.head.capacity import Capacity
 from ringserve.head.epoch import Epoch, Step
 from ringserve.head.tables import rows_of
-from ringserve.head.work import Capacity
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Hint, Lane
 from ringserve.rows import MAX_BATCH_ROWS
-from ringserve.schedule.planner import Planner, RoundPlan
+from ringserve.schedule.planner import Planner, RoundPlan, Workload
 from ringserve.schedule.rounds import MAX_STEP_ROWS, step_rows
 
 TIMER_S = 0.0005
@@ -166,13 +166,17 @@ class Timetable:
         streams = [epoch.work.decoding for epoch in epochs]
         if not any(draining):
             streams += filter(None, (epoch.work.predecessor_sessions for epoch in epochs))
-        flying_rows = sum(epoch.prefill_rows for epoch in epochs)
-        leads_s = last.leads_s if last else []
-        plan = self._planner.plan(
-            busiest.costs, busiest.limits, streams, waiting_rows, flying_rows, leads_s, now, yields
+        workload = Workload(
+            streams,
+            waiting_rows,
+            flying_rows=sum(epoch.prefill_rows for epoch in epochs),
+            leads_s=last.leads_s if last else [],
+            yields=yields,
+            contested=any(epoch.work.contested for epoch in epochs),
         )
-        for epoch in epochs:
-            epoch.work.capacity = Capacity.of(plan, waiting_rows)
+        plan = self._planner.plan(busiest.costs, busiest.limits, workload, now)
+        for work in (epoch.work for epoch in epochs):
+            work.capacity = Capacity.of(plan, waiting_rows, work.decoding, work.waiting.rows)
 
         # A small microbatch in front would run away from the others, and cut the gap in two. But
         # every change of order costs the streams that move back, so only a clear case makes one.
@@ -288,7 +292,7 @@ class Timetable:
         window = plan.fullest.prefill_rows_per_s * (transit_s + plan.round.period_s)
         in_flight = sum(epoch.prefill_rows for epoch in epochs)
         rows = min(rows, max(window, MAX_BATCH_ROWS) - in_flight, MAX_STEP_ROWS)
-        for epoch in sorted(epochs, key=lambda epoch: epoch.work.waiting.first_due):
+        for epoch in sorted(epochs, key=lambda epoch: epoch.work.waiting.most_urgent):
             batches = MAX_PREFILL_BATCHES - len(epoch.flights[Lane.PREFILL])
             room = int(min(rows, batches * plan.batch_rows))
             worthwhile = min(plan.batch_rows / 2, epoch.work.waiting.rows)

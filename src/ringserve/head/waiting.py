@@ -1,8 +1,10 @@
 """The sessions that wait for prefill, and the order in which they run.
 
-- Replays go first, shortest first, because their clients are in the middle of an answer.
-- Then the tenant that has had the fewest rows for its weight, so a flood delays only its sender.
-- A tenant's own prompts go by their first-token deadlines, brought forward for their length.
+1. By tenant: the one that has had the fewest rows for its weight goes first. So a flood, and the
+   replay of a flood, delay only their sender.
+2. Within a tenant, by `Priority`.
+3. Within a priority, replays go shortest first, preempted answers oldest first, and new prompts by
+   their deadlines.
 """
 
 import bisect
@@ -11,130 +13,152 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from operator import attrgetter
 
-from ringserve.head.session import Session, Tenant
+from ringserve.head.session import Priority, Session, Tenant
 
 LOOK_AHEAD = 32
 """How far into a queue, and into how many queues, to look for a prompt that suits a step."""
-_RANK = attrgetter("rank")
-_SERVED = attrgetter("served")
+_VIRTUAL_TIME = attrgetter("virtual_time")
 
 
 @dataclass(slots=True)
 class _Queue:
-    served: float
-    """Rows that it has had, divided by its weight."""
-    rows: int = 0
+    """One tenant's waiting sessions, in order."""
+
+    virtual_time: float
+    """The rows that it has had, divided by its weight."""
     sessions: list[Session] = field(default_factory=list)
+    rows: int = 0
+    deferred_rows: int = 0
+    """The part of `rows` that lets new prompts pass."""
 
 
 class Waiting:
+    """A queue for each tenant, served by weighted fair queueing."""
+
     def __init__(self) -> None:
         self.rows = 0
-        self.rows_served = 0
-        """A running total."""
-        self._entries: dict[Session, tuple[Tenant | None, int]] = {}
-        """Each session's queue, and the rows that it adds to `rows`."""
-        self._queues: dict[Tenant | None, _Queue] = {}
-        """The replays are under None. No queue here is empty."""
+        self.replay_rows = 0
+        """Of all replays that have come since none was waiting."""
+        self._rows: dict[Session, int] = {}
+        """What each session adds to `rows`."""
+        self._queues: dict[Tenant, _Queue] = {}
+        """None of them is empty."""
         self._started: dict[Session, None] = {}
 
     def __len__(self) -> int:
-        return len(self._entries)
+        return len(self._rows)
 
     def __iter__(self) -> Iterator[Session]:
-        return iter(self._entries)
+        return iter(self._rows)
 
     def __contains__(self, session: Session) -> bool:
-        return session in self._entries
+        return session in self._rows
 
     @property
-    def first_due(self) -> float:
-        return min((queue.sessions[0].rank for queue in self._queues.values()), default=math.inf)
+    def tenants(self) -> list[Tenant]:
+        return list(self._queues)
 
     @property
-    def replay_rows(self) -> int:
-        return self._queues[None].rows if None in self._queues else 0
+    def most_urgent(self) -> tuple[float, float]:
+        """A key by which to compare this with another generation's queue."""
+        fronts = (_order(queue.sessions[0]) for queue in self._queues.values())
+        return min(fronts, default=(math.inf, 0))
 
-    @property
-    def replays(self) -> int:
-        return len(self._queues[None].sessions) if None in self._queues else 0
+    def has_replays(self, tenant: Tenant) -> bool:
+        queue = self._queues.get(tenant)
+        return queue is not None and queue.sessions[0].priority is Priority.REPLAY
 
-    def add(self, session: Session, *, replay: bool) -> None:
-        key = None if replay else session.tenant
-        if key not in self._queues:
+    def add(self, session: Session) -> None:
+        if session.priority is Priority.REPLAY:
+            if not any(map(self.has_replays, self._queues)):
+                self.replay_rows = 0
+            session.replay_rows = session.unsent_rows
+            self.replay_rows += session.unsent_rows
+        if session.tenant not in self._queues:
             # Neither a tenant's past nor its absence earns it anything.
-            served = (queue.served for tenant, queue in self._queues.items() if tenant)
-            self._queues[key] = _Queue(-math.inf if replay else min(served, default=0))
-        if replay:
-            session.rank = -1 / session.unsent_rows
-        bisect.insort(self._queues[key].sessions, session, key=_RANK)
-        self._entries[session] = key, 0
+            start = min(map(_VIRTUAL_TIME, self._queues.values()), default=0)
+            self._queues[session.tenant] = _Queue(start)
+        bisect.insort(self._queues[session.tenant].sessions, session, key=_order)
+        self._rows[session] = 0
         self.recount(session)
 
     def first(self, suits: Callable[[Session], bool]) -> Session | None:
-        for queue in sorted(self._queues.values(), key=_SERVED)[:LOOK_AHEAD]:
+        for queue in sorted(self._queues.values(), key=_VIRTUAL_TIME)[:LOOK_AHEAD]:
             if session := next(filter(suits, queue.sessions[:LOOK_AHEAD]), None):
                 return session
         # Those in front may all be waiting for the blocks that one of these holds.
         return next(filter(suits, self._started), None)
 
-    def step_back(self, session: Session, seconds: float) -> None:
-        sessions = self._queue_of(session).sessions
+    def postpone(self, session: Session, seconds: float) -> None:
+        sessions = self._queues[session.tenant].sessions
         sessions.remove(session)
-        session.rank += seconds
-        bisect.insort(sessions, session, key=_RANK)
+        session.postpone(seconds)
+        bisect.insort(sessions, session, key=_order)
 
     def served(self, session: Session, rows: int) -> None:
-        self._queue_of(session).served += rows / session.tenant.share.weight
-        self.rows_served += rows
+        self._queues[session.tenant].virtual_time += rows / session.tenant.share.weight
         if session.unsent_rows:
             self.recount(session)
         else:
             self.remove(session)
 
     def recount(self, session: Session) -> None:
+        """Take note that a waiting session has started, or that its unsent rows have changed."""
         if session.started:
             self._started[session] = None
-        key, counted = self._entries[session]
-        self._entries[session] = key, session.unsent_rows
-        self._queues[key].rows += session.unsent_rows - counted
-        self.rows += session.unsent_rows - counted
+        self._count(session, session.unsent_rows)
 
     def remove(self, session: Session) -> None:
+        self._count(session, 0)
+        del self._rows[session]
         self._started.pop(session, None)
-        key, counted = self._entries.pop(session)
-        queue = self._queues[key]
-        queue.sessions.remove(session)
-        queue.rows -= counted
-        self.rows -= counted
-        if not queue.sessions:
-            del self._queues[key]
+        sessions = self._queues[session.tenant].sessions
+        sessions.remove(session)
+        if not sessions:
+            del self._queues[session.tenant]
+
+    def _count(self, session: Session, rows: int) -> None:
+        more = rows - self._rows[session]
+        self._rows[session] = rows
+        queue = self._queues[session.tenant]
+        self.rows += more
+        queue.rows += more
+        queue.deferred_rows += more * session.deferred
 
     def waits_since(self, tenant: Tenant) -> float:
         """That of the tenant's next new prompt."""
         sessions = self._queues[tenant].sessions[:LOOK_AHEAD] if tenant in self._queues else []
         return next((each.waits_since for each in sessions if each.refusable), math.inf)
 
-    def rows_ahead(self, tenant: Tenant) -> float:
-        """About how many rows would run before a new prompt of this tenant."""
-        if tenant not in self._queues:
-            return self.replay_rows
-        own = self._queues[tenant]
-        # A long prompt that is under way but late takes only half of the room from the others.
-        late = sum(
-            s.unsent_rows for s in self._started if s.stepped_back and self._queue_of(s) is own
-        )
-        rows = own.rows - late + min(late, own.rows - late)
+    def rows_ahead(self, tenant: Tenant, *, deferred: bool = False) -> float:
+        """About how many rows would run before a new prompt of this tenant, `deferred` or not."""
+        own = self._queues.get(tenant)
+        if own is None:
+            return 0
+        rows = own.rows
+        if not deferred:
+            rows -= own.deferred_rows
+            # A long prompt that is under way but late takes only half of the room from the others.
+            late = (s for s in self._started if s.tenant is tenant and s.late and not s.deferred)
+            late_rows = sum(session.unsent_rows for session in late)
+            rows = min(rows, 2 * (rows - late_rows))
         turns = rows / tenant.share.weight
-        queues = self._queues.items()
-        others = (min(turns * t.share.weight, q.rows) for t, q in queues if t and t is not tenant)
-        return self.replay_rows + rows + sum(others)
-
-    def _queue_of(self, session: Session) -> _Queue:
-        return self._queues[self._entries[session][0]]
+        return sum(min(turns * each.share.weight, q.rows) for each, q in self._queues.items())
 
     def check_invariants(self) -> None:
-        assert all(rows == session.unsent_rows > 0 for session, (_, rows) in self._entries.items())
+        assert all(rows == session.unsent_rows > 0 for session, rows in self._rows.items())
         assert set(self._started) == {session for session in self if session.started}
+        for queue in self._queues.values():
+            assert queue.sessions == sorted(queue.sessions, key=_order)
+            assert queue.rows == sum(each.unsent_rows for each in queue.sessions)
+            assert queue.deferred_rows == sum(s.unsent_rows for s in queue.sessions if s.deferred)
         assert self.rows == sum(queue.rows for queue in self._queues.values())
         assert len(self) == sum(len(queue.sessions) for queue in self._queues.values())
+
+
+def _order(session: Session) -> tuple[int, float]:
+    if session.priority is Priority.REPLAY:
+        return session.priority, session.replay_rows
+    if session.priority is Priority.PREEMPTED:
+        return session.priority, session.opened_at
+    return session.priority, session.deadline

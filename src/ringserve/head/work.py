@@ -3,7 +3,7 @@
 This state lasts until a stage loses its cache. Batches in flight are apart from it (see `epoch`).
 
 - A session with rows to send is in one queue: `waiting` for prefill, `ready` for a decode step,
-  `catching_up` after a loss, `_needs_block` or `_resting`.
+  `catching_up` after a loss, `_needs_block`, or its tenant's `resting`.
 - Blocks and seats are freed only once no row of theirs is in flight, or that row would overwrite
   the cache of their next owner.
 - After a loss, a session goes back to the start of its last returned block. Some stages may have
@@ -12,78 +12,40 @@ This state lasts until a stage loses its cache. Batches in flight are apart from
   the tenant that holds most is preempted: it gives up its blocks, waits, and is computed again. So
   each tenant's oldest session always advances.
 - A tenant within its share of the cache need not wait for one beyond it, and may preempt it.
-- All streams go round together, so too many would slow every tenant's. While tenants compete for a
-  crowded ring, the streams of those beyond their share take turns to rest.
 """
 
 import math
 from collections import deque
 from collections.abc import Iterable
-from dataclasses import dataclass
 from operator import attrgetter
 
 from ringserve.attachments import MAX_ATTACHMENT_BYTES
+from ringserve.head import rests
 from ringserve.head.cache import KvCache
+from ringserve.head.capacity import Capacity
 from ringserve.head.forecast import Forecast
 from ringserve.head.handover import bitmap_of, seats_and_blocks
 from ringserve.head.pool import Pool
-from ringserve.head.session import Session, Tenant
+from ringserve.head.session import Priority, Session, Tenant
 from ringserve.head.tables import Span
 from ringserve.head.waiting import Waiting
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open
 from ringserve.rows import BLOCK_ROWS, MAX_SESSIONS, blocks_for
-from ringserve.schedule.planner import RoundPlan
-from ringserve.schedule.rounds import Conditions
 
 CATCH_UP_ROWS = 2 * BLOCK_ROWS
 """An interrupted session that lacks no more than this goes ahead of all prefill."""
 LATE_SHARE = 0.5
-"""A prompt that has stepped back takes at most this much of the room while others wait."""
-LEAST_ROOM = 0.1
-"""The share of the bottleneck's rate at which waiting prompts are taken to move, at least."""
-MOST_LEAD_S = 1.2
-"""How far ahead of the inter-token target a stream may get."""
-REST_RISE = 0.08
-REST_FALL = 0.01
-"""The share of the streams sent to rest in each crowded second, and let back in any other."""
+"""A late prompt takes at most this much of the room while others wait."""
 _TOKEN_DUE = attrgetter("token_due")
 
 
-@dataclass(frozen=True, slots=True)
-class Capacity:
-    """All that admission and the order of sessions need to know of the planner."""
-
-    prefill_rows_per_s: float
-    """With the present streams. It is never 0."""
-    transit_s: dict[Lane, float]
-    """How long a prompt's last row takes to go round."""
-    inter_token_s: float
-    """The target in force."""
-    most_lead_s: float
-    """How far ahead of that target a stream can get, and so the longest that it is left waiting."""
-    crowded: bool = False
-    """The streams leave prefill next to nothing, or cannot keep the plan's target."""
-    conditions: Conditions | None = None
-
-    @classmethod
-    def of(cls, plan: RoundPlan, waiting_rows: int) -> "Capacity":
-        costs = plan.conditions.costs
-        # Streams end, so some room always comes.
-        rows_per_s = max(plan.fullest.prefill_rows_per_s, LEAST_ROOM * costs.most_rows_per_s)
-        transit_s = {
-            Lane.DECODE: plan.round.period_s,
-            Lane.PREFILL: plan.transit_s(plan.step_s(waiting_rows)) + plan.prefill_delay_s,
-        }
-        most_lead_s = plan.target_s + MOST_LEAD_S
-        crowded = plan.fullest.prefill_rows_per_s < rows_per_s
-        return cls(rows_per_s, transit_s, plan.target_s, most_lead_s, crowded, plan.conditions)
-
-
 class Work:
+    """Moves sessions between the queues, and gives them blocks and seats."""
+
     def __init__(self, blocks: int) -> None:
         self.cache = KvCache(blocks)
-        self.capacity = Capacity(1, dict.fromkeys(Lane, 0), 1, 1)
+        self.capacity = Capacity(1, dict.fromkeys(Lane, 0), 1)
         """Set by the head, before it takes any session."""
         self.sessions: dict[int, Session] = {}
         """Those that are not closed."""
@@ -94,11 +56,9 @@ class Work:
         self.catching_up: deque[Session] = deque()
         self.decoding = 0
         """How many sessions are `streaming`."""
-        self.replays = 0
-        """How many sessions are `replayed`."""
         self.preemptions = 0
-        self.shares_slot = False
-        """Another generation or placement runs on the same first device slot."""
+        self.flooded = False
+        """Admission finds some tenant overloaded."""
         self.refused_rows = 0
         """Of the prompts that were refused since the timetable last looked."""
         self.attachment_room = MAX_ATTACHMENT_BYTES
@@ -113,10 +73,6 @@ class Work:
         """Closed and preempted sessions that hold blocks until their rows are back."""
         self._most_rows = 0
         """What the sessions would need if every answer reached its `max_tokens`."""
-        self._resting: deque[Session] = deque()
-        """Streams that sit out for a time. They do not count as `decoding`."""
-        self._to_rest = 0.0
-        self._ticked_at = 0.0
         self._weights = 0.0
         self._seats = Pool(0, MAX_SESSIONS)
 
@@ -145,21 +101,12 @@ class Work:
         if session.resumed and session.unsent_rows <= CATCH_UP_ROWS and self._start(session):
             self.catching_up.append(session)
         else:
-            session.replayed = session.resumed
-            self.replays += session.replayed
-            self.waiting.add(session, replay=session.resumed)
-
-    @property
-    def is_mostly_replays(self) -> bool:
-        """Among the sessions that were under way, as opposed to new prompts."""
-        new_prompts = len(self.waiting) - self.waiting.replays
-        return 2 * self.replays > len(self.sessions) - new_prompts
+            self.waiting.add(session)
 
     def close(self, session: Session) -> None:
         """End a session. What it holds is freed once its rows have all returned."""
         tenant = session.tenant
         del self.sessions[session.id]
-        self.replays -= session.replayed
         self._most_rows -= _most_rows(session)
         self.forecast.remove(session)
         self._withdraw(session)
@@ -175,7 +122,7 @@ class Work:
         """Have the session send no more rows."""
         if session in self.waiting:
             self.waiting.remove(session)
-        for queue in (self.ready, self.catching_up, self._needs_block, self._resting):
+        for queue in (self.ready, self.catching_up, self._needs_block, session.tenant.resting):
             if session in queue:
                 queue.remove(session)
         self._set_streaming(session, False)
@@ -195,10 +142,8 @@ class Work:
         if not session.closed:
             self._estimate(session)
             self.forecast.add(session)
-            # Ahead of its tenant's new prompts, oldest first. Ranks of those are times, above 0.
-            session.rank = -1 - 1 / (1 + session.opened_at)
-            session.stepped_back = True
-            self.waiting.add(session, replay=False)
+            session.priority = Priority.PREEMPTED
+            self.waiting.add(session)
 
     def _set_streaming(self, session: Session, streaming: bool) -> None:
         self.decoding += streaming - session.streaming
@@ -223,6 +168,18 @@ class Work:
             session.sent += 1
         return spans
 
+    @property
+    def contested(self) -> bool:
+        """Whether one tenant would take all the room that others leave."""
+        tenants = self.tenants.values()
+        greedy = (tenant.to_rest or self.waiting.has_replays(tenant) for tenant in tenants)
+        return len(tenants) > 1 and (self.flooded or any(greedy))
+
+    @property
+    def all_replaying(self) -> bool:
+        """Whether every tenant waits for replays, so that those take nobody else's share."""
+        return bool(self.waiting) and all(map(self.waiting.has_replays, self.tenants.values()))
+
     def _has_few_streams(self, tenant: Tenant) -> bool:
         return len(self.tenants) > 1 and tenant.streams < self.share_of(tenant) * self.decoding
 
@@ -244,7 +201,6 @@ class Work:
         cannot be refused, or their tenant has few streams.
         """
         spans: list[Span] = []
-        owed = owed or bool(self._resting)
         blocked_at = math.inf
         """The cache, by weight, of the tenant of a prompt that waits for room."""
 
@@ -254,32 +210,33 @@ class Work:
             if session.started:
                 # Safeguard: a session's rows use one lane at a time
                 return session.lane == lane or session.returned == session.sent
-            if owed and session.refusable and not self._has_few_streams(session.tenant):
+            tenant = session.tenant
+            if session.refusable and (owed or tenant.resting) and not self._has_few_streams(tenant):
                 return False
             # Later prompts must not take the room that one waits for, unless they have less.
             return _weighted_blocks(session.tenant) < blocked_at
 
         while rows > 0 and (session := self.waiting.first(suits)):
-            if self._must_step_back(session, lane, now):
-                session.stepped_back = True
-                self.waiting.step_back(session, max(0, session.late_rank - session.rank))
+            if self._will_be_late(session, lane, now):
+                # Run now, it would make those behind it late as well.
+                session.late = True
+                self.waiting.postpone(session, max(0, session.late_deadline - session.deadline))
             elif session.started or self._start(session):
                 spans.append(self._take(session, rows, lane))
                 taken = session.sent - spans[-1][1]
                 rows -= taken
-                if session.unsent_rows and session.stepped_back and session.rank > 0:
+                if session.unsent_rows and session.late:
                     took_s = taken / self.capacity.prefill_rows_per_s
-                    self.waiting.step_back(session, took_s / LATE_SHARE)
+                    self.waiting.postpone(session, took_s / LATE_SHARE)
                 self.waiting.served(session, taken)
             else:
                 blocked_at = _weighted_blocks(session.tenant)
         return spans
 
-    def _must_step_back(self, session: Session, lane: Lane, now: float) -> bool:
-        """A prompt that will be late anyway must not make the others late as well."""
+    def _will_be_late(self, session: Session, lane: Lane, now: float) -> bool:
         left_s = session.unsent_rows / self.capacity.prefill_rows_per_s
         nearly_done = session.started and left_s < self.capacity.inter_token_s
-        if session.stepped_back or session.resumed or nearly_done:
+        if session.late or session.priority is not Priority.PROMPT or nearly_done:
             return False
         return now + left_s + self.capacity.transit_s[lane] > session.token_due
 
@@ -305,7 +262,6 @@ class Work:
         """Take a token that does not end its answer."""
         session.tokens.append(token)
         session.tenant.tokens += 1
-        session.passed_over_s = 0
         if session.preempted:
             self._release_if_settled(session)
             return
@@ -313,28 +269,26 @@ class Work:
             self._set_streaming(session, True)
         if not (session.returned % BLOCK_ROWS or self.cache.grow(session)):
             self._needs_block.append(session)
-        elif self._to_rest and not self._has_few_streams(session.tenant):
+        elif session.tenant.to_rest:
             self._set_streaming(session, False)
-            session.token_due -= now  # Its deadline stands still meanwhile.
-            self._resting.append(session)
-            self._wake(now)
+            session.tenant.resting.append(session)
+            self._wake(session.tenant, now)
         else:
             self.ready.append(session)
 
-    def _wake(self, now: float) -> None:
-        while len(self._resting) > self._to_rest:
-            session = self._resting.popleft()
-            session.token_due += now
+    def _wake(self, tenant: Tenant, now: float) -> None:
+        while len(tenant.resting) > tenant.to_rest:
+            session = tenant.resting.popleft()
+            session.token_due = now + self.capacity.inter_token_s
             self._set_streaming(session, True)
             self.ready.append(session)
 
     def rewind_all(self, in_flight: Iterable[Session]) -> None:
         """The rows in flight are lost, and perhaps a stage, which keeps only whole blocks."""
         self._needs_block.clear()
-        for session in self._resting:
-            session.token_due = self._ticked_at
-            self._set_streaming(session, True)
-        self._resting.clear()
+        for tenant in self.tenants.values():
+            while tenant.resting:
+                self._set_streaming(tenant.resting.pop(), True)
         self.ready.clear()
         self.catching_up.clear()
         started = (session for tenant in self.tenants.values() for session in tenant.started)
@@ -355,29 +309,17 @@ class Work:
         elif session.unsent_rows <= CATCH_UP_ROWS:
             self.catching_up.append(session)
         else:
-            self.waiting.add(session, replay=session.resumed)
+            if session.ending.count:
+                session.priority = Priority.REPLAY
+            self.waiting.add(session)
 
-    def tick(self, served_s: float, now: float) -> None:
+    def tick(self, now: float) -> None:
         self.forecast.stale = True
-        self._ticked_at = now
-        self._age(served_s, now)
-        contested = self.capacity.crowded and len(self.tenants) > 1
-        streams = self.decoding + len(self._resting)
-        self._to_rest += streams * served_s * (REST_RISE if contested else -REST_FALL)
-        self._to_rest = min(max(self._to_rest, 0), streams // 2)
-        self._wake(now)
-
-    def _age(self, served_s: float, now: float) -> None:
-        """Make a stream that has been passed over for too long as urgent as any.
-
-        While streams outnumber the room, all fall behind their targets, and a newer one would be
-        silent until it was as far behind as the others.
-        """
-        first_due = min(map(_TOKEN_DUE, self.ready), default=now)
-        for session in self.ready:
-            session.passed_over_s += served_s
-            if session.passed_over_s > self.capacity.most_lead_s:
-                session.token_due = first_due
+        tenants = self.tenants.values()
+        resting = rests.to_rest(tenants, self.capacity.seats()) if len(tenants) > 1 else {}
+        for tenant in tenants:
+            tenant.to_rest = resting.get(tenant, 0)
+            self._wake(tenant, now)
 
     # Room in the cache
 
@@ -427,6 +369,8 @@ class Work:
             return False
         self.forecast.remove(session)
         self.cache.allocate(session, prefix)
+        if session.refusable:
+            session.tenant.stuck_s = 0
         if not session.attempt:
             session.cached = session.sent
         elif not session.made:  # While it was preempted, another prompt may have got further.
@@ -503,7 +447,8 @@ class Work:
     def check_invariants(self, in_flight: Iterable[Session]) -> None:
         away = set(in_flight)
         sessions = self.sessions.values()
-        queued = [*self.waiting, *self.ready, *self.catching_up, *self._needs_block, *self._resting]
+        queued = [*self.waiting, *self.ready, *self.catching_up, *self._needs_block]
+        queued += (session for tenant in self.tenants.values() for session in tenant.resting)
         assert len(set(queued)) == len(queued), "a session is in two queues"
         sending = {session for session in sessions if session.unsent_rows and not session.preempted}
         assert set(queued) == sending, "a session is forgotten, or queued with nothing to send"

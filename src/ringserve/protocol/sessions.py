@@ -149,6 +149,12 @@ class RingReport(Struct, frozen=True, tag=True):
     """With a stage's index, or for a link that of the stage which it leaves."""
     link_bytes_per_s: tuple[tuple[int, float], ...] = ()
     """Each link's measured speed, by the stage that it leaves."""
+    tokens_left: int = 0
+    """The most tokens that any one session may still make."""
+    replaying: int = 0
+    """Interrupted answers that wait for prefill."""
+    replay_rows: int = 0
+    """The rows that those still lack."""
 
 
 GatewayToHead = Open | Cancel | Confirm | Refused

@@ -13,12 +13,12 @@ import math
 import statistics
 from collections import deque
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from ringserve.plan.schema import Limits
 from ringserve.rows import MAX_BATCH_ROWS
 from ringserve.schedule.costs import RingCosts
-from ringserve.schedule.rounds import TRANSIT_SHARE, Conditions, Round, shortest_step_s
+from ringserve.schedule.rounds import TRANSIT_SHARE, Conditions, Round, least, shortest_step_s
 
 RATE_MEMORY_S = 4.0
 TIMED_ROUNDS = 40
@@ -34,6 +34,9 @@ EFFICIENT_STEP = 16
 LEAST_MARGIN = 0.005
 MOST_MARGIN = 0.05
 """These two are shares of the inter-token target."""
+CONTESTED_MARGIN = 0.025
+"""More margin, while the room that it costs would only go to a flood. A short answer needs it to
+make up its first wait for a round."""
 BEHIND_QUANTILE = 0.02
 CATCH_UP_ROUNDS = 20
 """All but that share of the streams are to be back on their deadlines within so many rounds."""
@@ -64,7 +67,26 @@ class Rate:
 
 
 @dataclass(frozen=True, slots=True)
+class Workload:
+    """What the generations on a ring's devices ask of the next round."""
+
+    streams: Sequence[int] = ()
+    """For each generation."""
+    waiting_rows: int = 0
+    flying_rows: int = 0
+    """These two count prefill: at the head, and on its way round."""
+    leads_s: Sequence[float] = ()
+    """How long before its deadline each stream's last token was due back."""
+    yields: bool = False
+    """This head drains beside a newer one, so it takes the round with the fewest steps."""
+    contested: bool = False
+    """One tenant would take all the room that others leave."""
+
+
+@dataclass(frozen=True, slots=True)
 class RoundPlan:
+    """The planner's choices for one round."""
+
     conditions: Conditions
     round: Round
     fullest: Round
@@ -104,6 +126,17 @@ class RoundPlan:
             return self.longest_step_s
         step_s = stage.step(max(rows / steps, self.batch_rows + 1))
         return min(max(step_s, shortest_step_s(stage)), self.longest_step_s)
+
+    def room_for_streams(self, prefill_rows_per_s: float) -> float:
+        """How many times the present streams, up to twice, would keep the target beside that."""
+        period_s = reachable_target_s(self.conditions) * (1 - MOST_MARGIN)
+
+        def is_too_many(times: float) -> bool:
+            streams = [round(times * each) for each in self.conditions.streams]
+            full = replace(self.conditions, streams=streams).round_of(period_s)
+            return full.prefill_rows_per_s < prefill_rows_per_s
+
+        return least(is_too_many, 0, 2)
 
     def transit_s(self, step_s: float) -> float:
         """How long prefill takes to go round in such steps, as it stands still during decode."""
@@ -145,27 +178,15 @@ class Planner:
     def observe_prefill(self, delay_s: float) -> None:
         self._prefill_delays.append(delay_s)
 
-    def plan(
-        self,
-        costs: RingCosts,
-        limits: Limits,
-        streams: Sequence[int],
-        waiting_rows: int,
-        flying_rows: int,
-        leads_s: Sequence[float],
-        now: float,
-        yields: bool = False,
-    ) -> RoundPlan:
-        """`leads_s` is how long before its deadline each stream's last token was due back.
-
-        A head that `yields` to another takes the longest round, which has the fewest steps.
-        """
+    def plan(self, costs: RingCosts, limits: Limits, workload: Workload, now: float) -> RoundPlan:
+        streams, leads_s = workload.streams, workload.leads_s
         overhead_s = max(self._overhead_s, -costs.fixed_s / 2)
         jitter_s = max(0, overhead_s - self.hops_s)
         conditions = Conditions(costs, streams, limits, overhead_s, jitter_s)
         target_s = reachable_target_s(conditions)
         behind_s = -sorted(leads_s)[int(len(leads_s) * BEHIND_QUANTILE)] if leads_s else 0
         margin = LEAST_MARGIN + max(0, behind_s) / CATCH_UP_ROUNDS / target_s
+        margin += CONTESTED_MARGIN * workload.contested
         fullest = conditions.round_of(target_s * (1 - min(margin, MOST_MARGIN)))
 
         rate = self.prefilled.per_s(now)
@@ -188,11 +209,11 @@ class Planner:
         batch_rows = math.ceil(BATCH_SHARE * min(target_s, most_step_s) / costs.slowest_stage.row_s)
         batch_rows = min(batch_rows, MAX_BATCH_ROWS)
         # The rate takes seconds to follow a sudden load, and the rows in flight show it at once.
-        rate = max(rate, flying_rows / (TRANSIT_SHARE * limits.first_token_s))
-        need = rate + waiting_rows / limits.first_token_s
+        rate = max(rate, workload.flying_rows / (TRANSIT_SHARE * limits.first_token_s))
+        need = rate + workload.waiting_rows / limits.first_token_s
         need = max(need, KEPT_FOR_PREFILL * fullest.prefill_rows_per_s)
         chosen = fullest
-        if not self._stretching and not yields:
+        if not self._stretching and not workload.yields:
             chosen = conditions.quickest(need, fullest.period_s, batch_rows)
         delay_s = max(0, sorted(self._prefill_delays)[-1 - len(self._prefill_delays) // 8])
         return RoundPlan(

@@ -1,0 +1,52 @@
+"""What the planner's last round means for admission, and for the order of sessions."""
+
+import math
+from dataclasses import dataclass
+
+from ringserve.protocol.ring import Lane
+from ringserve.schedule.planner import RoundPlan
+
+LEAST_ROOM = 0.1
+"""The share of the bottleneck's rate at which waiting prompts are taken to move, at least."""
+
+
+@dataclass(frozen=True, slots=True)
+class Capacity:
+    """What a ring can do now."""
+
+    prefill_rows_per_s: float
+    """With the present streams. It is never 0."""
+    transit_s: dict[Lane, float]
+    """How long a prompt's last row takes to go round."""
+    inter_token_s: float
+    """The target in force."""
+    plan: RoundPlan | None = None
+    streams: int = 0
+    """This generation's part of the plan's streams."""
+    rival_rows: int = 0
+    """Those that wait in the other generations on the same devices."""
+
+    @classmethod
+    def of(
+        cls, plan: RoundPlan, waiting_rows: int, streams: int = 0, own_rows: int = 0
+    ) -> "Capacity":
+        # Streams end, so some room always comes.
+        least = LEAST_ROOM * plan.conditions.costs.most_rows_per_s
+        rows_per_s = max(plan.fullest.prefill_rows_per_s, least)
+        transit_s = {
+            Lane.DECODE: plan.round.period_s,
+            Lane.PREFILL: plan.transit_s(plan.step_s(waiting_rows)) + plan.prefill_delay_s,
+        }
+        return cls(rows_per_s, transit_s, plan.target_s, plan, streams, waiting_rows - own_rows)
+
+    @property
+    def round_rows(self) -> float:
+        """The prefill that fits in one round."""
+        return self.prefill_rows_per_s * self.inter_token_s
+
+    def seats(self) -> float:
+        """How many streams this generation can keep on target, with the least room for prefill."""
+        if self.plan is None or not self.streams:
+            return math.inf
+        least = LEAST_ROOM * self.plan.conditions.costs.most_rows_per_s
+        return self.streams * self.plan.room_for_streams(least)

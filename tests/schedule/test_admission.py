@@ -1,0 +1,85 @@
+"""Admission and recovery at the full size of a ring, with real cores on the model ring."""
+
+import math
+import statistics
+
+import pytest
+
+from tests.schedule.model_ring import ModelRing, Shape
+from tests.schedule.test_schedule import offer
+
+
+def ring_of_shaped_hosts():
+    return ModelRing(Shape(wire_us=14, check_order=False))
+
+
+def refused(ring):
+    return [request for request in ring.requests.values() if request.refused < math.inf]
+
+
+@pytest.mark.parametrize("ramp_s", [1, 20])
+def test_800_clients_that_each_wait_for_their_answers_are_never_refused(ramp_s):
+    def ask(_=None):
+        ring.ask(ring.rng.randint(256, 768), ring.rng.randint(64, 192), then=ask)
+
+    ring = ring_of_shaped_hosts()
+    for _ in range(800):
+        ring.after(ring.rng.uniform(0, ramp_s), ask)
+    ring.run(40)
+    tokens = sum(request.count for request in ring.requests.values())
+    ring.run(30)
+    assert not refused(ring)
+    assert sum(request.count for request in ring.requests.values()) - tokens > 30 * 3300
+
+
+def test_a_whole_cache_is_replayed_at_full_speed_and_no_prompt_is_refused_for_it():
+    ring = ring_of_shaped_hosts()
+    lengths = [ring.rng.randint(100, 1900) for _ in range(400)]
+    replays = [ring.ask(rows, 60, generated=5) for rows in lengths]
+    held = [ring.ask(350, 60, resumed=True, waited_s=3) for _ in range(60)]
+    new = offer(ring, 19, 40, 350, 60)
+    ring.run(65)
+    waits = [replay.first - replay.arrived for replay in replays]
+    assert max(waits) < sum(lengths) / (0.85 * 25_000)
+    assert statistics.median(waits) < max(waits) / 3, "the shortest go first"
+    assert all(request.count == 60 for request in replays + held + new)
+    later = [request for request in new if request.arrived > replays[0].arrived + max(waits)]
+    assert sum(request.good for request in later) > 0.95 * len(later)
+
+
+def test_streams_that_lack_less_than_a_block_are_back_in_half_a_second():
+    ring = ring_of_shaped_hosts()
+    replays = [ring.ask(1 + number % 16, 3, generated=5) for number in range(400)]
+    ring.run(2)
+    assert max(replay.first - replay.arrived for replay in replays) < 0.5
+
+
+def test_one_replay_holds_no_stream_up_for_long():
+    ring = ring_of_shaped_hosts()
+    streams = offer(ring, 100, 2, 20, 60)
+    ring.run(3)
+    replay = ring.ask(2000, 2, generated=5)
+    ring.run(10)
+    assert replay.first - replay.arrived < 0.6
+    assert all(stream.good and stream.longest_gap < 0.5 for stream in streams)
+
+
+def test_a_small_tenant_keeps_its_share_while_another_is_replayed():
+    ring = ring_of_shaped_hosts()
+    replays = [ring.ask(1000, 100, tenant="flood", generated=5) for _ in range(600)]
+    ring.run(1)
+    quiet = offer(ring, 1, 20, 30, 30, tenant="quiet")
+    ring.run(28)
+    assert replays[-1].first > quiet[-1].first
+    assert sum(request.good for request in quiet) >= 19
+
+
+def test_a_slight_overload_is_refused_before_most_prompts_are_late():
+    ring = ring_of_shaped_hosts()
+    requests = offer(ring, 48, 60, 400, 50)
+    ring.run(72)
+    assert all(request.refused == request.arrived for request in refused(ring))
+    later = requests[len(requests) // 2 :]
+    accepted = [request for request in later if request.count]
+    assert 0.75 * len(later) < len(accepted) < len(later)
+    assert sum(request.good for request in accepted) > 0.9 * len(accepted)
