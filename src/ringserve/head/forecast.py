@@ -33,7 +33,9 @@ _KEPT = 0.999
 """Of the past, whenever an answer ends."""
 
 
-class Forecast:
+class CacheForecast:
+    """The expected use of one ring's cache, and the answer lengths that it has learnt."""
+
     def __init__(self) -> None:
         self._passed = np.zeros(len(STEPS) - 1)
         self._ended = np.zeros(len(STEPS) - 1)

@@ -23,7 +23,7 @@ from ringserve.attachments import MAX_ATTACHMENT_BYTES
 from ringserve.head import rests
 from ringserve.head.cache import KvCache
 from ringserve.head.capacity import Capacity
-from ringserve.head.forecast import Forecast
+from ringserve.head.forecast import CacheForecast
 from ringserve.head.handover import bitmap_of, seats_and_blocks
 from ringserve.head.pool import Pool
 from ringserve.head.session import Priority, Session, Tenant
@@ -63,7 +63,7 @@ class Work:
         """Of the prompts that were refused since the timetable last looked."""
         self.attachment_room = MAX_ATTACHMENT_BYTES
         """What is left for the step that is being made."""
-        self.forecast = Forecast()
+        self.forecast = CacheForecast()
         self.draining = False
         """A newer placement's head takes the new requests."""
         self.predecessor_sessions = 0
