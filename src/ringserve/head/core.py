@@ -11,6 +11,7 @@
 """
 
 import dataclasses
+import math
 from collections import OrderedDict, defaultdict
 from dataclasses import dataclass
 from operator import attrgetter
@@ -58,6 +59,8 @@ SLOW_PROBE_S = 0.5
 GRACE_S = 0.75
 """How long a ring with no epoch still counts as serving. A link that was reset is back sooner, and
 gateways would otherwise move every stream to a ring that lacks its cache."""
+ANSWERED_S = 0.35
+"""With no heartbeat back for this long, some host is down, and not only a stage."""
 PROGRESS_S = 1.0
 RECENT_CONVERSATIONS = 4096
 MOST_LEAD_S = 1.2
@@ -111,6 +114,8 @@ class Head:
         self._heartbeats = 0
         self._stale_heartbeats = 0
         """Those up to this one left before the last change, and say nothing about it."""
+        self._answered_at = -math.inf
+        """When a heartbeat last returned."""
         self._returned_tables: list[bytes] = []
         self._served_s = 0.0
         """A clock that stops while the ring does, so that a pause makes no prompt overdue."""
@@ -156,6 +161,7 @@ class Head:
         self, heartbeat: Heartbeat, now: float, stamps: survey.Stamps = survey.NO_STAMPS
     ) -> None:
         """`stamps` are the first stage's, if the heartbeat has a survey."""
+        self._answered_at = now
         # Safeguard: a heartbeat from before a loss opens nothing
         if heartbeat.id[1] <= self._stale_heartbeats:
             return
@@ -536,7 +542,7 @@ class Head:
             # Safeguard: a ring with no lease is not healthy
             healthy=leased and self.serving,
             intact=self.serving,
-            recovering=leased and not self.serving,
+            recovering=leased and not self.serving and now < self._answered_at + ANSWERED_S,
             refused=totals.refused,
             finished=totals.finished,
             late=totals.late,
