@@ -7,12 +7,12 @@ from contextlib import nullcontext
 from multiprocessing import Pool as Processes
 from unittest.mock import patch
 
-from ringserve.gateway import routing
+from ringserve.gateway import balance, routing
 from tests.gateway.fleet import Fleet, many_short_prompts, one_long_prompt
 
 WITHOUT = {
-    "lead": (routing, "UNREPORTED_LEAD", 10**9),
-    "lingering": (routing.Router, "expects_turns", lambda *_: False),
+    "lead": (balance, "UNREPORTED_LEAD", 10**9),
+    "lingering": (routing.Router, "may_use", lambda *_: False),
 }
 
 

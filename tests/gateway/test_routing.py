@@ -192,16 +192,14 @@ def test_a_long_answer_stays_on_a_draining_ring_if_it_could_also_wait_out_the_qu
 
 def test_during_a_swap_a_draining_ring_takes_what_will_not_prolong_the_drain():
     rig = Rig(load(1, a=SERVING))
-    route(rig, end=False, max_tokens=300)
+    rig.report(1, "a", tokens_left=300)
     rig.assign(load(1, a=DRAINING), load(2, a=WAITING))
     assert route(rig, max_tokens=200).generation == 1
-    for index in range(100):
-        rig.give(rig.opens[0], index)
-    rig.wait(0.25)
+    rig.report(1, "a", tokens_left=200)
     assert route(rig, max_tokens=100).generation == 1
     for max_tokens in (200, None):
         rig.ask(max_tokens=max_tokens)
-    assert len(rig.opens) == 3
+    assert len(rig.opens) == 2 and not rig.status.drained
     rig.assign(load(1, a=DRAINING))
     assert rig.ask(max_tokens=5).code == "no_ring"
 
@@ -274,7 +272,7 @@ def test_rings_that_never_drained_serve_again_if_the_rollback_is_unloaded():
 
 def test_a_swap_s_drain_ends_although_the_answers_that_it_takes_start_late():
     rig = Rig(load(1, a=SERVING, drain_s=None))
-    route(rig, end=False, max_tokens=100)
+    rig.report(1, "a", tokens_left=100)
     rig.assign(load(1, a=DRAINING, drain_s=None), load(2, a=WAITING, drain_s=None))
     for _ in range(40):
         rig.ask(max_tokens=50)

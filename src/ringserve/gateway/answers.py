@@ -357,7 +357,7 @@ class Answers:
             return
         try:
             ring = self._router.choose(now, request)
-            if refusal and not (ring and ring.has_room and len(request.avoid) < MAX_REFUSALS):
+            if refusal and not (ring and len(request.avoid) < MAX_REFUSALS):
                 self.fail(request, refusal)
             elif ring and (prompt := self._prompt(request, ring.generation)):
                 self._open(now, request, ring, prompt)

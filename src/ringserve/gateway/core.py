@@ -220,8 +220,6 @@ class Gateway:
         for generation in self.rings.generations.values():
             if generation not in before:
                 self.out.append(LoadTokenizer(generation.load))
-        for view in self.rings.views.values():
-            view.count_tokens_left(now)
         heads = self.rings.heads
         for host in {**self._dialled, **heads}:
             if heads.get(host) != self._dialled.get(host):

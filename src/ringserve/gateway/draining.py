@@ -53,7 +53,7 @@ class Drains:
         tokens = max_tokens + _tokens_until_start(ring)
         ends_at = now + tokens * ring.slow_gap_s
         last_at = min(ring.ends_by, self._cut_at(ring) - ring.generation.limits.queue_s)
-        return tokens <= ring.tokens_left and ends_at <= last_at
+        return tokens <= ring.report.tokens_left and ends_at <= last_at
 
     def takes_resend(self, now: float, request: Request, ring: RingView) -> bool:
         """False once the ring has stopped lingering, or if the answer is sure to be cut."""
@@ -70,7 +70,8 @@ class Drains:
         """
         if not self._is_open(ring):
             return False
-        if not successor_up and now < ring.ends_by and ring.tokens_left > _tokens_until_start(ring):
+        has_time = now < ring.ends_by and ring.report.tokens_left > _tokens_until_start(ring)
+        if has_time and not successor_up:
             return True
         in_use = ring.report.running + ring.report.waiting > 0
         in_time = now + ring.generation.limits.queue_s < self._cut_at(ring)

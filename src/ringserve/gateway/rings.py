@@ -128,7 +128,6 @@ class RingView:
     on_trial: bool = False
     drained: bool = False
     draining_since: float = 0
-    tokens_left: int = 0
     ends_by: float = math.inf
     """The earliest time by which, at any report in its drain, all its answers were due to end."""
     healthy: bool = False
@@ -187,16 +186,8 @@ class RingView:
         self.unreported_sessions = 0
         if report.recovering:
             self.generation.recovering_at = now
-        self.count_tokens_left(now)
-
-    def count_tokens_left(self, now: float) -> None:
-        if self.state != RingState.DRAINING:
-            return
-        drafts = (request.draft for request in self.sessions.values() if request.draft)
-        left = (each.prompt.options.max_tokens - len(each.tokens) for each in drafts)
-        self.tokens_left = max(left, default=0)
-        if self.tokens_left:
-            self.ends_by = min(self.ends_by, now + self.tokens_left * self.slow_gap_s)
+        if self.state == RingState.DRAINING and report.tokens_left:
+            self.ends_by = min(self.ends_by, now + report.tokens_left * self.slow_gap_s)
 
 
 class Rings:
