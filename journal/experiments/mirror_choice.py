@@ -2,8 +2,8 @@
 
     python journal/experiments/mirror_choice.py
 
-The chat mix, with no ring: a token takes a fixed time, and prefill none. It prints the rows of running
-sessions that a takeover would have to compute again, and so the least time that the replay takes.
+The chat mix, with no ring: a token takes a fixed time, and prefill none. It prints the rows of
+running sessions that a takeover would compute again, and so the least time that the replay takes.
 """
 
 import heapq
