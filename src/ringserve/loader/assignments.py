@@ -32,6 +32,7 @@ class Assignments:
             if live.completion
         }
         self._staging = staging.by_host(state)
+        self._rollback = max(filter(self._is_rollback_that_serves, state.live), default=0)
         self._runs = runs.remembered_by(state)
         self._for_gateways = replace(self._gateway(), runs=tuple(state.runs.values()))
 
@@ -39,6 +40,10 @@ class Assignments:
         if role == "gateway":
             return self._for_gateways
         return replace(self._agent(name), runs=self._runs.get(name, self._runs[None]))
+
+    def _is_rollback_that_serves(self, generation: int) -> bool:
+        live = self._state.live[generation]
+        return bool(live.load.rolls_back and not live.held and live.within(RingState.SERVING))
 
     def _gateway(self) -> Assignment:
         state = self._state
@@ -58,7 +63,8 @@ class Assignments:
         hosts += filter(None, map(self._mirror, rings))
         staged = (self._staging[host],) if host in self._staging else ()
         hosts += (other for each in staged for ring in each.rings for other in ring.hosts)
-        assignment = replace(self._assignment(rings, hosts, tombstones, host), staging=staged)
+        assignment = self._assignment(rings, hosts, tombstones, host)
+        assignment = replace(assignment, staging=staged, rollback=self._rollback)
         slowdowns = tuple(
             (slowed.ring, slowed.stage, slowed.factor)
             for slowed in state.slowdowns.values()

@@ -145,6 +145,8 @@ class Assignment(Struct, frozen=True, tag=True):
     runs: tuple[Run, ...] = ()
     """Only to be remembered for a loader with an old journal."""
     staging: tuple[Staging, ...] = ()
+    rollback: int = 0
+    """For an agent: the newest rollback that serves. Older generations take no new request."""
 
 
 class Join(Struct, frozen=True, tag=True):
