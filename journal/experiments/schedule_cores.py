@@ -121,8 +121,8 @@ def print_series(ring, since, steps, rows):
     asked = [r for r in ring.requests.values() if since - 10 <= r.arrived < since]
     print(
         f"{ring.now:4.0f} s streams {[work.decoding for work in works]}"
-        f" waiting {[work.waiting.rows for work in works]} rows {plan.round.microbatch_rows}"
-        f" period {plan.round.period_s * 1000:.0f} of {plan.fullest.period_s * 1000:.0f}"
+        f" waiting {[work.waiting.rows for work in works]} rows {plan.layout.microbatch_rows}"
+        f" period {plan.layout.period_s * 1000:.0f} of {plan.fullest.period_s * 1000:.0f}"
         f" overhead {plan.conditions.overhead_s * 1000:.1f}"
         f" jitter {plan.conditions.jitter_s * 1000:.1f}"
         f" room {plan.fullest.prefill_rows_per_s:.0f} "

@@ -8,7 +8,7 @@ import pytest
 from ringserve.attachments import MAX_ATTACHMENT_BYTES, MAX_SAMPLER_BYTES
 from ringserve.backends.reference import Reference
 from ringserve.backends.stand_in.weights import write_model
-from ringserve.head.work import Work
+from ringserve.head.room import Room
 from ringserve.protocol.sessions import Cancel, Share
 from ringserve.rows import PROBE
 from tests.backends.models import tiny_model
@@ -51,7 +51,7 @@ def play(ring, random, options):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_every_answer_is_the_references_through_losses_and_a_full_cache(folder, seed, monkeypatch):
-    monkeypatch.setattr(Work, "_would_overflow", lambda *_: False)  # So that it must preempt.
+    monkeypatch.setattr(Room, "would_overflow", lambda *_: False)  # So that it must preempt.
     random = Random(seed)
     ring = Pipeline(3, row_s=4e-4, folder=folder, checks=True, cache_rows=640, queue_s=500)
     requests = play(ring, random, lambda: {"seed": random.getrandbits(64)})

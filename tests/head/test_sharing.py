@@ -183,7 +183,7 @@ def test_refusals_and_rests_end_with_the_crowd_that_caused_them():
     steady = [ring.offer(rate, 120, 50, 30, tenant=name) for name, rate in (("a", 3), ("b", 1))]
     crowd = ring.offer(200, 5, 3, 60, tenant="a")
     ring.run(6)
-    assert ring.head.work.tenants["a"].resting
+    assert ring.head.work.has_rests
     while not all(request.finished or request.ended for request in crowd):
         ring.run(0.25)
     ended_at = ring.now
@@ -191,7 +191,7 @@ def test_refusals_and_rests_end_with_the_crowd_that_caused_them():
     later = [each for requests in steady for each in requests if each.arrived > ended_at]
     assert len(later) > 60
     assert not refused(later)
-    assert not any(tenant.resting for tenant in ring.head.work.tenants.values())
+    assert not ring.head.work.has_rests
 
 
 def test_warming_takes_only_idle_time_and_a_trial_is_never_refused():

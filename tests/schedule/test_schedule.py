@@ -204,12 +204,12 @@ def test_any_costs_and_targets_give_a_plan_that_makes_progress(
     planner.observe(hops_s, hops_s)
     workload = Workload(streams, 1000, 0, [hops_s])
     plan = planner.plan(RingCosts(stages, [1] * len(lines)), limits, workload, 0)
-    assert 1 <= plan.round.microbatch_rows <= MAX_STEP_ROWS
+    assert 1 <= plan.layout.microbatch_rows <= MAX_STEP_ROWS
     assert 1 <= plan.batch_rows <= MAX_BATCH_ROWS
     assert plan.conditions.costs.slowest_stage.rows_within(plan.step_s(1000)) >= plan.batch_rows
     capacity = Capacity.of(plan, 1000)
     assert capacity.prefill_rows_per_s > 0
-    assert 0 <= plan.room_for_streams(100) <= 2
+    assert 0 <= plan.stream_factor(100) <= 2
     assert all(0 < each < math.inf for each in capacity.transit_s.values())
     assert use(plan.conditions, 100, 100).share > 0
 
@@ -253,7 +253,7 @@ def test_a_prompt_that_has_started_goes_on_while_streams_fill_every_round():
     requests = offer(ring, 5, 30, 400, 100)
     long_ones = offer(ring, 0.4, 30, 8000, 10)
     crowd(ring, 300)
-    assert ring.plan.round.microbatch_rows > 160, "smaller ones would only lengthen the wait"
+    assert ring.plan.layout.microbatch_rows > 160, "smaller ones would only lengthen the wait"
     replay = ring.ask(1000, 10, generated=5)
     ring.run(35)
     assert replay.first - replay.arrived < 5
@@ -363,7 +363,7 @@ def test_a_ring_takes_up_its_target_again_after_a_spell_of_stalls():
     offer(ring, 10, 20, 20, 60)
     ring.run(20)
     later = offer(ring, 12, 10, 400, 60)
-    assert ring.plan.round.microbatch_rows < 128
+    assert ring.plan.layout.microbatch_rows < 128
     ring.run(25)
     assert all(request.good for request in later)
 

@@ -99,7 +99,7 @@ class Admission:
         # Safeguard: a long wait is refused at once
         accepted = wait_s <= longest_s
         # Safeguard: a prompt that would find no room is refused at once
-        if accepted and work.will_have_room(session, longest_s / max(trip_s, 1e-6)):
+        if accepted and work.room.will_fit(session, longest_s / max(trip_s, 1e-6)):
             return None
         self._backlogs[session.tenant.name] = backlog
         backlog.first_refusal = min(backlog.first_refusal, self._served_s)
@@ -159,7 +159,7 @@ class Admission:
         if 0 < tenant.share.cache_rows <= tenant.tokens:
             return False
         most = limits.sessions
-        if tenant.sessions + 1 <= self._work.share_of(tenant) * limits.sessions:
+        if tenant.sessions + 1 <= self._work.tenants.share_of(tenant) * limits.sessions:
             most += int(RESERVED_SESSIONS * limits.sessions)
         return len(self._work.sessions) < most
 
@@ -170,21 +170,21 @@ class Admission:
         work = self._work
         self._watch_backlogs(limits)
         work.flooded = any(backlog.overloaded for backlog in self._backlogs.values())
-        if any(map(work.waiting.has_replays, work.tenants.values())):
+        if work.has_replays:
             # All that a recovery holds up is one burst, which starts to wait when that is over.
             for backlog in self._backlogs.values():
                 backlog.since = self._served_s
             for session in work.waiting:
                 session.waits_since += served_s
         else:
-            for tenant in work.tenants.values():
+            for tenant in work.tenants:
                 has_prompts = work.waiting.waits_since(tenant) < math.inf
                 tenant.stuck_s = tenant.stuck_s + served_s if has_prompts else 0
 
     def _watch_backlogs(self, limits: Limits) -> None:
         backlogged = {
-            name: tenant
-            for name, tenant in self._work.tenants.items()
+            tenant.name: tenant
+            for tenant in self._work.tenants
             if self._wait_s(tenant) > BACKLOG * limits.first_token_s
         }
         for name, backlog in list(self._backlogs.items()):

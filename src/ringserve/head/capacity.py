@@ -1,9 +1,9 @@
 """What the planner's last round means for admission, and for the order of sessions."""
 
-import math
 from dataclasses import dataclass
 
 from ringserve.protocol.ring import Lane
+from ringserve.rows import MAX_SESSIONS
 from ringserve.schedule.planner import RoundPlan
 
 LEAST_ROOM = 0.1
@@ -34,7 +34,7 @@ class Capacity:
         least = LEAST_ROOM * plan.conditions.costs.most_rows_per_s
         rows_per_s = max(plan.fullest.prefill_rows_per_s, least)
         transit_s = {
-            Lane.DECODE: plan.round.period_s,
+            Lane.DECODE: plan.layout.period_s,
             Lane.PREFILL: plan.transit_s(plan.step_s(waiting_rows)) + plan.prefill_delay_s,
         }
         return cls(rows_per_s, transit_s, plan.target_s, plan, streams, waiting_rows - own_rows)
@@ -44,9 +44,9 @@ class Capacity:
         """The prefill that fits in one round."""
         return self.prefill_rows_per_s * self.inter_token_s
 
-    def seats(self) -> float:
+    def room_for_streams(self) -> float:
         """How many streams this generation can keep on target, with the least room for prefill."""
         if self.plan is None or not self.streams:
-            return math.inf
+            return MAX_SESSIONS
         least = LEAST_ROOM * self.plan.conditions.costs.most_rows_per_s
-        return self.streams * self.plan.room_for_streams(least)
+        return self.streams * self.plan.stream_factor(least)

@@ -62,7 +62,11 @@ class Tenant:
     stuck_s: float = 0
     """For how long it has had prompts waiting, and none has started."""
     to_rest: int = 0
-    """How many should (see `rests`)."""
+    """How many should (see `tenants`)."""
+
+    @property
+    def weighted_blocks(self) -> float:
+        return self.blocks / self.share.weight
 
 
 class Session:
@@ -156,6 +160,7 @@ class Session:
 
     @property
     def refusable(self) -> bool:
+        """Whether it is a new prompt, of which no row has run here or elsewhere."""
         return not self.attempt and not self.resumed
 
     @property
@@ -171,6 +176,13 @@ class Session:
     def tokens_left(self) -> int:
         """The most that it may still make."""
         return self.request.options.max_tokens - self.ending.count
+
+    @property
+    def most_rows(self) -> int:
+        """What it would hold of the cache if it reached its `max_tokens`."""
+        request = self.request
+        to_make = request.options.max_tokens - request.generated
+        return len(request.tokens) // self.tokens.itemsize + to_make + BLOCK_ROWS
 
     def postpone(self, seconds: float) -> None:
         self.deadline += seconds

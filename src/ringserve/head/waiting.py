@@ -55,10 +55,6 @@ class Waiting:
         return session in self._rows
 
     @property
-    def tenants(self) -> list[Tenant]:
-        return list(self._queues)
-
-    @property
     def most_urgent(self) -> tuple[float, float]:
         """A key by which to compare this with another generation's queue."""
         fronts = (_order(queue.sessions[0]) for queue in self._queues.values())

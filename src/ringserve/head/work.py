@@ -1,17 +1,20 @@
 """The sessions of a ring with their KV cache, and the rows that they are ready to send.
 
-This state lasts until a stage loses its cache. Batches in flight are apart from it (see `epoch`).
+A session with rows to send is in exactly one queue:
 
-- A session with rows to send is in one queue: `waiting` for prefill, `ready` for a decode step,
-  `catching_up` after a loss, `_needs_block`, or its tenant's `resting`.
+    waiting          for prefill, in the order that `waiting` gives
+    ready            for a decode step
+    catching_up      after a loss, with so few rows to send that they go ahead of everything
+    _needs_block     it has filled its last block, and none is free yet
+    tenant.resting   it sits out a few rounds, to make way for other tenants (see `tenants`)
+
 - Blocks and seats are freed only once no row of theirs is in flight, or that row would overwrite
-  the cache of their next owner.
+  the cache of their next owner. Batches in flight are kept in `epoch`.
 - After a loss, a session goes back to the start of its last returned block. Some stages may have
   run its lost rows and others not, and a back end need only be able to write a block afresh.
 - An answer that has begun is never dropped for room. When no block is left, the newest session of
   the tenant that holds most is preempted: it gives up its blocks, waits, and is computed again. So
   each tenant's oldest session always advances.
-- A tenant within its share of the cache need not wait for one beyond it, and may preempt it.
 """
 
 import math
@@ -20,14 +23,14 @@ from collections.abc import Iterable
 from operator import attrgetter
 
 from ringserve.attachments import MAX_ATTACHMENT_BYTES
-from ringserve.head import rests
 from ringserve.head.cache import KvCache
 from ringserve.head.capacity import Capacity
-from ringserve.head.forecast import CacheForecast
 from ringserve.head.handover import bitmap_of, seats_and_blocks
 from ringserve.head.pool import Pool
+from ringserve.head.room import Room
 from ringserve.head.session import Priority, Session, Tenant
 from ringserve.head.tables import Span
+from ringserve.head.tenants import Tenants
 from ringserve.head.waiting import Waiting
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open
@@ -49,7 +52,9 @@ class Work:
         """Set by the head, before it takes any session."""
         self.sessions: dict[int, Session] = {}
         """Those that are not closed."""
-        self.tenants: dict[str, Tenant] = {}
+        self.tenants = Tenants()
+        self.room = Room(self.cache, self.tenants, self.sessions.values())
+        self.forecast = self.room.forecast
         self.waiting = Waiting()
         self.ready: list[Session] = []
         """Streams whose newest token has yet to be sent round."""
@@ -63,7 +68,6 @@ class Work:
         """Of the prompts that were refused since the timetable last looked."""
         self.attachment_room = MAX_ATTACHMENT_BYTES
         """What is left for the step that is being made."""
-        self.forecast = CacheForecast()
         self.draining = False
         """A newer placement's head takes the new requests."""
         self.predecessor_sessions = 0
@@ -71,33 +75,22 @@ class Work:
         self._needs_block: deque[Session] = deque()
         self._leaving = 0
         """Closed and preempted sessions that hold blocks until their rows are back."""
-        self._most_rows = 0
-        """What the sessions would need if every answer reached its `max_tokens`."""
-        self._weights = 0.0
         self._seats = Pool(0, MAX_SESSIONS)
+        """A seat numbers a running session, for the last stage to keep its sampler under."""
 
     # Opening and closing
 
     def prepare(self, gateway: int, request: Open, served_s: float) -> Session:
         """Make a session for admission to judge. It holds nothing until `add`."""
-        tenant = self.tenants.get(request.tenant) or Tenant(request.tenant, request.share)
-        if tenant.sessions:
-            self._weights += request.share.weight - tenant.share.weight
-        tenant.share = request.share
+        tenant = self.tenants.named(request.tenant, request.share)
         session = Session(gateway, request, tenant, served_s)
         self._estimate(session)
         return session
 
     def add(self, session: Session) -> None:
-        tenant = session.tenant
-        if not tenant.sessions:
-            self.tenants[tenant.name] = tenant
-            self._weights += tenant.share.weight
-        tenant.sessions += 1
-        tenant.tokens += len(session.tokens)
         self.sessions[session.id] = session
-        self._most_rows += _most_rows(session)
-        self.forecast.add(session)
+        self.tenants.add(session)
+        self.room.add(session)
         if session.resumed and session.unsent_rows <= CATCH_UP_ROWS and self._start(session):
             self.catching_up.append(session)
         else:
@@ -105,17 +98,11 @@ class Work:
 
     def close(self, session: Session) -> None:
         """End a session. What it holds is freed once its rows have all returned."""
-        tenant = session.tenant
         del self.sessions[session.id]
-        self._most_rows -= _most_rows(session)
-        self.forecast.remove(session)
+        self.room.remove(session)
         self._withdraw(session)
+        self.tenants.remove(session)
         session.closed = True
-        tenant.tokens -= len(session.tokens)
-        tenant.sessions -= 1
-        if not tenant.sessions:
-            del self.tenants[tenant.name]
-            self._weights = self._weights - tenant.share.weight if self.tenants else 0
         self._release_if_settled(session)
 
     def _withdraw(self, session: Session) -> None:
@@ -150,10 +137,43 @@ class Work:
         session.tenant.streams += streaming - session.streaming
         session.streaming = streaming
 
-    def share_of(self, tenant: Tenant) -> float:
-        """The part of the ring that is the tenant's, among those that have sessions here."""
-        weight = tenant.share.weight
-        return weight / (self._weights if tenant.sessions else self._weights + weight)
+    # Competing tenants
+
+    @property
+    def has_replays(self) -> bool:
+        return any(map(self.waiting.has_replays, self.tenants))
+
+    @property
+    def all_replaying(self) -> bool:
+        """Whether every tenant waits for replays, so that those take nobody else's share."""
+        return bool(self.waiting) and all(map(self.waiting.has_replays, self.tenants))
+
+    @property
+    def has_rests(self) -> bool:
+        return any(tenant.resting for tenant in self.tenants)
+
+    @property
+    def contested(self) -> bool:
+        """Whether one tenant would take all the room that others leave."""
+        return len(self.tenants) > 1 and (self.flooded or self.has_rests or self.has_replays)
+
+    def _has_few_streams(self, tenant: Tenant) -> bool:
+        share = self.tenants.share_of(tenant)
+        return len(self.tenants) > 1 and tenant.streams < share * self.decoding
+
+    def tick(self, now: float) -> None:
+        self.forecast.stale = True
+        is_shared = len(self.tenants) > 1
+        self.tenants.plan_rests(self.capacity.room_for_streams() if is_shared else MAX_SESSIONS)
+        for tenant in self.tenants:
+            self._wake(tenant, now)
+
+    def _wake(self, tenant: Tenant, now: float) -> None:
+        while len(tenant.resting) > tenant.to_rest:
+            session = tenant.resting.popleft()
+            session.token_due = now + self.capacity.inter_token_s  # Rest is not made up for.
+            self._set_streaming(session, True)
+            self.ready.append(session)
 
     # Rows that leave
 
@@ -167,21 +187,6 @@ class Work:
         for session in taken:
             session.sent += 1
         return spans
-
-    @property
-    def contested(self) -> bool:
-        """Whether one tenant would take all the room that others leave."""
-        tenants = self.tenants.values()
-        greedy = (tenant.to_rest or self.waiting.has_replays(tenant) for tenant in tenants)
-        return len(tenants) > 1 and (self.flooded or any(greedy))
-
-    @property
-    def all_replaying(self) -> bool:
-        """Whether every tenant waits for replays, so that those take nobody else's share."""
-        return bool(self.waiting) and all(map(self.waiting.has_replays, self.tenants.values()))
-
-    def _has_few_streams(self, tenant: Tenant) -> bool:
-        return len(self.tenants) > 1 and tenant.streams < self.share_of(tenant) * self.decoding
 
     def take_catch_up(self, rows: int) -> list[Span]:
         """Take all that some interrupted sessions lack, for the decode lane."""
@@ -197,12 +202,12 @@ class Work:
     def take_prefill(self, rows: int, lane: Lane, now: float, *, owed: bool = False) -> list[Span]:
         """Take up to `rows` rows of waiting prompts.
 
-        With `owed`, only of those that must advance even if streams could fill the ring: they
-        cannot be refused, or their tenant has few streams.
+        With `owed`, take only from those that must advance even if streams could fill the ring:
+        they cannot be refused, or their tenant has few streams.
         """
         spans: list[Span] = []
         blocked_at = math.inf
-        """The cache, by weight, of the tenant of a prompt that waits for room."""
+        """Once a prompt has found no room in the cache: what its tenant holds, by weight."""
 
         def suits(session: Session) -> bool:
             if len(session.attachment) > self.attachment_room:
@@ -214,7 +219,7 @@ class Work:
             if session.refusable and (owed or tenant.resting) and not self._has_few_streams(tenant):
                 return False
             # Later prompts must not take the room that one waits for, unless they have less.
-            return _weighted_blocks(session.tenant) < blocked_at
+            return tenant.weighted_blocks < blocked_at
 
         while rows > 0 and (session := self.waiting.first(suits)):
             if self._will_be_late(session, lane, now):
@@ -222,16 +227,20 @@ class Work:
                 session.late = True
                 self.waiting.postpone(session, max(0, session.late_deadline - session.deadline))
             elif session.started or self._start(session):
-                spans.append(self._take(session, rows, lane))
-                taken = session.sent - spans[-1][1]
-                rows -= taken
-                if session.unsent_rows and session.late:
-                    took_s = taken / self.capacity.prefill_rows_per_s
-                    self.waiting.postpone(session, took_s / LATE_SHARE)
-                self.waiting.served(session, taken)
+                spans.append(self._take_waiting(session, rows, lane))
+                rows -= session.sent - spans[-1][1]
             else:
-                blocked_at = _weighted_blocks(session.tenant)
+                blocked_at = session.tenant.weighted_blocks
         return spans
+
+    def _take_waiting(self, session: Session, rows: int, lane: Lane) -> Span:
+        span = self._take(session, rows, lane)
+        taken = session.sent - span[1]
+        if session.unsent_rows and session.late:
+            took_s = taken / self.capacity.prefill_rows_per_s
+            self.waiting.postpone(session, took_s / LATE_SHARE)
+        self.waiting.served(session, taken)
+        return span
 
     def _will_be_late(self, session: Session, lane: Lane, now: float) -> bool:
         left_s = session.unsent_rows / self.capacity.prefill_rows_per_s
@@ -269,29 +278,22 @@ class Work:
             self._set_streaming(session, True)
         if not (session.returned % BLOCK_ROWS or self.cache.grow(session)):
             self._needs_block.append(session)
-        elif session.tenant.to_rest:
+        elif session.tenant.to_rest:  # It takes the place of the stream that has rested longest.
             self._set_streaming(session, False)
             session.tenant.resting.append(session)
             self._wake(session.tenant, now)
         else:
             self.ready.append(session)
 
-    def _wake(self, tenant: Tenant, now: float) -> None:
-        while len(tenant.resting) > tenant.to_rest:
-            session = tenant.resting.popleft()
-            session.token_due = now + self.capacity.inter_token_s
-            self._set_streaming(session, True)
-            self.ready.append(session)
-
     def rewind_all(self, in_flight: Iterable[Session]) -> None:
         """The rows in flight are lost, and perhaps a stage, which keeps only whole blocks."""
         self._needs_block.clear()
-        for tenant in self.tenants.values():
+        for tenant in self.tenants:
             while tenant.resting:
                 self._set_streaming(tenant.resting.pop(), True)
         self.ready.clear()
         self.catching_up.clear()
-        started = (session for tenant in self.tenants.values() for session in tenant.started)
+        started = (session for tenant in self.tenants for session in tenant.started)
         for session in dict.fromkeys([*in_flight, *started]):
             self.rewind(session)
 
@@ -313,14 +315,6 @@ class Work:
                 session.priority = Priority.REPLAY
             self.waiting.add(session)
 
-    def tick(self, now: float) -> None:
-        self.forecast.stale = True
-        tenants = self.tenants.values()
-        resting = rests.to_rest(tenants, self.capacity.seats()) if len(tenants) > 1 else {}
-        for tenant in tenants:
-            tenant.to_rest = resting.get(tenant, 0)
-            self._wake(tenant, now)
-
     # Room in the cache
 
     def make_room(self) -> None:
@@ -330,13 +324,10 @@ class Work:
                 # After a rewind its sampler must go again, which no plain decode row does.
                 session = self._needs_block.popleft()
                 (self.catching_up if session.attachment else self.ready).append(session)
-            elif self._leaving:
-                return
+            elif not self._leaving and (richest := self.room.richest()):
+                self._preempt(richest)
             else:
-                self._preempt(self._richest())
-
-    def _richest(self) -> Tenant:
-        return max((each for each in self.tenants.values() if each.started), key=_weighted_blocks)
+                return  # Blocks will come free when their rows are back.
 
     def _preempt(self, tenant: Tenant) -> None:
         session = max(tenant.started, key=attrgetter("opened_at"))
@@ -354,16 +345,15 @@ class Work:
         return prefix
 
     def _start(self, session: Session) -> bool:
+        """Give a session its blocks and a seat, if there is room."""
         prefix = self._estimate(session)
         if session in self.waiting:
             self.waiting.recount(session)
         if self._needs_block or not self._seats.free:
             return False
-        if self._is_within_share(session):
-            # Preempting frees blocks, and evicts none, so the prefix stays.
-            while not self.cache.has_room(session, prefix) and self._can_take_from_richest(session):
-                self._preempt(self._richest())
-        elif self.cache.held and self._would_overflow(session):
+        if self.room.is_within_share(session):
+            self._take_back_share(session, prefix)
+        elif self.room.would_overflow(session):
             return False
         if not self.cache.has_room(session, prefix):
             return False
@@ -380,49 +370,13 @@ class Work:
         self.forecast.add(session)
         return True
 
-    def _would_overflow(self, session: Session) -> bool:
-        if not self._may_fill():
-            return False
-        return self.forecast.peak_rows(self.forecast.curve(session)) > self._cache_rows
-
-    def will_have_room(self, session: Session, steps: float) -> bool:
-        """Whether a new session could start, once the streams have had `steps` more tokens."""
-        if not self.sessions or not self._may_fill(session) or self._is_within_share(session):
-            return True
-        peak_rows = self.forecast.peak_rows_after(self.forecast.curve(session), steps)
-        return peak_rows <= self._cache_rows
-
-    @property
-    def _cache_rows(self) -> int:
-        return self.cache.size * BLOCK_ROWS
-
-    def _may_fill(self, new: Session | None = None) -> bool:
-        """Whether the cache could overflow at all. If so, the forecast is brought up to date."""
-        if self._most_rows + (_most_rows(new) if new else 0) <= self._cache_rows:
-            return False
-        if self.forecast.stale:
-            self.forecast.refresh(self.sessions.values(), self.cache.held * BLOCK_ROWS)
-        return True
-
-    def _is_within_share(self, session: Session) -> bool:
-        """Whether its tenant competes for the cache, and would keep to its share as it grows."""
-        tenant = session.tenant
-        share = self.share_of(tenant)
-        if self.tenants.keys() <= {tenant.name} or not self._may_fill(session):
-            return False
-        rows = len(session.tokens)
-        growth = max(0, self.forecast.curve(session)[0].max() - rows)
-        expected = tenant.blocks * BLOCK_ROWS + rows + growth * (len(tenant.started) + 1)
-        if session.id not in self.sessions:
-            expected = tenant.tokens + rows + growth * (tenant.sessions + 1)
-        return bool(expected <= share * self._cache_rows)
-
-    def _can_take_from_richest(self, session: Session) -> bool:
-        if self._leaving or not any(tenant.started for tenant in self.tenants.values()):
-            return False
-        richest = self._richest()
-        fair_blocks = self.share_of(richest) * self.cache.size
-        return richest is not session.tenant and richest.blocks > fair_blocks
+    def _take_back_share(self, session: Session, prefix: list[int]) -> None:
+        # Preempting frees blocks, and evicts none, so the prefix stays.
+        while not (self.cache.has_room(session, prefix) or self._leaving):
+            richest = self.room.richest()
+            if not richest or richest is session.tenant or not self.room.is_beyond_share(richest):
+                return
+            self._preempt(richest)
 
     # Sharing the stages with another head
 
@@ -439,7 +393,7 @@ class Work:
         """
         self.draining = True
         holders = {*self.sessions.values(), *in_flight}
-        growth = sum(blocks_for(_most_rows(s)) - len(s.blocks) for s in self.sessions.values())
+        growth = sum(blocks_for(s.most_rows) - len(s.blocks) for s in self.sessions.values())
         spare = self.cache.shrink(min(growth, (self.cache.whole_size - self.cache.held) // 2))
         blocks = [block for session in holders for block in session.blocks]
         return bitmap_of((session.seat for session in holders), blocks + spare)
@@ -448,7 +402,7 @@ class Work:
         away = set(in_flight)
         sessions = self.sessions.values()
         queued = [*self.waiting, *self.ready, *self.catching_up, *self._needs_block]
-        queued += (session for tenant in self.tenants.values() for session in tenant.resting)
+        queued += (session for tenant in self.tenants for session in tenant.resting)
         assert len(set(queued)) == len(queued), "a session is in two queues"
         sending = {session for session in sessions if session.unsent_rows and not session.preempted}
         assert set(queued) == sending, "a session is forgotten, or queued with nothing to send"
@@ -460,16 +414,7 @@ class Work:
         assert self._leaving == sum(session.closed or session.preempted for session in holders)
         assert not self._needs_block or self._leaving, "a stream waits for a block in vain"
         assert self.decoding == sum(session.streaming for session in sessions)
-        assert len(sessions) == sum(tenant.sessions for tenant in self.tenants.values())
-        assert self._most_rows == sum(map(_most_rows, sessions))
+        assert len(sessions) == sum(tenant.sessions for tenant in self.tenants)
+        self.room.check_invariants()
         self.waiting.check_invariants()
         self.cache.check_invariants(holders)
-
-
-def _most_rows(session: Session) -> int:
-    request = session.request
-    return len(request.tokens) // 4 + request.options.max_tokens - request.generated + BLOCK_ROWS
-
-
-def _weighted_blocks(tenant: Tenant) -> float:
-    return tenant.blocks / tenant.share.weight

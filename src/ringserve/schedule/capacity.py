@@ -8,7 +8,7 @@ from dataclasses import dataclass, replace
 from typing import Literal
 
 from ringserve.schedule.planner import reachable_target_s
-from ringserve.schedule.rounds import Conditions, Round, least
+from ringserve.schedule.rounds import Conditions, Layout, least
 
 BURST_ROOM = 1.2
 """Prompts arrive at random. With less room than this for their mean rate, over 1% are late."""
@@ -26,7 +26,7 @@ class Use:
 def use(conditions: Conditions, tokens_per_s: float, prefill_rows_per_s: float) -> Use:
     period_s = reachable_target_s(conditions)
 
-    def round_at(share: float) -> Round:
+    def round_at(share: float) -> Layout:
         streams = round(tokens_per_s / share * period_s)
         return replace(conditions, streams=[streams]).round_of(period_s)
 

@@ -18,7 +18,7 @@ from dataclasses import dataclass, replace
 from ringserve.plan.schema import Limits
 from ringserve.rows import MAX_BATCH_ROWS
 from ringserve.schedule.costs import RingCosts
-from ringserve.schedule.rounds import TRANSIT_SHARE, Conditions, Round, least, shortest_step_s
+from ringserve.schedule.rounds import TRANSIT_SHARE, Conditions, Layout, least, shortest_step_s
 
 RATE_MEMORY_S = 4.0
 TIMED_ROUNDS = 40
@@ -88,8 +88,8 @@ class RoundPlan:
     """The planner's choices for one round."""
 
     conditions: Conditions
-    round: Round
-    fullest: Round
+    layout: Layout
+    fullest: Layout
     """The round with the most room for prefill that the target allows."""
     target_s: float
     """The inter-token target in force."""
@@ -107,27 +107,27 @@ class RoundPlan:
     def longest_step_s(self) -> float:
         """Of prefill. A longer one would make a prompt too slow on its way round."""
         stage = self.conditions.costs.slowest_stage
-        equal_s = min(self.round.prefill_s / self.round.prefill_steps, self.most_step_s)
+        equal_s = min(self.layout.prefill_s / self.layout.prefill_steps, self.most_step_s)
         equal_s = min(equal_s, EFFICIENT_STEP * stage.step(0))
         return max(equal_s, shortest_step_s(stage), stage.step(self.batch_rows + 1))
 
     def step_s(self, waiting_rows: int) -> float:
         """How long the next prefill step should be. Short ones cost more, and go round sooner."""
         stage = self.conditions.costs.slowest_stage
-        rows = self.prefill_rows_per_s * self.round.period_s
+        rows = self.prefill_rows_per_s * self.layout.period_s
         # A first stream's round is forecast nowhere, so every long step ahead would hold it up.
         rows = max(rows, waiting_rows) if any(self.conditions.streams) else 2 * rows
-        rows = min(rows, self.round.prefill_rows)
-        spare_s = self.round.prefill_s - rows * stage.row_s
+        rows = min(rows, self.layout.prefill_rows)
+        spare_s = self.layout.prefill_s - rows * stage.row_s
         # The less is spare, the likelier it is that a burst will need it before this step is round.
-        share = SPARE_FOR_STEPS * spare_s / max(self.round.prefill_s, stage.step(0))
+        share = SPARE_FOR_STEPS * spare_s / max(self.layout.prefill_s, stage.step(0))
         steps = int(share * spare_s / stage.step(0))
-        if steps <= self.round.prefill_steps:
+        if steps <= self.layout.prefill_steps:
             return self.longest_step_s
         step_s = stage.step(max(rows / steps, self.batch_rows + 1))
         return min(max(step_s, shortest_step_s(stage)), self.longest_step_s)
 
-    def room_for_streams(self, prefill_rows_per_s: float) -> float:
+    def stream_factor(self, prefill_rows_per_s: float) -> float:
         """How many times the present streams, up to twice, would keep the target beside that."""
         period_s = reachable_target_s(self.conditions) * (1 - MOST_MARGIN)
 
@@ -142,7 +142,7 @@ class RoundPlan:
         """How long prefill takes to go round in such steps, as it stands still during decode."""
         costs = self.conditions.costs
         moving_s = self.conditions.period_for(costs.slowest_stage.rows_within(step_s))
-        return moving_s * max(1, self.round.period_s / max(self.round.prefill_s, step_s))
+        return moving_s * max(1, self.layout.period_s / max(self.layout.prefill_s, step_s))
 
 
 class Planner:

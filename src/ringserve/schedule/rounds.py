@@ -25,7 +25,9 @@ _BISECTIONS = 12
 
 
 @dataclass(frozen=True, slots=True)
-class Round:
+class Layout:
+    """How a round of one period divides the ring's time."""
+
     period_s: float
     microbatch_rows: int
     prefill_s: float
@@ -59,7 +61,7 @@ class Conditions:
     def period_for(self, microbatch_rows: float) -> float:
         return self.costs.trip_s(microbatch_rows) + self.overhead_s
 
-    def round_of(self, period_s: float) -> Round:
+    def round_of(self, period_s: float) -> Layout:
         costs = self.costs
         stage = costs.slowest_stage
         rows = round((period_s - self.period_for(0)) / costs.row_s - 0.499)
@@ -86,7 +88,7 @@ class Conditions:
         on_links = math.inf
         if costs.slowest_link_row_s:
             on_links = max(0, period_s / costs.slowest_link_row_s - sum(self.streams))
-        return Round(
+        return Layout(
             period_s,
             rows,
             prefill_s,
@@ -96,7 +98,7 @@ class Conditions:
             mixed=in_microbatches > max(in_steps, 0),
         )
 
-    def quickest(self, rows_per_s: float, longest_s: float, rows: float = 0) -> Round:
+    def quickest(self, rows_per_s: float, longest_s: float, rows: float = 0) -> Layout:
         """The shortest round, up to `longest_s`, with room for that rate and `rows` of prefill."""
 
         def suffices(period_s: float) -> bool:
