@@ -12,7 +12,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 
 from ringserve.head import forecast
-from ringserve.head.work import Work
+from ringserve.head.room import Room
 from tests.head.ring import Pipeline
 
 CACHE_ROWS = 300_000
@@ -55,12 +55,12 @@ def reserve(most):
             len(session.tokens) + 16 + max(0, min(session.request.options.max_tokens, most) - made)
         )
 
-    def overflows(work, new):
-        started = (each for tenant in work.tenants.values() for each in tenant.started)
+    def overflows(room, new):
+        started = (each for tenant in room._tenants for each in tenant.started)
         return sum(map(rows, started)) + rows(new) > CACHE_ROWS
 
-    Work._would_overflow = overflows
-    Work.will_have_room = lambda work, new, steps: len(work.waiting) < 16
+    Room.would_overflow = overflows
+    Room.will_fit = lambda room, new, steps: sum(not s.started for s in room._sessions) < 16
 
 
 def measure(mix, policy):
