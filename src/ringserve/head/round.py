@@ -98,7 +98,8 @@ class Round:
         most = self._microbatch_rows(epoch)
         prompts = []
         if plan.crowded or work.has_rests:
-            prompts = work.take_prefill(most // OWED_SHARE, Lane.DECODE, now, owed=True)
+            only = work.is_owed if plan.crowded else work.rides
+            prompts = work.take_prefill(most // OWED_SHARE, Lane.DECODE, now, only)
         streams = work.take_decodes(most - rows_of(prompts))
         if plan.layout.mixed and not (plan.crowded or prompts):
             prompts = work.take_prefill(most - len(streams), Lane.DECODE, now)

@@ -11,12 +11,14 @@
 
 import math
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from ringserve.head.capacity import Capacity
 from ringserve.head.epoch import Epoch, Step
 from ringserve.head.round import Round, has_prefill
+from ringserve.head.session import Session
 from ringserve.head.tables import rows_of
+from ringserve.head.work import Work
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Lane
 from ringserve.rows import MAX_BATCH_ROWS
 from ringserve.schedule.planner import Planner, RoundPlan, Workload
@@ -168,7 +170,7 @@ class Timetable:
             worthwhile = min(plan.batch_rows / 2, epoch.work.waiting.rows)
             if room < worthwhile or not _has_buffers(epoch, room, plan.batch_rows):
                 continue
-            if spans := epoch.work.take_prefill(room, Lane.PREFILL, now):
+            if spans := epoch.work.take_prefill(room, Lane.PREFILL, now, _not_riding(epoch.work)):
                 self._planner.prefilled.add(rows_of(spans), now)
                 hint = this.hint(0 if epoch.work.decoding else math.inf)
                 step = Step(epoch, Lane.PREFILL, spans, hint, plan.batch_rows)
@@ -202,6 +204,10 @@ def _order(epochs: Sequence[Epoch], last: Round | None, plan: RoundPlan) -> list
         busiest = _busiest(epochs)
         order.sort(key=lambda epoch: epoch is not busiest)
     return order
+
+
+def _not_riding(work: Work) -> Callable[[Session], bool] | None:
+    return (lambda session: not work.rides(session)) if work.has_rests else None
 
 
 def _busiest(epochs: Sequence[Epoch]) -> Epoch:

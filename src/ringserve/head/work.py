@@ -19,7 +19,7 @@ A session with rows to send is in exactly one queue:
 
 import math
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from operator import attrgetter
 
 from ringserve.attachments import MAX_ATTACHMENT_BYTES
@@ -34,7 +34,7 @@ from ringserve.head.tenants import Tenants
 from ringserve.head.waiting import Waiting
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open
-from ringserve.rows import BLOCK_ROWS, MAX_SESSIONS, blocks_for
+from ringserve.rows import BLOCK_ROWS, MAX_BATCH_ROWS, MAX_SESSIONS, blocks_for
 
 CATCH_UP_ROWS = 2 * BLOCK_ROWS
 """An interrupted session that lacks no more than this goes ahead of all prefill."""
@@ -157,9 +157,17 @@ class Work:
         """Whether one tenant would take all the room that others leave."""
         return len(self.tenants) > 1 and (self.flooded or self.has_rests or self.has_replays)
 
-    def _has_few_streams(self, tenant: Tenant) -> bool:
-        share = self.tenants.share_of(tenant)
-        return len(self.tenants) > 1 and tenant.streams < share * self.decoding
+    def is_owed(self, session: Session) -> bool:
+        """Whether a prompt must advance even though streams could fill the ring."""
+        tenant = session.tenant
+        has_few_streams = tenant.streams < self.tenants.share_of(tenant) * self.decoding
+        return not session.refusable or (len(self.tenants) > 1 and has_few_streams)
+
+    def rides(self, session: Session) -> bool:
+        """While some tenant rests, prefill steps are rare. Others' short prompts avoid them."""
+        in_prefill_lane = session.started and session.lane is Lane.PREFILL
+        is_short = session.unsent_rows <= MAX_BATCH_ROWS
+        return is_short and not (session.tenant.resting or in_prefill_lane)
 
     def tick(self, now: float) -> None:
         self.forecast.stale = True
@@ -199,24 +207,22 @@ class Work:
     def _fits(self, session: Session, rows: int) -> bool:
         return session.unsent_rows <= rows and len(session.attachment) <= self.attachment_room
 
-    def take_prefill(self, rows: int, lane: Lane, now: float, *, owed: bool = False) -> list[Span]:
-        """Take up to `rows` rows of waiting prompts.
-
-        With `owed`, take only from those that must advance even if streams could fill the ring:
-        they cannot be refused, or their tenant has few streams.
-        """
+    def take_prefill(
+        self, rows: int, lane: Lane, now: float, only: Callable[[Session], bool] | None = None
+    ) -> list[Span]:
+        """Take up to `rows` rows of waiting prompts."""
         spans: list[Span] = []
         blocked_at = math.inf
         """Once a prompt has found no room in the cache: what its tenant holds, by weight."""
 
         def suits(session: Session) -> bool:
-            if len(session.attachment) > self.attachment_room:
+            if len(session.attachment) > self.attachment_room or (only and not only(session)):
                 return False
             if session.started:
                 # Safeguard: a session's rows use one lane at a time
                 return session.lane == lane or session.returned == session.sent
             tenant = session.tenant
-            if session.refusable and (owed or tenant.resting) and not self._has_few_streams(tenant):
+            if tenant.resting and not self.is_owed(session):
                 return False
             # Later prompts must not take the room that one waits for, unless they have less.
             return tenant.weighted_blocks < blocked_at

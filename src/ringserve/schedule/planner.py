@@ -34,7 +34,7 @@ EFFICIENT_STEP = 16
 LEAST_MARGIN = 0.005
 MOST_MARGIN = 0.05
 """These two are shares of the inter-token target."""
-CONTESTED_MARGIN = 0.025
+CONTESTED_MARGIN = 0.035
 """More margin, while the room that it costs would only go to a flood. A short answer needs it to
 make up its first wait for a round."""
 BEHIND_QUANTILE = 0.02
