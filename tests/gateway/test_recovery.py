@@ -7,7 +7,7 @@ from ringserve.answer import Finish
 from ringserve.gateway.answers import ANNOUNCE_S
 from ringserve.gateway.instructions import Dial, Tokenize
 from ringserve.gateway.rings import RECOVERY_GAP_S
-from ringserve.gateway.routing import HOLD_S, RETURN_S
+from ringserve.gateway.routing import HOLD_S
 from ringserve.plan.schema import Reload, Ring, Stage
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import Assignment, Bind, Bound, Current, Unreachable
@@ -50,11 +50,11 @@ def test_a_failed_dial_ends_the_wait_for_the_link():
     assert rig.opens[1].ring != first.ring and rig.opens[1].resumed and not first.resumed
 
 
-def crowd(rig, count=40):
-    """Streams on ring `a` alone, each of which takes a tenth of a second to replay."""
+def crowd(rig, count=10):
+    """Streams on ring `a` alone."""
     rig.report(1, "b", healthy=False)
-    for number in range(count):
-        rig.ask(f"{number} " + "word " * 1000)
+    for _ in range(count):
+        rig.ask()
         rig.give(rig.opens[-1], 0)
     rig.report(1, "b")
     return rig.opens[:]
@@ -66,27 +66,28 @@ def test_streams_stay_on_a_ring_that_says_it_is_recovering_but_not_for_long():
     rig.report(1, "a", healthy=False, recovering=True)
     rig.wait(HOLD_S - 0.25)
     rig.report(1, "a")
-    rig.wait(RETURN_S)
+    rig.wait(HOLD_S)
     assert rig.opens == opens and not rig.sent[Cancel]
     rig.report(1, "a", healthy=False, recovering=True)
-    rig.wait(RETURN_S)
+    rig.wait(HOLD_S)
     assert len(rig.opens) == 2 * len(opens)
 
 
-def test_a_broken_ring_s_streams_leave_as_others_can_start_them_and_the_rest_return():
+def test_streams_leave_a_dead_ring_at_once_and_those_still_waiting_return_when_it_does():
     rig = Rig(load(1, a=SERVING, b=SERVING))
-    opens = crowd(rig)
+    crowd(rig, 10)
     reset(rig, "a")
     rig.call("dial_failed", Unreachable("a", "there:1", "connection refused"))
-    left = len(rig.opens) - len(opens)
-    assert 5 < left < 15
-    rig.report(1, "b", wait_s=1.5)
+    away = rig.opens[10:]
+    assert [each.ring.ring for each in away] == ["b"] * 10
+    for opened in away[:3]:
+        rig.give(opened, 1)
     rig.wait(2)
     rig.call("head_linked", "a")
     rig.report(1, "a")
-    assert [each.ring.ring for each in rig.opens[len(opens) :]] == ["b"] * left + ["a"] * (
-        40 - left
-    )
+    assert [(each.ring.ring, each.generated) for each in rig.opens[20:]] == [("a", 1)] * 7
+    cancelled = {each.session for each in rig.sent[Cancel]}
+    assert [each.session in cancelled for each in away] == [False] * 3 + [True] * 7
 
 
 def test_a_head_that_falls_silent_under_streams_is_left_within_a_lease():

@@ -6,7 +6,8 @@
 - With an idempotency key nothing leaves until the store has bound the key, and the store's word
   wins over what has been made.
 - A session on a broken ring is given up only once another ring takes the request, so that a pause
-  costs no replay where there is nowhere else to go.
+  costs no replay where there is nowhere else to go. If the broken ring is back before the other
+  has given a token, the request returns to its cache there.
 - A request is stalled only if neither its head nor a recovery shows progress. A recovery has a
   limit of its own, so a stage that crashes at every start cannot hold a stream for ever.
 """
@@ -233,6 +234,16 @@ class Answers:
             if lost:
                 self._interrupt(request, cancel=True)
 
+    def recall(self, now: float, ring: RingView) -> None:
+        """A ring is back. Those that left it and are still waiting for a token return to it."""
+        fled, ring.fled = ring.fled, {}
+        for client, made in fled.items():
+            request = self.requests.get(client)
+            away = request and request.ring
+            if request and away and away.generation is ring.generation and request.made == made:
+                request.cached_on = ring
+                self._place(now, request)
+
     def place_waiting(self, now: float) -> None:
         self._inline_left = INLINE_BURST
         # Streams that have begun go first, and of those the ones that are cheapest to replay.
@@ -405,6 +416,8 @@ class Answers:
             self._questions.pop(request.question, None)
             request.question = 0
             draft = request.draft = Draft(ring.generation, prompt, prompt.answer_text(), ring)
+        if request.cached_on and not request.cached_on.healthy:
+            request.cached_on.fled[request.arrival.client] = request.made
         request.ring = ring
         request.cached_on = None
         if not request.began:

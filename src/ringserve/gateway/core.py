@@ -266,6 +266,8 @@ class Gateway:
             view.dropped.pop().avoid.pop(view.id, None)
         if report.healthy:
             view.healthy = True
+            if view.fled and view.usable:
+                self.answers.recall(now, view)
         elif view.healthy:
             self._break(now, view, lost=False)
         if is_news:

@@ -77,10 +77,6 @@ class Generation:
     def first_token_target_s(self, prompt_rows: int) -> float:
         return self.limits.first_token_s + self.limits.first_token_row_ms * prompt_rows / 1000
 
-    def in_force(self, name: str) -> "RingView | None":
-        """The newest placement of a ring."""
-        return next((r for r in self.rings if r.id.ring == name and not r.outgoing), None)
-
     @property
     def begun(self) -> bool:
         """Some ring of it has been put in service."""
@@ -135,6 +131,8 @@ class RingView:
     broken_at: float = -math.inf
     expected: bool = False
     """It is broken, but its head says that it is recovering, or only the link to it has closed."""
+    fled: dict[int, int] = field(default_factory=dict)
+    """The clients whose requests have left it since it broke, and how many tokens each had."""
     dropped: list["Request"] = field(default_factory=list)
     """Requests whose sessions it has lost since its last report. They avoid it until the next."""
     sessions: dict[int, "Request"] = field(default_factory=dict)

@@ -3,9 +3,8 @@
 - A request that is tied to a generation, by a header, a key or a token, gets only that one. Any
   other gets a canary by its share, or else the newest generation that serves.
 - Once a rollback serves, no new request gets an older generation.
-- A broken ring is often back within seconds, with its cache. So for `RETURN_S` its requests leave
-  only as fast as other rings can start them, which loses no time if it stays broken. For `HOLD_S`
-  they do not leave at all, while there is word that it is coming back.
+- A broken ring is often back within seconds, with its cache. So its requests stay for up to
+  `HOLD_S` while there is word that it is coming back. Otherwise they all leave at once.
 
 `balance` chooses among equal rings, and `draining` says what an old generation still takes.
 """
@@ -22,9 +21,6 @@ from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.protocol.control import RingState
 
 HOLD_S = 1.5
-RETURN_S = 3.0
-PROMPT_START_S = 1.0
-"""Within `RETURN_S`, a broken ring's request leaves only for a ring with a shorter wait."""
 
 
 class Router:
@@ -49,19 +45,13 @@ class Router:
 
     def choose(self, now: float, request: Request) -> RingView | None:
         """Return a ring, or None if the request must wait. Raise if waiting cannot help."""
-        broken = request.cached_on
-        if broken is None or request.draft is None:
-            return self._any_ring(now, request)
-        same = broken.generation.in_force(broken.id.ring)
-        if same and same.usable and not request.avoids(now, same):
-            return same
-        other = self._any_ring(now, request)
-        broken_s = now - broken.broken_at
-        if same is None or other is None or broken_s >= RETURN_S:
-            return other
-        if broken.expected and broken_s < HOLD_S:
-            return None
-        return other if other.wait_s < PROMPT_START_S else None
+        home = request.cached_on
+        if home and request.draft and self._rings.views.get(home.id) is home:
+            if home.usable and not request.avoids(now, home):
+                return home
+            if home.expected and now < home.broken_at + HOLD_S:
+                return None
+        return self._any_ring(now, request)
 
     def may_use(self, now: float, ring: RingView) -> bool:
         """Whether a leaving ring, on which this gateway has no session, may yet be sent one."""
