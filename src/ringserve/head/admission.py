@@ -8,7 +8,7 @@ ring has now, so a flood gets no other tenant refused. What fits depends on the 
   or a fixed set of clients that each wait for their answers. Its prompts are *deferred*: they run
   in the time that newer prompts leave.
 - A backlog that keeps growing or overflowing would make every prompt late. Its tenant is then
-  *overloaded*, and a prompt may wait only as long as leaves it on time.
+  *overloaded*, and its queue is kept so short that the prompts in it are on time.
 
 A backlog is forgotten once it has cleared and refusals have stopped. What was accepted before is
 never refused for load, since its client may be in mid-answer. journal/admission.md has the
@@ -21,7 +21,6 @@ from dataclasses import dataclass
 from ringserve.head.session import Priority, Session, Tenant
 from ringserve.head.work import Work
 from ringserve.plan.schema import Limits
-from ringserve.protocol.ring import Lane
 from ringserve.rows import MAX_SESSIONS
 
 USABLE = 0.8
@@ -33,6 +32,9 @@ DEFERRED_QUEUES = 4
 """Times `queue_s`. It lets 800 clients start together, and outlasts the replay of a busy ring."""
 BACKLOG = 0.5
 """A wait past this share of `first_token_s` is a backlog."""
+OVERLOAD_ROUNDS = 1.5
+"""The longest wait in an overload. A round's prefill leaves all at once, so a queue that did not
+last a round and a little would let the ring run dry."""
 BURST_S = 2.0
 """What arrives within this time is a burst. Refusals that go on for longer are overload."""
 GROWTH = 1.05
@@ -91,7 +93,7 @@ class Admission:
         wait_s = self._wait_s(session.tenant)
         longest_s = USABLE * limits.queue_s
         if backlog.overloaded or self._keeps_growing(backlog, session.tenant, wait_s, limits):
-            longest_s = min(longest_s, self._on_time_s(session, now))
+            longest_s = min(longest_s, OVERLOAD_ROUNDS * work.capacity.inter_token_s)
         elif self._may_defer(backlog, wait_s, limits):
             self._defer(session, limits, now)
             wait_s = self._wait_s(session.tenant, deferred=True)
@@ -131,14 +133,6 @@ class Admission:
         if age_s < BURST_S:
             return wait_s > longest_s / 2  # The other half stays free for what follows the burst.
         return age_s > limits.queue_s and wait_s > longest_s
-
-    def _on_time_s(self, session: Session, now: float) -> float:
-        """The longest wait that leaves a prompt on time, and does not let the ring run dry."""
-        capacity = self._work.capacity
-        prefill_s = session.unsent_rows / capacity.prefill_rows_per_s
-        slack_s = session.token_due - now - prefill_s - capacity.transit_s[Lane.PREFILL]
-        # A round's prefill leaves all at once, so the queue must last a round and a little.
-        return max(slack_s, 1.5 * capacity.inter_token_s)
 
     def _set_deadlines(self, session: Session, limits: Limits, now: float) -> None:
         allowed_s = limits.first_token_s + len(session.tokens) * limits.first_token_row_ms / 1000
