@@ -11,13 +11,14 @@ import ringserve
 
 SOURCE = Path(ringserve.__file__).parent
 SHELLS = {
-    "agent": "children data_plane pool sender_process shell stages verify",
+    "agent": "children data_plane keeping pool sender_process shell stages verify",
     "api": "",
     "gateway": "parse_pool key_keeper key_log metrics shell site tenants",
     "head": "",
+    "keeper": "handover messages process",
     "loader": "keys shell store",
     "protocol": "handshake link trust",
-    "stage": "arena flags linux process spawner",
+    "stage": "arena flags linux loading process",
 }
 """Every other module of these packages is part of a core."""
 IO = {

@@ -5,13 +5,15 @@ import asyncio
 import numpy as np
 import pytest
 
+from ringserve.backends.interface import Layout
 from ringserve.protocol.fence import RingId
 from ringserve.rows import BLOCK_ROWS, ENTRY
+from ringserve.stage.blocks import Blocks, cache_bytes
 from ringserve.stage.core import StageCore, StepError
 from ringserve.stage.messages import Done, NotStarted, Run
-from ringserve.stage.seals import Seals, seals_bytes
 
 RING = RingId(7, 1234, "east")
+LAYOUT = Layout((), 0, 0)
 
 
 class Stage:
@@ -19,7 +21,9 @@ class Stage:
 
     def __init__(self):
         self.ran, self.recorded = [], []
-        self.core = StageCore(RING, self, Seals(bytearray(seals_bytes(8))), self)
+        self.core = StageCore(
+            RING, self, Blocks(memoryview(bytearray(cache_bytes(LAYOUT, 8))), LAYOUT, 8), self
+        )
         self.record = self.recorded.append
         self.lease_until = lambda: 11
         self.cancel_announcement = lambda: None

@@ -79,14 +79,14 @@ def room_for(files):
 def test_a_start_that_runs_out_of_descriptors_keeps_none(files):
     before = psutil.Process().num_fds()
     with pytest.raises(OSError, match="Too many open files"), room_for(files):
-        Children(None).spawn(Inspect("", PIN, [], 0), [0], print, print, print)
+        Children(None, None).spawn(Inspect("", PIN, [], 0), [0], print, print, print)
     assert psutil.Process().num_fds() <= before
 
 
 def test_a_check_of_weights_that_cannot_start_is_answered():
     async def ask():
         with room_for(0):
-            return await verify(Verify(7, plan(), PIN), Mock(name="h1"), Children(None), None)
+            return await verify(Verify(7, plan(), PIN), Mock(name="h1"), Children(None, None), None)
 
     answer = asyncio.run(ask())
     assert (answer.question, "Too many open files" in answer.error) == (7, True)

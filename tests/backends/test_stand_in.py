@@ -113,10 +113,8 @@ def test_answers_of_one_reference_can_be_interleaved(model):
     assert list(zip(*together, strict=True)) == alone
 
 
-def test_batches_and_loading_take_at_least_their_delay(model):
-    started = clock.now()
-    stage = load(model, range(4), batch_ms=0.2, row_us=50, load_s=0.05)
-    assert clock.now() >= started + 0.05
+def test_batches_take_at_least_their_delay(model):
+    stage = load(model, range(4), batch_ms=0.2, row_us=50)
     for _ in range(100):  # Enough to learn the oversleep, and so to wake early.
         started = clock.now()
         stage.wait(started, 10, 3)

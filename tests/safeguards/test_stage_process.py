@@ -1,6 +1,6 @@
 """Real stage processes, with the test as their agent."""
 
-import asyncio
+import mmap
 import os
 import secrets
 import select
@@ -11,6 +11,7 @@ import sys
 from contextlib import ExitStack, suppress
 
 import msgspec
+import numpy as np
 import pytest
 
 from ringserve import clock
@@ -21,15 +22,27 @@ from ringserve.backends.stand_in.backend import StandIn
 from ringserve.backends.stand_in.weights import write_model
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import LENGTH, frame
+from ringserve.rows import STAMP
 from ringserve.stage import messages
 from ringserve.stage.arena import Arena
+from ringserve.stage.blocks import Blocks
 from ringserve.stage.flags import Outcome, ReadyFlags
-from ringserve.stage.linux import memory_file
-from ringserve.stage.messages import Done, Failed, Held, Launch, NearlyDone, NotStarted, Ready, Run
-from ringserve.stage.seals import seals_bytes
+from ringserve.stage.linux import Descriptor, memory_file
+from ringserve.stage.messages import (
+    Done,
+    Failed,
+    Held,
+    Launch,
+    NearlyDone,
+    NotStarted,
+    Ready,
+    Run,
+    Source,
+)
 from ringserve.usage import record
 
 RING = RingId(7, 1234, "east")
+READY = Ready(StandIn().layout(None, None, range(2)))
 WAIT_S = 60
 STAGE = """
 import sys
@@ -46,14 +59,6 @@ WAITING_STAGE = f"""
 from ringserve.backends.stand_in.backend import StandInSlice
 StandInSlice.wait = lambda *_: sys.stdin.read()
 {STAGE}"""
-AGENT = """
-import socket, sys
-from ringserve.stage import spawner
-requests = spawner.start()
-socket.send_fds(requests, [b"+"], list(map(int, sys.argv[1:])))
-print(spawner.NEWS.unpack(requests.recv(100))[1], flush=True)
-sys.stdin.read()
-"""
 
 
 class Slot:
@@ -64,23 +69,35 @@ class Slot:
         self.descriptor = memory_file("rows")
         self.arena = Arena(self.descriptor, self.pin.row_bytes)
         self.flags = ReadyFlags(memory_file("flags"))
+        self.lifelines, self.settings, self.saved = [], {}, []
 
-    def start(self, script=STAGE):
+    def start(self, script=STAGE, source=Source.DISK):
         """Start a process for this slot, and return its first word."""
+        self.jobs, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self.stack.enter_context(self.jobs)
+        hanging, self.lifeline = map(Descriptor, os.pipe())
+        with theirs:
+            given = theirs.fileno(), hanging.number
+            argv, pipe = [sys.executable, "-c", script, *map(str, given)], subprocess.PIPE
+            self.process = subprocess.Popen(argv, pass_fds=given, stdin=pipe, stdout=pipe)
+        self.lifelines.append(self.lifeline)
+        self.stack.enter_context(self.process)
+        self.stack.callback(self.process.kill)
+        if source is Source.DISK:
+            self.weights, self.cache = memory_file("weights"), memory_file("cache")
+        return self.launch(source)
+
+    def launch(self, source):
         self.record = self.folder / f"{secrets.token_hex()}.record"
         record.create(self.record, b"")
-        model, usage = str(self.folder), str(self.record)
-        job = Launch(self.cluster_id, "h1", RING, 0, model, self.pin, (0, 1), "", 8, {}, usage)
+        what = str(self.folder), self.pin, (0, 1), "", 8, self.settings, str(self.record), source
+        job = Launch(self.cluster_id, "h1", RING, 0, *what)
         (self.folder / "job").write_bytes(msgspec.msgpack.encode(job))
         self.channel, theirs = socket.socketpair()
         self.stack.enter_context(self.channel).settimeout(WAIT_S)
         with theirs, (self.folder / "job").open("rb") as file:
-            os.ftruncate(seals := memory_file("seals"), seals_bytes(8))
-            given = theirs.fileno(), file.fileno(), self.descriptor, self.flags.descriptor, seals
-            argv, pipe = [sys.executable, "-c", script, *map(str, given)], subprocess.PIPE
-            self.process = subprocess.Popen(argv, pass_fds=given, stdin=pipe, stdout=pipe)
-        self.stack.enter_context(self.process)
-        self.stack.callback(self.process.kill)
+            shared = self.descriptor, self.flags.descriptor, self.weights, self.cache, *self.saved
+            socket.send_fds(self.jobs, [b"+"], [theirs.fileno(), file.fileno(), *shared])
         return self.hear()
 
     def hear(self):
@@ -105,7 +122,7 @@ def slot(tmp_path):
 
 
 def test_a_stage_reads_its_lease_before_it_starts_a_batch(slot):
-    assert slot.start() == Ready()
+    assert slot.start() == READY
     slot.hand_over(lease_s=0)
     assert slot.hear() == NotStarted()
     assert not slot.has_recorded()
@@ -114,7 +131,7 @@ def test_a_stage_reads_its_lease_before_it_starts_a_batch(slot):
 
 
 def test_a_stage_paused_in_mid_batch_has_recorded_it_and_releases_nothing_without_a_lease(slot):
-    assert slot.start(PAUSING_STAGE) == Ready()
+    assert slot.start(PAUSING_STAGE) == READY
     slot.hand_over(lease_s=1000)
     os.waitpid(slot.process.pid, os.WUNTRACED)
     assert slot.has_recorded()
@@ -127,7 +144,7 @@ def test_a_stage_paused_in_mid_batch_has_recorded_it_and_releases_nothing_withou
 
 
 def test_a_stage_touches_no_row_before_its_flag_is_set(slot):
-    assert slot.start() == Ready()
+    assert slot.start() == READY
     flag = slot.flags.new()
     slot.hand_over(lease_s=1000, after=[flag])
     assert slot.hear() == NotStarted()
@@ -138,7 +155,7 @@ def test_a_stage_touches_no_row_before_its_flag_is_set(slot):
 
 
 def test_an_announced_step_sets_its_flag_only_under_a_lease(slot):
-    assert slot.start(WAITING_STAGE) == Ready()
+    assert slot.start(WAITING_STAGE) == READY
     flag = slot.flags.new()
     slot.hand_over(lease_s=1000, flag=flag, notice_s=0.001)
     assert slot.hear() == NearlyDone(flag)
@@ -155,13 +172,13 @@ def test_an_announced_step_sets_its_flag_only_under_a_lease(slot):
 
 
 def test_a_slot_has_one_process_for_a_generation(slot):
-    assert slot.start() == Ready()
+    assert slot.start() == READY
     first = slot.process
     refusal = slot.start()
     assert isinstance(refusal, Failed) and "another process holds this device slot" in refusal.error
     first.kill()
     first.wait()
-    assert slot.start() == Ready()
+    assert slot.start() == READY
 
 
 def test_a_stage_on_other_bytes_says_that_retrying_will_not_help(slot):
@@ -176,17 +193,41 @@ def test_a_stage_with_other_arithmetic_never_serves(slot):
     assert isinstance(refusal, Failed) and "arithmetic" in refusal.error
 
 
-def test_even_a_stopped_stage_dies_with_its_agent(slot):
-    assert slot.start(AGENT) == Ready()
-    stage = os.pidfd_open(int(slot.process.stdout.readline()))
+def test_even_a_stopped_stage_dies_with_its_lifeline(slot):
+    assert slot.start() == READY
+    slot.process.send_signal(signal.SIGSTOP)
+    slot.lifeline = slot.lifelines = None
+    assert slot.process.wait(10) == -signal.SIGKILL
+
+
+def test_a_child_whose_lifeline_was_dropped_first_exits():
+    script = "from ringserve.stage.linux import die_without; print(1); die_without(0); print(2)"
+    script = f"import sys; sys.stdin.read(); {script}"
+    done = subprocess.run([sys.executable, "-uc", script], input=b"", capture_output=True)
+    assert done.stdout == b"1\n"
+
+
+def test_even_a_stopped_node_dies_with_its_launcher():
+    script = """
+import os, signal, sys
+from ringserve.stage.linux import die_with
+parent = os.getpid()
+if not os.fork():
+    die_with(parent)
+    print(os.getpid(), flush=True)
+    os.kill(os.getpid(), signal.SIGSTOP)
+sys.stdin.read()
+"""
+    pipe = subprocess.PIPE
+    with subprocess.Popen([sys.executable, "-c", script], stdin=pipe, stdout=pipe) as launcher:
+        node = os.pidfd_open(int(launcher.stdout.readline()))
+        signal.pidfd_send_signal(node, signal.SIGSTOP)
     try:
-        signal.pidfd_send_signal(stage, signal.SIGSTOP)
-        slot.process.kill()
-        assert select.select([stage], [], [], 10)[0]
+        assert select.select([node], [], [], 10)[0]
     finally:
         with suppress(ProcessLookupError):
-            signal.pidfd_send_signal(stage, signal.SIGKILL)
-        os.close(stage)
+            signal.pidfd_send_signal(node, signal.SIGKILL)
+        os.close(node)
 
 
 def test_a_child_whose_parent_died_first_exits():
@@ -195,13 +236,96 @@ def test_a_child_whose_parent_died_first_exits():
 
 
 def test_a_stage_that_is_killed_before_it_is_born_dies_at_birth():
-    async def give_birth(channel, pid):
-        child = Child(channel, lambda pid: None, lambda message: None, lambda: None)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process:
+        child = Child(None, None)
         child.kill()
-        child.born(pid, pidfd := os.pidfd_open(pid))
-        os.close(pidfd)
-
-    ours, theirs = socket.socketpair()
-    with ours, theirs, subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process:
-        asyncio.run(give_birth(ours, process.pid))
+        child.born(process.pid, Descriptor(os.pidfd_open(process.pid)))
     assert process.returncode == -signal.SIGKILL
+
+
+def fill_two_blocks(slot):
+    """Run 40 rows into blocks 4, 2 and 5, and return a view of the cache."""
+    table = sequence_table(range(40), Options(1), [4, 2, 5])
+    table["stamp"][[15, 31]] = b"a" * STAMP.itemsize, b"b" * STAMP.itemsize
+    slot.arena.lease_until = clock.now() + 1000
+    slot.arena.table(0, 40)[:] = table
+    slot.channel.sendall(frame(Run(RING, 1, [(0, 40, 0)], 1)))
+    assert isinstance(slot.hear(), Done)
+    return Blocks(memoryview(mmap.mmap(slot.cache, 0)), READY.layout, 8)
+
+
+def in_use(blocks):
+    return np.flatnonzero(blocks.seals.records["next_position"]).tolist()
+
+
+def restart(slot):
+    slot.process.kill()
+    slot.process.wait()
+    return slot.start(source=Source.KEPT)
+
+
+def adopt(slot):
+    slot.channel.close()
+    return slot.launch(Source.ORPHAN)
+
+
+@pytest.mark.parametrize("again", [restart, adopt])
+def test_only_whole_and_undamaged_blocks_are_kept(slot, again):
+    assert slot.start() == READY
+    blocks = fill_two_blocks(slot)
+    assert in_use(blocks) == [2, 4, 5]
+    (slot.folder / "model.safetensors").unlink()
+    assert again(slot) == READY
+    assert in_use(blocks) == [2, 4]
+    blocks.planes[0][2, 5] ^= 1
+    assert again(slot) == READY
+    assert in_use(blocks) == [4]
+
+
+@pytest.mark.parametrize("again", [restart, adopt])
+def test_damaged_weights_are_never_used(slot, again):
+    assert slot.start() == READY
+    os.pwrite(slot.weights, b"\0", 400)
+    refusal = again(slot)
+    assert isinstance(refusal, Failed) and "damaged" in refusal.error and not refusal.bad_model
+
+
+def test_saved_blocks_are_verified_and_the_first_of_each_wins(slot):
+    assert slot.start() == READY
+    old = fill_two_blocks(slot)
+    good = old.save([4])
+    old.planes[0][[2, 4], 0] ^= 1
+    slot.saved = [memory_file("saved")]
+    os.write(slot.saved[0], good + old.save([2, 4, 5]) + b"cut short")
+    slot.process.kill()
+    assert slot.start() == READY
+    new = Blocks(memoryview(mmap.mmap(slot.cache, 0)), READY.layout, 8)
+    assert in_use(new) == [4] and new.save([4]) == good
+
+
+def test_an_orphan_that_held_its_output_never_releases_it_and_frees_its_record(slot):
+    assert slot.start(PAUSING_STAGE) == READY
+    flag = slot.flags.new()
+    slot.hand_over(lease_s=1000, flag=flag, notice_s=100)
+    os.waitpid(slot.process.pid, os.WUNTRACED)
+    slot.arena.lease_until = 0
+    slot.process.send_signal(signal.SIGCONT)
+    assert slot.hear() == Held()
+    old = record.Mapping(slot.record)
+    slot.stack.callback(old.close)
+    assert adopt(slot) == READY
+    old.lock()
+    assert slot.flags.peek(flag) is Outcome.PENDING
+
+
+@pytest.mark.parametrize(
+    ("source", "least_s"),
+    [(Source.DISK, 1), (Source.KEPT, 1 + 0.2), (Source.STAGED, 1 + 0.2 + 2 * 2.9 / 25)],
+)
+def test_a_process_that_was_not_parked_is_charged_its_start(slot, source, least_s):
+    assert slot.start() == READY
+    slot.process.kill()
+    slot.settings = {"load_s": 1}
+    started = clock.now()
+    assert slot.start(source=source) == READY
+    assert clock.now() >= started + least_s

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from ringserve.agent.buffer import Buffer
 from ringserve.agent.link import LinkOrder
+from ringserve.keeper.holdings import StageId, WeightsId
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import AgentStatus, Assignment, Load
 from ringserve.protocol.fence import RingId
@@ -70,6 +71,13 @@ class StartStage(Struct):
     ring: Ring
     index: int
     blocks: int
+
+    @property
+    def stage_id(self) -> StageId:
+        stage = self.ring.stages[self.index]
+        weights = WeightsId.of(self.load.pin, (stage.first_layer, stage.last_layer))
+        ring = self.load.ring_id(self.ring.name).unplaced
+        return StageId(ring, self.index, weights, stage.device, self.blocks)
 
 
 class KillStage(Struct):

@@ -7,7 +7,9 @@ import asyncio
 import itertools
 import logging
 import os
+import signal
 import socket
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -21,10 +23,20 @@ from ringserve.agent import instructions as do
 from ringserve.agent.children import Children
 from ringserve.agent.core import TICK_S, AgentCore
 from ringserve.agent.data_plane import DataPlane
+from ringserve.agent.keeping import Keeping
 from ringserve.agent.link import Transmit
 from ringserve.agent.stages import Stages
 from ringserve.agent.verify import verify
-from ringserve.protocol.control import SILENT_S, Assignment, Current, Join, LoaderToAgent, Verify
+from ringserve.keeper.messages import Parcel
+from ringserve.protocol.control import (
+    SILENT_S,
+    AgentStatus,
+    Assignment,
+    Current,
+    Join,
+    LoaderToAgent,
+    Verify,
+)
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link, serve, stay_with_loader
 from ringserve.protocol.sessions import GatewayToHead
@@ -46,16 +58,21 @@ async def run(
     address: str,
     state_dir: Path,
     model_root: Path | None,
-    spawner: socket.socket,
+    children: Children,
+    inherited: list[Parcel],
     stop: asyncio.Event,
 ) -> None:
     asyncio.get_running_loop().set_exception_handler(_fail_hard)
+    # To its stages and to the next agent, this end is a crash like any other.
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, os._exit, 0)
     state = StateFile(state_dir, identity.cluster.id)
     core = AgentCore(identity.name, identity.incarnation, state.read())
-    children = Children(spawner)
     reporter = Reporter(identity, state_dir)
     async with asyncio.TaskGroup() as tasks:
-        shell = Shell(identity, address, core, state, tasks, children, reporter, model_root)
+        shell = Shell(
+            identity, address, core, state, tasks, children, reporter, model_root, inherited
+        )
+        inherited.clear()  # Or this list would keep the memory.
         ticking = tasks.create_task(shell.tick())
         for work in (
             serve(identity, listener, shell.converse, take_rows=shell.data_plane.take),
@@ -70,7 +87,7 @@ async def run(
         await stop.wait()
         ticking.cancel()  # A tick would start the stages again.
         with suppress(OSError):
-            await asyncio.wait_for(shell.stages.shut_down(), SHUT_DOWN_S)
+            await asyncio.wait_for(shell.shut_down(), SHUT_DOWN_S)
         os._exit(0)  # An agent is built to be killed, so nothing else needs an orderly end.
 
 
@@ -83,6 +100,8 @@ def _fail_hard(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None
 
 
 class Shell:
+    """One agent's I/O."""
+
     def __init__(
         self,
         identity: Identity,
@@ -93,6 +112,7 @@ class Shell:
         children: Children,
         reporter: Reporter,
         model_root: Path | None,
+        inherited: Sequence[Parcel],
     ) -> None:
         self._address = address
         self._core = core
@@ -100,11 +120,14 @@ class Shell:
         self.data_plane = DataPlane(identity, core, self._drain, self._flags, tasks, children)
         self._reporter = reporter
         reporter.peers = self.data_plane.incarnations
+        self._children = children
+        self._keeping = Keeping(identity.name, children, model_root, inherited, self._send_status)
         self.stages = Stages(
             identity,
             core,
             self._drain,
-            children,
+            tasks,
+            self._keeping,
             reporter,
             model_root,
             self._flags,
@@ -121,7 +144,24 @@ class Shell:
         while True:
             self._core.tick(clock.now())
             self._drain()
+            self.stages.tick()
             await asyncio.sleep(TICK_S)
+
+    async def shut_down(self) -> None:
+        """Leave no process, and then mark the stages' usage as whole."""
+        self.stages.stopping = True
+        self._keeping.close()
+        await self._children.kill_all()
+        await self._reporter.flush()
+
+    def _send_status(self) -> None:
+        self._core.send_status(clock.now())
+        self._drain()
+
+    def _with_memory(self, status: AgentStatus) -> AgentStatus:
+        shelf = self._keeping.shelf
+        held = self._keeping.holdings.device_bytes
+        return replace(status, staged=shelf.status, device_bytes=held, host_bytes=shelf.host_bytes)
 
     def stored(self, known: Assignment, problem: str) -> None:
         self._core.stored(known.sequence, problem, clock.now())
@@ -193,7 +233,7 @@ class Shell:
             case do.ToGateway():
                 self._gateways[order.gateway].send(order.message)
             case do.RecordReturned():
-                self.stages.record_returned(order)
+                self._reporter.returned(order.ring, order.placement, order.tables)
             case do.RecordOutcome():
                 self._reporter.add(order.outcome)
             case do.ToPeer():
@@ -207,12 +247,13 @@ class Shell:
                 self._flags.void(order.flag)
             case do.ToLoader():
                 if self._loader:
-                    self._loader.send(order.status)
+                    self._loader.send(self._with_memory(order.status))
             case do.Rejoin():
                 if self._loader:
                     self._loader.send(Join(self._address, self._core.known))
             case do.Store():
                 self._state.keep(order.known)
+                self.stages.assigned(order.known)
             case do.Connect():
                 self.data_plane.connect(order.peers, order.row_peers, order.addresses)
             case do.CloseRing():

@@ -1,143 +1,202 @@
 """Carries out the core's instructions about stage processes, and the records of their usage."""
 
 import asyncio
-import logging
-import mmap
 from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
 
-import numpy as np
-
 from ringserve import clock
-from ringserve.agent.children import Child, Children
+from ringserve.agent.children import Child
 from ringserve.agent.core import AgentCore
 from ringserve.agent.data_plane import DataPlane
-from ringserve.agent.instructions import RecordReturned, RunStep, StartStage
+from ringserve.agent.instructions import RunStep, StartStage
+from ringserve.agent.keeping import Keeping, Memory
 from ringserve.agent.pool import Pool
-from ringserve.plan.schema import Ring
+from ringserve.agent.supervisor import wanted
+from ringserve.keeper.holdings import ADOPT_S, StageId
+from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity
-from ringserve.rows import ENTRY
+from ringserve.stage.blocks import Blocks
 from ringserve.stage.flags import ReadyFlags
-from ringserve.stage.linux import memory_file
-from ringserve.stage.messages import Failed, Launch, StageMessage
+from ringserve.stage.loading import map_blocks, map_read_only
+from ringserve.stage.messages import Failed, Launch, Ready, Source, StageMessage
 from ringserve.stage.seals import Seals, seals_bytes
-from ringserve.usage.record import Record
 from ringserve.usage.reporter import Reporter
 
-log = logging.getLogger(__name__)
+
+@dataclass
+class _Started:
+    """One process of a stage, from `StartStage` until `stage_exited`."""
+
+    id: StageId
+    source: Source
+    memory: Memory
+    process: Child
+    record: Path | None = None
+    """Until it has one, it has no job."""
+    blocks: Blocks | None = None
 
 
 class Stages:
+    """The processes of this host's stages, and the shared memory of their rings."""
+
     def __init__(
         self,
         identity: Identity,
         core: AgentCore,
         drain: Callable[[], None],
-        children: Children,
+        tasks: asyncio.TaskGroup,
+        keeping: Keeping,
         reporter: Reporter,
         model_root: Path | None,
         flags: ReadyFlags,
         data_plane: DataPlane,
     ) -> None:
+        self.pools: dict[RingId, Pool] = {}
+        self.saved: Callable[[RingId, int], int | None] = lambda ring, index: None
+        """Gives a file of saved `Blocks`, if any, from which a stage's fresh cache is to start."""
+        self.stopping = False
+        """The agent is about to exit, so no stage starts again."""
         self._identity = identity
         self._core = core
         self._drain = drain
-        self._children = children
+        self._tasks = tasks
+        self._keeping = keeping
         self._reporter = reporter
         self._model_root = model_root
-        self.pools: dict[RingId, Pool] = {}
         self._flags = flags
         self._data_plane = data_plane
-        self._running: dict[tuple[RingId, int], Child] = {}
-        self._returns: dict[RingId, tuple[Path, Record]] = {}
+        self._started: dict[tuple[RingId, int], _Started] = {}
 
-    def _open_returns(self, ring_id: RingId, ring: Ring) -> None:
-        if ring.second_recorder == self._identity.name and ring_id not in self._returns:
-            path = self._reporter.open(ring_id, ring, len(ring.stages) - 1)
-            try:
-                self._returns[ring_id] = path, Record(path)
-            except OSError:
-                self._reporter.close(path)
-                raise
+    def blocks(self, ring: RingId, index: int) -> Blocks | None:
+        """A read-only view of the KV cache of a stage that is ready."""
+        started = self._started.get((ring, index))
+        return started.blocks if started else None
+
+    def cache_descriptor(self, ring: RingId, index: int) -> int:
+        return self._started[ring, index].memory.cache.number
+
+    def assigned(self, known: Assignment) -> None:
+        """The core has taken an assignment, and has asked for the stages that are new in it."""
+        if not self.stopping:
+            loads = [each.load for each in known.loads]
+            stages = wanted(s for ring in self._core.rings.values() for s in ring.stages.values())
+            self._keeping.assign(stages, loads, known.staging)
+
+    def tick(self) -> None:
+        for stage, kept in self._keeping.holdings.kept.items():
+            if self.blocks(stage.ring, stage.index):
+                kept.note.remember(self._core.rings[stage.ring].stages[stage.index].cost)
+        self._keeping.tick()
 
     def close_ring(self, ring: RingId) -> None:
         self.pools.pop(ring, None)
         self._data_plane.close(ring)
-        if returns := self._returns.pop(ring, None):
-            self._reporter.close(returns[0])
-
-    def record_returned(self, order: RecordReturned) -> None:
-        try:
-            self._open_returns(order.ring, order.placement)  # A move may have brought it this job.
-        except OSError as error:
-            log.warning("cannot keep a second record of the last stage's rows: %s", error)
-        if returns := self._returns.get(order.ring):
-            for table in order.tables:
-                returns[1].add(np.frombuffer(table, ENTRY))
-
-    async def shut_down(self) -> None:
-        """Kill every stage, and then mark their usage as whole."""
-        while self._running:
-            for child in self._running.values():
-                child.kill()
-            await asyncio.sleep(0.005)
-        for ring in list(self._returns):
-            self.close_ring(ring)
-        await self._reporter.flush()
+        self._reporter.ring_closed(ring)
 
     def start(self, order: StartStage) -> None:
-        load = order.load
-        index = order.index
-        stage = order.ring.stages[index]
-        ring = load.ring_id(order.ring.name).unplaced
-        record: Path | None = None
-
-        def said(message: StageMessage) -> None:
-            self._core.stage_said(ring, index, message, clock.now())
-            self._drain()
-
-        def exited() -> None:
-            self._running.pop((ring, index), None)
-            if record:
-                self._reporter.close(record)
-            self._core.stage_exited(ring, index, clock.now())
-            self._drain()
-
-        def spawned(pid: int) -> None:
-            self._core.stage_spawned(ring, index, pid, seals)
-
+        if self.stopping:
+            return
+        stage = order.stage_id
         try:
-            self.pools[ring] = self._data_plane.open(ring, load.pin.row_bytes)
-            self._open_returns(ring, order.ring)
-            record = self._reporter.open(ring, order.ring, index)
-            job = Launch(
-                self._identity.cluster.id,
-                self._identity.name,
-                ring,
-                index,
-                str(load.plan.model_folder(self._model_root)),
-                load.pin,
-                (stage.first_layer, stage.last_layer),
-                stage.device,
-                order.blocks,
-                load.plan.settings,
-                str(record),
-            )
-            with open(memory_file("ringserve-seals"), "r+b") as file:
-                file.truncate(seals_bytes(order.blocks))
-                seals = Seals(memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)))
-                shared = (self.pools[ring].descriptor, self._flags.descriptor, file.fileno())
-                child = self._children.spawn(job, shared, spawned, said, exited)
-            self._running[ring, index] = child
+            self.pools[stage.ring] = self._data_plane.open(stage.ring, order.load.pin.row_bytes)
+            started = _Started(stage, *self._keeping.take(stage))
         except OSError as error:
-            loop = asyncio.get_running_loop()
-            loop.call_soon(said, Failed(f"cannot start the stage: {error}"))
-            loop.call_soon(exited)
+            asyncio.get_running_loop().call_soon(self._give_up, stage, error)
+            return
+        if kept := self._keeping.holdings.kept.get(stage):
+            self._core.rings[stage.ring].stages[stage.index].recall_cost(*kept.note.cost)
+        self._started[stage.ring, stage.index] = started
+        self._tasks.create_task(self._launch(order, started))
 
     def kill(self, ring: RingId, index: int) -> None:
-        if child := self._running.get((ring, index)):
-            child.kill()
+        if started := self._started.get((ring, index)):
+            started.process.kill()
+            if not started.record:  # A slow disk must not keep it from ending.
+                asyncio.get_running_loop().call_soon(self._exited, started)
 
     def run(self, order: RunStep) -> None:
-        self._running[order.ring, order.index].send(order.for_stage(self._flags.new))
+        self._started[order.ring, order.index].process.send(order.for_stage(self._flags.new))
+
+    async def _launch(self, order: StartStage, started: _Started) -> None:
+        stage = started.id
+        record: Path | None = None
+        try:
+            record = await self._reporter.new_record(stage.ring, order.ring, stage.index)
+            if self._is_current(started) and not started.process.is_over:
+                self._employ(order, started, record)
+                started.record = record
+                return
+        except OSError as error:
+            if self._is_current(started):
+                self._said(started, Failed(f"cannot start the stage: {error}"))
+        if record:
+            self._reporter.close(record)
+        self._exited(started)
+
+    def _employ(self, order: StartStage, started: _Started, record: Path) -> None:
+        stage = started.id
+        plan = order.load.plan
+        memory = started.memory
+        job = Launch(
+            self._identity.cluster.id,
+            self._identity.name,
+            stage.ring,
+            stage.index,
+            str(plan.model_folder(self._model_root)),
+            order.load.pin,
+            stage.weights.layers,
+            stage.device,
+            stage.blocks,
+            plan.settings,
+            str(record),
+            started.source,
+        )
+        shared = [self.pools[stage.ring].descriptor, self._flags.descriptor]
+        shared += memory.weights.number, memory.cache.number
+        is_fresh = started.source in (Source.DISK, Source.STAGED)
+        if is_fresh and (saved := self.saved(stage.ring, stage.index)) is not None:
+            shared.append(saved)
+        seals = Seals(map_read_only(memory.cache.number, seals_bytes(stage.blocks)))
+        started.process.employ(
+            job,
+            shared,
+            lambda pid: self._core.stage_spawned(stage.ring, stage.index, pid, seals),
+            lambda message: self._said(started, message),
+            lambda: self._exited(started),
+        )
+        if started.source is Source.ORPHAN:
+            asyncio.get_running_loop().call_later(ADOPT_S, started.process.kill_if_deaf)
+
+    def _is_current(self, started: _Started) -> bool:
+        return self._started.get((started.id.ring, started.id.index)) is started
+
+    def _said(self, started: _Started, message: StageMessage) -> None:
+        stage = started.id
+        if isinstance(message, Ready) and (layout := message.layout):
+            try:
+                started.blocks = map_blocks(started.memory.cache.number, layout, stage.blocks)
+            except OSError as error:
+                message = Failed(f"cannot start the stage: {error}")
+            else:
+                self._keeping.ready(stage, started.memory, started.process, layout)
+        self._core.stage_said(stage.ring, stage.index, message, clock.now())
+        self._drain()
+
+    def _exited(self, started: _Started) -> None:
+        if not self._is_current(started):
+            return
+        stage = started.id
+        del self._started[stage.ring, stage.index]
+        if started.record:
+            self._reporter.close(started.record)
+        self._keeping.ended(stage, started.memory, started.process)
+        self._core.stage_exited(stage.ring, stage.index, clock.now())
+        self._drain()
+
+    def _give_up(self, stage: StageId, error: OSError) -> None:
+        failure = Failed(f"cannot start the stage: {error}")
+        self._core.stage_said(stage.ring, stage.index, failure, clock.now())
+        self._core.stage_exited(stage.ring, stage.index, clock.now())
+        self._drain()

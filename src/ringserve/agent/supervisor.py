@@ -3,13 +3,15 @@
 - A process belongs to a generation, some layers and a device, and not to a placement. So it keeps
   its weights when another host of its ring is replaced.
 - A process starts only once the one before it has exited, so a device never holds two copies.
-- A process that fails, or hangs, is killed and started again after a back-off.
+- A process that fails, or hangs, is killed and started again: at once the first time, and then
+  after a back-off. What was measured of its cost stays.
 - Time is counted in the agent's ticks, so a pause of the whole host makes no stage overdue.
 """
 
 from __future__ import annotations
 
 from collections import deque
+from collections.abc import Iterable
 from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Literal, Protocol
@@ -159,6 +161,7 @@ class Supervisor:
         self._failures = 0
         self._start_at = 0.0
         self._backoff_s = 0.0
+        """Before the next start but one."""
         self._age_s = 0.0
         self._silent_s = 0.0
         """Since it was last given a step, or answered one."""
@@ -215,14 +218,23 @@ class Supervisor:
 
     def exited(self, now: float) -> None:
         self.happen(Event.EXIT)
-        doubled_s = min(max(2 * self._backoff_s, FIRST_BACKOFF_S), LAST_BACKOFF_S)
-        self._backoff_s = 0 if self._age_s > STABLE_S else doubled_s
-        self._start_at = now + self._backoff_s
+        if self._age_s > STABLE_S:
+            self._backoff_s = 0
+        # Wrong weights are not tried again at once, so that a status can show the failure.
+        wait_s = max(self._backoff_s, FIRST_BACKOFF_S * self._bad_model)
+        self._backoff_s = min(max(2 * wait_s, FIRST_BACKOFF_S), LAST_BACKOFF_S)
+        self._start_at = now + wait_s
         self._failures += 1
         self.error = self.error or "it was stopped"
         self.pid = None
-        self.cost = Cost()
-        self._timed = False
+        self.seals = Seals(bytearray(seals_bytes(0)))
+        self.start_if_due(now)
+
+    def recall_cost(self, fixed_s: float, row_s: float, handover_s: float) -> None:
+        """Take what an earlier agent had measured."""
+        if row_s and not self.cost.row_s:
+            self.cost = Cost(fixed_s, row_s, handover_s)
+            self._timed = True
 
     def time_step(self, step: Step, seconds: float) -> None:
         first = step.buffers[0].batch
@@ -295,3 +307,10 @@ class Supervisor:
             assert len(self.steps) == STEPS_HELD.get(self.state, 0), f"steps in {self.state}"
         if self.state in (State.FINISHING, State.RUNNING_AHEAD, State.HELD_AHEAD):
             assert self.steps[0].flag, "a stage ran ahead with no ready flag"
+
+
+def wanted(stages: Iterable[Supervisor]) -> set[tuple[RingId, int]]:
+    """The ring and index of each of these that the assignment still has."""
+    return {
+        (each.ring_id.unplaced, each.index) for each in stages if each.state is not State.RETIRING
+    }

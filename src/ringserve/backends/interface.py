@@ -1,9 +1,17 @@
-"""What a model back end provides."""
+"""What a model back end provides.
 
-from collections.abc import Mapping, Sequence
+A slice's weights and KV cache lie in memory that the caller gives, so that they can outlive the
+process that runs the slice. All that a later row needs of an earlier one is in the earlier one's
+block, and nothing but that block's own rows writes there.
+"""
+
+import math
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Protocol
 
+import numpy as np
+import numpy.typing as npt
 from msgspec import UNSET, Struct, UnsetType
 
 from ringserve.backends.features import Features
@@ -13,8 +21,12 @@ from ringserve.rows import Rows, Table, TokenIds
 Token = tuple[int, bytes, bool | int]
 """An id, its text in UTF-8 (perhaps part of a character), and whether it ends the answer.
 
-In place of that truth value, `Finish.FAILED` or `Finish.RETRY` says that there is no token.
+In place of that truth value, `Finish.FAILED` or `Finish.RETRY` tells the head that there is no
+token.
 """
+Array = npt.NDArray[Any]
+Plane = npt.NDArray[np.uint8]
+"""One part of every block of a KV cache, such as one layer's, of shape (blocks, bytes)."""
 
 
 class ModelError(RingserveError):
@@ -51,6 +63,35 @@ class Pin(Struct, frozen=True):
     """The default for a plan's `cache_rows`, if the usual one would take too much memory."""
     date: str | UnsetType = UNSET
     """The day that a chat template takes for today, as YYYY-MM-DD, if the template asks."""
+
+
+class Layout(Struct, frozen=True):
+    """The size and shape of one slice's memory."""
+
+    planes: tuple[int, ...]
+    """The bytes that a block has in each plane. With none, the cache ends with its process."""
+    weight_bytes: int
+    block_bytes: int
+    """What the weights and one block take on a device or a wire. A simulated model stores less."""
+
+
+class Charges(Struct, frozen=True):
+    """What it takes a simulated device to get memory into place. A real one takes its own time."""
+
+    read_s: float = 0
+    """To read a slice's weights from disk. No other charge is higher."""
+    start_s: float = 0
+    """To start a process."""
+    attach_s: float = 0
+    check_bytes_per_s: float = math.inf
+    copy_bytes_per_s: float = math.inf
+    """From the host's memory to the device's."""
+
+    def check_s(self, size: int) -> float:
+        return min(self.read_s, size / self.check_bytes_per_s)
+
+    def copy_s(self, size: int) -> float:
+        return min(self.read_s, size / self.copy_bytes_per_s)
 
 
 class Tokenizer(Protocol):
@@ -93,16 +134,26 @@ class Slice(Protocol):
 class Backend(Protocol):
     settings_table: str
     """The name of this back end's table in a plan."""
+    simulated: bool = False
+    """Its memory is counted and not taken, so it fits on any host."""
 
     def pin(self, folder: Path, settings: Mapping[str, Any]) -> Pin:
         """Digest a whole model folder. Raise `ModelError` if it or a setting is wrong."""
 
     def check_device(self, device: str) -> None:
-        """Raise `ModelError` if `load` would refuse this device on this host."""
+        """Raise `ModelError` if `open_slice` would refuse this device on this host."""
+
+    def device_memory(self, device: str) -> tuple[int, int] | None:
+        """The free and the total bytes of a device that has memory of its own."""
+        return None
 
     def memory_bytes(self, folder: Path, pin: Pin, layers: range, blocks: int) -> int:
-        """About how much memory a slice takes once its cache is full, or 0 if that is unknown."""
-        return 0
+        """About how much of the host's memory a slice takes once its cache is full."""
+        layout = self.layout(folder, pin, layers)
+        return blocks * sum(layout.planes) + (0 if self.simulated else layout.weight_bytes)
+
+    def charges(self, settings: Mapping[str, Any]) -> Charges:
+        return Charges()
 
     def layer_cost(self, settings: Mapping[str, Any]) -> tuple[float, float] | None:
         """One layer's seconds for a step and for a row, if the settings state them.
@@ -112,7 +163,31 @@ class Backend(Protocol):
         return None
 
     def verify(self, folder: Path, pin: Pin, layers: range) -> None:
-        """Raise `ModelError` unless `load` would find the pinned bytes and arithmetic."""
+        """Raise `ModelError` unless this host has the pinned bytes and arithmetic."""
+
+    def layout(self, folder: Path, pin: Pin, layers: range) -> Layout:
+        """This reads no weights."""
+
+    def read_weights(self, folder: Path, pin: Pin, layers: range) -> Iterable[tuple[str, Array]]:
+        """Give named copies of the slice's tensors, checked against the pin and ready to run."""
+
+    def open_slice(
+        self,
+        folder: Path,
+        pin: Pin,
+        layers: range,
+        *,
+        weights: Mapping[str, Array],
+        cache: Sequence[Plane],
+        blocks: int,
+        device: str,
+        settings: Mapping[str, Any],
+    ) -> Slice:
+        """Make a slice that runs on this memory, without copying or changing any of it.
+
+        `weights` are read-only, and each starts at a multiple of 64 bytes. `cache` has the layout's
+        planes, and may hold the blocks of an earlier slice.
+        """
 
     def load(
         self,
@@ -124,7 +199,15 @@ class Backend(Protocol):
         device: str,
         settings: Mapping[str, Any],
     ) -> Slice:
-        """Copy the slice's own tensors into memory, and verify those copies against the pin."""
+        """Make a slice in this process's own memory, as the reference does."""
+        from ringserve.backends.memory import aligned_copy, empty_cache  # It imports this module.
+
+        what = folder, pin, layers
+        weights = {name: aligned_copy(each, each.dtype) for name, each in self.read_weights(*what)}
+        cache = empty_cache(self.layout(*what).planes, blocks)
+        return self.open_slice(
+            *what, weights=weights, cache=cache, blocks=blocks, device=device, settings=settings
+        )
 
     def tokenizer(self, folder: Path, pin: Pin) -> Tokenizer:
         """Load the pinned tokenizer and chat template. This reads no weights."""

@@ -1,4 +1,4 @@
-"""Memory for weights and caches."""
+"""Weights and caches in a process's own memory."""
 
 import math
 import mmap
@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 import numpy.typing as npt
 
-from ringserve.backends.interface import ModelError
+from ringserve.backends.interface import Array, ModelError, Plane
 
 CACHE_LINE_BYTES = 64
 
@@ -18,6 +18,12 @@ def aligned_empty(shape: tuple[int, ...], kind: npt.DTypeLike) -> npt.NDArray[An
     size = math.prod(shape) * np.dtype(kind).itemsize
     spare = np.empty(size + CACHE_LINE_BYTES, np.uint8)
     return spare[-spare.ctypes.data % CACHE_LINE_BYTES :][:size].view(kind).reshape(shape)
+
+
+def aligned_copy(array: Array, kind: npt.DTypeLike) -> Array:
+    copy = aligned_empty(array.shape, kind)
+    copy[...] = array
+    return copy
 
 
 def untouched_memory(size: int) -> mmap.mmap:
@@ -31,3 +37,8 @@ def untouched_memory(size: int) -> mmap.mmap:
     with suppress(OSError):  # A kernel without huge pages does not know this advice.
         memory.madvise(mmap.MADV_NOHUGEPAGE)
     return memory
+
+
+def empty_cache(planes: tuple[int, ...], blocks: int) -> list[Plane]:
+    memories = (untouched_memory(blocks * size) for size in planes)
+    return [np.frombuffer(memory, np.uint8).reshape(blocks, -1) for memory in memories]

@@ -2,11 +2,14 @@
 
 import functools
 import importlib
+from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
 
 from ringserve.backends.folder import CONFIG, read_config
 from ringserve.backends.hub import NEEDS_EXTRA, download, is_name
-from ringserve.backends.interface import Backend, ModelError, Pin, Tokenizer
+from ringserve.backends.interface import Array, Backend, Layout, ModelError, Pin, Slice, Tokenizer
+from ringserve.footprint import Footprint
 
 ENTRY_POINTS = "ringserve.backends"
 """Other packages register a `Backend` class here, under each `model_type` that it serves."""
@@ -45,6 +48,15 @@ def backend_for(folder: Path) -> Backend:
     return backend_named(name)
 
 
+def footprint(folder: Path, pin: Pin, layers: range, device: str) -> Footprint:
+    backend = backend_named(pin.backend)
+    layout = backend.layout(folder, pin, layers)
+    sizes = layers.start, layers.stop - 1, device, layout.weight_bytes, layout.block_bytes
+    if free_and_total := backend.device_memory(device):
+        return Footprint(*sizes, "device", free_and_total[0])
+    return Footprint(*sizes, "counted" if backend.simulated else "host")
+
+
 def resolve_model(text: str, base: Path) -> Path:
     """Return the absolute folder that a plan's `model` value means. It need not exist here.
 
@@ -55,6 +67,26 @@ def resolve_model(text: str, base: Path) -> Path:
     return (base / Path(text).expanduser()).resolve()
 
 
+class _OwnMemory:
+    """Adapts a plug-in whose `load` keeps weights and cache to itself, so that nothing is kept."""
+
+    load: Any
+
+    def memory_bytes(self, folder: Path, pin: Pin, layers: range, blocks: int) -> int:
+        return 0
+
+    def layout(self, folder: Path, pin: Pin, layers: range) -> Layout:
+        empty, one_block = (self.memory_bytes(folder, pin, layers, blocks) for blocks in (0, 1))
+        return Layout((), empty, one_block - empty)
+
+    def read_weights(self, folder: Path, pin: Pin, layers: range) -> Iterable[tuple[str, Array]]:
+        return ()
+
+    def open_slice(self, *what: Any, weights: object, cache: object, **how: Any) -> Slice:
+        loaded: Slice = self.load(*what, **how)
+        return loaded
+
+
 def _with_defaults(plug_in: type[Backend]) -> type[Backend]:
     def tokenizer(self: Backend, folder: Path, pin: Pin) -> Tokenizer:
         made = plug_in.tokenizer(self, folder, pin)
@@ -63,7 +95,8 @@ def _with_defaults(plug_in: type[Backend]) -> type[Backend]:
                 setattr(made, name, getattr(Tokenizer, name))
         return made
 
-    return type(plug_in.__name__, (plug_in, Backend), {"tokenizer": tokenizer})
+    bases = (plug_in, Backend) if hasattr(plug_in, "open_slice") else (plug_in, _OwnMemory, Backend)
+    return type(plug_in.__name__, bases, {"tokenizer": tokenizer})
 
 
 def _plugged_in(name: str) -> str:

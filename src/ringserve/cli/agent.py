@@ -1,16 +1,21 @@
-"""`ringserve agent`: run one host's agent."""
+"""`ringserve agent`: run one host's agent.
+
+SIGTERM stops it and all its processes. SIGUSR1 stops it alone, and leaves its stages to the next.
+"""
 
 import argparse
 import sys
 
 from ringserve.agent import shell
+from ringserve.agent.children import Children
 from ringserve.cli import options
 from ringserve.cluster import Cluster
+from ringserve.keeper import handover
+from ringserve.keeper.process import Keeper
 from ringserve.node import raise_file_limit, run_node
 from ringserve.protocol.handshake import Identity, split_address
 from ringserve.protocol.link import advertised, bind
-from ringserve.stage import spawner
-from ringserve.stage.linux import take_short_time_slices
+from ringserve.stage.linux import Descriptor, open_pidfd, take_short_time_slices
 
 SWITCH_INTERVAL_S = 0.0005
 """How long a thread that carries rows may wait for the event loop to yield the interpreter."""
@@ -19,6 +24,8 @@ SWITCH_INTERVAL_S = 0.0005
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_node(parser, listen="127.0.0.1:7401")
     options.add_model_root(parser)
+    # For `up`, which nothing may outlive.
+    parser.add_argument("--launcher", type=int, help=argparse.SUPPRESS)
 
 
 def run(args: argparse.Namespace) -> None:
@@ -28,14 +35,19 @@ def run(args: argparse.Namespace) -> None:
     state_dir = options.state_dir(args, "agent")
     raise_file_limit()
     take_short_time_slices()
-    stages = spawner.start()
-    identity.cluster.tls("agent", server=True)  # A missing credential fails here, by name.
     listener = bind(args.listen)
+    where = handover.address(identity.cluster.id, identity.name)
+    signature = handover.signature(state_dir)
+    inherited = handover.take_over(where, signature)
+    launcher = Descriptor(open_pidfd(args.launcher)) if args.launcher else None
+    keeper = Keeper(handover.bind(where), signature, launcher)
+    children = Children(keeper, keeper.fork(inherited))
+    identity.cluster.tls("agent", server=True)  # A missing credential fails here, by name.
     address = advertised(listener, args.advertise)
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     run_node(
         identity,
         lambda stop: shell.run(
-            identity, listener, address, state_dir, args.model_root, stages, stop
+            identity, listener, address, state_dir, args.model_root, children, inherited, stop
         ),
     )

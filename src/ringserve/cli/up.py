@@ -18,8 +18,9 @@ from ringserve.cli.client import Client
 from ringserve.cli.local import start
 from ringserve.cli.local.example import write_example
 from ringserve.cli.local.layout import Memory, lay_out
-from ringserve.cli.local.processes import Listing, Node, Processes, trim_logs
+from ringserve.cli.local.processes import Listing, Node, Processes, dismiss_keepers, trim_logs
 from ringserve.cli.terminal import count, say, show_result
+from ringserve.cluster import Cluster
 from ringserve.errors import RingserveError
 from ringserve.files import write_durably
 from ringserve.gateway.tenants import ApiKeys
@@ -147,6 +148,7 @@ async def _supervise(
             loop.add_signal_handler(number, handler)
 
     on_signals(interrupted)
+    cluster_id = Cluster(folder).id
     processes = Processes(ended)
     coming_up = asyncio.create_task(come_up())
     trimming = asyncio.create_task(trim_logs(nodes))
@@ -160,6 +162,7 @@ async def _supervise(
         coming_up.cancel()
         trimming.cancel()
         await processes.stop(nodes, hurry)
+        dismiss_keepers(cluster_id, nodes)
     if early_deaths:
         raise RingserveError(early_deaths[0])
     with suppress(asyncio.CancelledError):

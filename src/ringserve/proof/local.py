@@ -62,6 +62,8 @@ class Node:
     relay: Relay | None = None
     copied_at: float = 0
     """When the old disk that it was last given had been copied."""
+    inherited: list[psutil.Process] = field(default_factory=list)
+    """What its earlier processes had started, which the next one may adopt."""
 
     @staticmethod
     def described(entry: Mapping[str, Any]) -> "Node":
@@ -72,10 +74,12 @@ class Node:
         )
 
     def family(self) -> list[psutil.Process]:
-        """The node's process and its descendants: for an agent, the whole host."""
-        with suppress(psutil.NoSuchProcess):
-            return [self.process, *self.process.children(recursive=True)]
-        return []
+        """The node's process and all that it has started or adopted: for an agent, the host."""
+        found = []
+        for process in filter(alive, [self.process, *self.inherited]):
+            with suppress(psutil.NoSuchProcess):
+                found += [process, *process.children(recursive=True)]
+        return list(dict.fromkeys(found))
 
 
 class LocalCluster:
@@ -260,7 +264,12 @@ class LocalCluster:
 
     def stages(self) -> list[StageProcess]:
         """This cluster's stages as the operating system shows them, orphans included."""
-        return self.family.stages({node.process.pid: node.name for node in self.role("agent")})
+        hosts = {
+            process.pid: node.name
+            for node in self.role("agent")
+            for process in (*filter(alive, node.inherited), node.process)
+        }
+        return self.family.stages(hosts)
 
     def signal_stage(self, stage: StageProcess, number: int = signal.SIGKILL) -> None:
         at = self._stopped_at.pop(stage, now())
@@ -275,7 +284,8 @@ class LocalCluster:
         """SIGKILL a node, and with `whole_host` its stages at the same moment."""
         node = self.node(which)
         node.faults.setdefault("kill", now())
-        send_signal(node.family() if whole_host else [node.process], signal.SIGKILL)
+        node.inherited = node.family()
+        send_signal(node.inherited if whole_host else [node.process], signal.SIGKILL)
         wait_for(lambda: not alive(node.process), f"{node.name} to die")
 
     def pause(self, which: Node | str) -> None:
@@ -387,6 +397,9 @@ class LocalCluster:
         send_signal(self.family.members(thorough=True), signal.SIGCONT)
         for node in self.nodes:
             self._healed(node)
+        for node in self.role("agent"):
+            if not alive(node.process):  # Its keeper would wait for another.
+                send_signal(node.family(), signal.SIGKILL)
         for process in list(self._started):
             process.terminate()
         with suppress(RingserveError):

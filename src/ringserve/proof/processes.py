@@ -61,7 +61,7 @@ class Family:
             return list(self._members.values())
 
     def stages(self, agents: Mapping[int, str]) -> list[StageProcess]:
-        """The stages, each with the host that `agents` gives for an ancestor's pid.
+        """The stages, each with the host that `agents` gives for its pid or an ancestor's.
 
         All of them were alive at one instant, so a stage and its successor never look like twins.
         """
@@ -71,7 +71,7 @@ class Family:
     def _host(self, process: psutil.Process, agents: Mapping[int, str]) -> str:
         if process not in self._hosts:
             with suppress(psutil.Error):
-                for parent in process.parents():
+                for parent in (process, *process.parents()):
                     if parent.pid in agents:
                         self._hosts[process] = agents[parent.pid]
         return self._hosts.get(process, "")

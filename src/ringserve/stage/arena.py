@@ -7,6 +7,7 @@ the wire: table, rows, attachment. The memory is sparse, has no name, and goes w
 import mmap
 import os
 from collections.abc import Callable
+from contextlib import suppress
 
 import numpy as np
 
@@ -77,7 +78,9 @@ class Arena:
     def shrink(self, index: int, rows: int) -> None:
         """Give the system back the part of a free buffer that `rows` rows would not use."""
         keep = _round_up(frame_bytes(rows, self._row_bytes), mmap.PAGESIZE)
-        advise(self._view[self._start(index) + keep : self._start(index + 1)], mmap.MADV_REMOVE)
+        unused = self._view[self._start(index) + keep : self._start(index + 1)]
+        with suppress(OSError):  # A sandbox may lack the call, and the memory then stays.
+            advise(unused, mmap.MADV_REMOVE)
 
     def _start(self, index: int) -> int:
         return mmap.PAGESIZE + index * self._stride

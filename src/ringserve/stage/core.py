@@ -6,6 +6,7 @@
 - A step starts, and its output leaves, only under a lease. So a host that wakes from a pause on
   retired weights releases nothing.
 - Rows are recorded for usage before they leave, so whatever a client gets has been counted.
+- A block is sealed before its last row leaves, so whatever the head counts on can be kept.
 
 The loop reaches the world only through `StageIO`. In a real stage those calls block, and in the
 simulator they wait for simulated time.
@@ -17,8 +18,8 @@ from ringserve.backends.interface import Slice, Token
 from ringserve.errors import RingserveError
 from ringserve.protocol.fence import RingId, admits
 from ringserve.rows import Rows, Table
+from ringserve.stage.blocks import Blocks
 from ringserve.stage.messages import Done, Held, NotStarted, Ready, Run, StageMessage
-from ringserve.stage.seals import Seals
 
 
 class StepError(RingserveError):
@@ -56,10 +57,10 @@ class StageIO(Protocol):
 
 
 class StageCore:
-    def __init__(self, ring: RingId, layers: Slice, seals: Seals, io: StageIO) -> None:
+    def __init__(self, ring: RingId, layers: Slice, blocks: Blocks, io: StageIO) -> None:
         self._ring = ring
         self._layers = layers
-        self._seals = seals
+        self._blocks = blocks
         self._io = io
         self._epochs: dict[int, int] = {}
         """The newest of each placement."""
@@ -67,7 +68,7 @@ class StageCore:
         """It was held after an announcement, so another generation may have taken the device."""
 
     async def serve(self) -> None:
-        self._io.say(Ready())
+        self._io.say(Ready(self._blocks.layout))
         while step := await self._io.next_step():
             self._io.say(await self.run(step))
 
@@ -123,13 +124,14 @@ class StageCore:
         batches = [self._io.batch(buffer, rows) for buffer, rows, _ in step.batches]
         for table, _ in batches:
             # Safeguard: each row's position
-            if not self._seals.advance(table):
+            if not self._blocks.seals.advance(table):
                 raise StepError("a stage was handed a row at the wrong position")
         for buffer, rows, attachment_bytes in step.batches:
             if attachment_bytes:
                 self._layers.attach(self._io.attachment(buffer, rows, attachment_bytes))
         tokens = self._layers.run(batches)
         for table, _ in batches:
+            self._blocks.seal(table)
             # Safeguard: rows are recorded before they leave
             self._io.record(table)
         return tokens

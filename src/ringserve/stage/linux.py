@@ -5,9 +5,12 @@ Conda's builds of Python are made for old systems, so on any kernel they also la
 """
 
 import ctypes
+import fcntl
 import os
+import select
 import signal
 import struct
+import weakref
 from collections.abc import Collection
 from contextlib import suppress
 
@@ -49,6 +52,33 @@ def die_with(parent: int) -> None:
         os._exit(1)
 
 
+def die_without(lifeline: int) -> None:
+    """Be killed, even while stopped, once no process holds the other end of this pipe."""
+    fcntl.fcntl(lifeline, fcntl.F_SETOWN, os.getpid())
+    fcntl.fcntl(lifeline, fcntl.F_SETSIG, signal.SIGKILL)
+    # Safeguard: the lifeline
+    fcntl.fcntl(lifeline, fcntl.F_SETFL, os.O_ASYNC)
+    # Safeguard: a lifeline that was dropped before the call
+    if is_readable(lifeline):
+        os._exit(1)
+
+
+def is_readable(descriptor: int, within_s: float = 0) -> bool:
+    """It is at its end too, and a pidfd is once its process has ended."""
+    return bool(_poll(descriptor, select.POLLIN, within_s))
+
+
+def has_hung_up(descriptor: int, within_s: float = 0) -> bool:
+    """Whether a socket's other end is closed, whatever is left to read."""
+    return bool(_poll(descriptor, select.POLLHUP, within_s))
+
+
+def _poll(descriptor: int, events: int, within_s: float) -> list[tuple[int, int]]:
+    poller = select.poll()
+    poller.register(descriptor, events)
+    return poller.poll(within_s * 1000)
+
+
 def adopt_orphans() -> None:
     """Become the parent of any descendant whose own parent ends."""
     _prctl(_PR_SET_CHILD_SUBREAPER, 1)
@@ -56,7 +86,8 @@ def adopt_orphans() -> None:
 
 def wake_on_time() -> None:
     """Stop the kernel from adding up to 50 µs to each sleep."""
-    _prctl(_PR_SET_TIMERSLACK, 1)
+    with suppress(OSError):  # A sandbox may lack the call.
+        _prctl(_PR_SET_TIMERSLACK, 1)
 
 
 def take_short_time_slices() -> None:
@@ -72,6 +103,14 @@ def take_short_time_slices() -> None:
     attributes = ctypes.create_string_buffer(request)
     with suppress(OSError):  # A sandbox may forbid the call.
         _syscall(_SYS_SCHED_SETATTR, 0, ctypes.addressof(attributes), 0)
+
+
+class Descriptor:
+    """A file descriptor that is closed with its last user."""
+
+    def __init__(self, number: int) -> None:
+        self.number = number
+        weakref.finalize(self, os.close, number)
 
 
 def memory_file(name: str) -> int:

@@ -8,15 +8,31 @@ A stage reports `Ready`, and then answers each `Run` with `Done`. Without a leas
 """
 
 from collections.abc import Sequence
+from enum import Enum
 from typing import Any
 
 from msgspec import Struct
 
-from ringserve.backends.interface import Pin, Token
+from ringserve.backends.interface import Layout, Pin, Token
+from ringserve.footprint import Footprint
 from ringserve.protocol.fence import RingId
 
 
+class Source(Enum):
+    """Where a stage that starts finds its weights."""
+
+    DISK = "disk"
+    STAGED = "staged"
+    """In the host's memory."""
+    KEPT = "kept"
+    """In the memory of an earlier process, with that one's KV cache."""
+    ORPHAN = "orphan"
+    """It has them and its KV cache already, since it is the process that an earlier agent left."""
+
+
 class Launch(Struct, frozen=True, tag=True):
+    """Be a stage. It comes with the arena, flags, weights, cache and perhaps saved blocks."""
+
     cluster_id: str
     host: str
     ring: RingId
@@ -29,6 +45,16 @@ class Launch(Struct, frozen=True, tag=True):
     settings: dict[str, Any]
     record: str
     """The file in which the stage records its usage."""
+    source: Source = Source.DISK
+
+
+class ReadAhead(Struct, frozen=True, tag=True):
+    """Read and verify a slice's weights into the memory that comes with this, and exit."""
+
+    folder: str
+    pin: Pin
+    layers: tuple[int, int]
+    settings: dict[str, Any]
 
 
 class Inspect(Struct, frozen=True, tag=True):
@@ -43,6 +69,9 @@ class Inspect(Struct, frozen=True, tag=True):
 
 class SendRows(Struct, frozen=True, tag=True):
     """Be the sender of a link between machines (see `agent.sender_process`)."""
+
+
+Job = Launch | ReadAhead | Inspect | SendRows
 
 
 class Run(Struct, frozen=True, array_like=True):
@@ -61,8 +90,11 @@ class Run(Struct, frozen=True, array_like=True):
 
 
 class Ready(Struct, frozen=True, tag=True, array_like=True):
+    layout: Layout | None = None
     needs_bytes: int = 0
     """In the answer to `Inspect`: the memory that the slices would take, with full caches."""
+    footprints: tuple[Footprint, ...] = ()
+    """In the answer to `Inspect`: one for each slice."""
 
 
 class NotStarted(Struct, frozen=True, tag=True, array_like=True):

@@ -1,19 +1,22 @@
-"""The body of a stage process: it loads its layers, and gives the step loop its I/O.
+"""The body of each process that a keeper forks: it waits for a job, and does it.
 
 - A machine-wide lock keeps a second process of the same generation off the same device slot, even
-  if a second agent runs under the same name.
-- Any error is sent to the agent as the stage's last word, so that `status` can name the cause.
+  if a second agent runs under the same name. A stage takes it before it touches kept memory, and
+  the kernel frees it only when the last holder can write no more.
+- A stage whose agent has gone is an orphan. It lets go of all that was that agent's, its usage
+  record too, and waits for the next agent's `Launch`.
+- Any error is sent to the agent as the process's last word, so that `status` can name the cause.
 """
 
 import hashlib
-import mmap
+import os
 import queue
 import socket
 import threading
 import time
 import traceback
-from collections import Counter
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -21,101 +24,143 @@ from setproctitle import setproctitle
 
 from ringserve import clock
 from ringserve.backends.interface import ModelError, Slice
-from ringserve.backends.registry import backend_named
+from ringserve.backends.registry import backend_named, footprint
 from ringserve.errors import RingserveError
 from ringserve.net import sender_main
 from ringserve.protocol.handshake import LENGTH, frame
 from ringserve.protocol.ring import LEAD_S
 from ringserve.rows import Rows, Table
+from ringserve.stage import loading
 from ringserve.stage.arena import Arena
 from ringserve.stage.core import StageCore
 from ringserve.stage.flags import Outcome, ReadyFlags
-from ringserve.stage.linux import wake_on_time
+from ringserve.stage.linux import die_without, has_hung_up, wake_on_time
 from ringserve.stage.messages import (
     Failed,
     Inspect,
+    Job,
     Launch,
     NearlyDone,
+    ReadAhead,
     Ready,
     Run,
     SendRows,
     StageMessage,
 )
-from ringserve.stage.seals import Seals
 from ringserve.usage.record import Record
 
 LOCK_WAIT_S = 5.0
 POLL_S = 0.005
 MAX_ERROR_CHARS = 2000
-_JOB = msgspec.msgpack.Decoder(Launch | Inspect | SendRows)
+MAX_DESCRIPTORS = 253
+"""The kernel's own limit for one message."""
+_JOB = msgspec.msgpack.Decoder(Job)
 _RUN = msgspec.msgpack.Decoder(Run)
 
 
-def main(channel_descriptor: int, job_descriptor: int, *shared: int) -> None:
-    channel = socket.socket(fileno=channel_descriptor)
+def main(jobs_descriptor: int, lifeline: int, backend: str = "") -> None:
+    """Each job is a message with a channel, a file that holds the job, and shared memory.
+
+    A parked process is told which `backend` to import while it waits.
+    """
+    die_without(lifeline)
+    born_at = clock.now()
+    jobs = socket.socket(fileno=jobs_descriptor)
+    if backend:
+        setproctitle("ringserve parked")
+        with suppress(ModelError):  # Its job will fail, and say why.
+            backend_named(backend)
+    loaded: loading.Loaded | None = None
+    while descriptors := socket.recv_fds(jobs, 1, MAX_DESCRIPTORS)[1]:
+        channel_descriptor, job_descriptor, *shared = descriptors
+        with socket.socket(fileno=channel_descriptor) as channel, _last_word(channel):
+            with open(job_descriptor, "rb") as file:
+                job = _JOB.decode(file.read())
+            if not isinstance(job, Launch):
+                _do_errand(job, channel, shared)
+                return
+            loaded = _be_stage(job, channel, shared, born_at, loaded)
+        for descriptor in shared:
+            os.close(descriptor)
+
+
+@contextmanager
+def _last_word(channel: socket.socket) -> Iterator[None]:
     try:
-        with open(job_descriptor, "rb") as file:
-            job = _JOB.decode(file.read())
-        if isinstance(job, Inspect):
-            channel.sendall(frame(_inspect(job)))
-        elif isinstance(job, SendRows):
-            setproctitle("ringserve sender")
-            sender_main.main(socket.socket(fileno=shared[0]), ReadyFlags(shared[1]))
-        else:
-            arena = Arena(shared[0], job.pin.row_bytes)
-            _serve(
-                job,
-                channel,
-                arena,
-                ReadyFlags(shared[1]),
-                Seals(memoryview(mmap.mmap(shared[2], 0))),
-            )
+        yield
     except Exception as error:
         if isinstance(error, RingserveError | OSError):
             text = str(error)
         else:
             traceback.print_exc()
             text = f"{type(error).__name__}: {error}"
-        # Safeguard: wrong weights are named as such
-        channel.sendall(frame(Failed(text[:MAX_ERROR_CHARS], isinstance(error, ModelError))))
+        with suppress(OSError):
+            # Safeguard: wrong weights are named as such
+            channel.sendall(frame(Failed(text[:MAX_ERROR_CHARS], isinstance(error, ModelError))))
+        os._exit(0)
+
+
+def _do_errand(
+    job: ReadAhead | Inspect | SendRows, channel: socket.socket, shared: list[int]
+) -> None:
+    if isinstance(job, ReadAhead):
+        setproctitle("ringserve reader")
+        channel.sendall(frame(Ready(loading.read_ahead(job, shared[0]))))
+    elif isinstance(job, Inspect):
+        setproctitle("ringserve verify")
+        channel.sendall(frame(_inspect(job)))
+    else:
+        setproctitle("ringserve sender")
+        sender_main.main(socket.socket(fileno=shared[0]), ReadyFlags(shared[1]))
 
 
 def _inspect(job: Inspect) -> Ready:
-    setproctitle("ringserve verify")
     backend = backend_named(job.pin.backend)
     folder = Path(job.folder)
-    needs_bytes = 0
-    for (first, last, device), copies in Counter(job.slices).items():
-        layers = range(first, last + 1)
+    slices = [(range(first, last + 1), device) for first, last, device in job.slices]
+    for layers, device in dict.fromkeys(slices):
         backend.check_device(device)
         backend.verify(folder, job.pin, layers)
-        needs_bytes += copies * backend.memory_bytes(folder, job.pin, layers, job.blocks)
-    return Ready(needs_bytes)
+    needs = sum(backend.memory_bytes(folder, job.pin, layers, job.blocks) for layers, _ in slices)
+    return Ready(None, needs, tuple(footprint(folder, job.pin, *each) for each in slices))
 
 
-def _serve(
-    job: Launch, channel: socket.socket, arena: Arena, flags: ReadyFlags, seals: Seals
-) -> None:
-    # Safeguard: the device slot's lock
-    _lock_slot(job)
-    setproctitle(f"ringserve stage {job.ring.generation} {job.ring.ring} {job.index}")
+def _be_stage(
+    job: Launch,
+    channel: socket.socket,
+    shared: list[int],
+    born_at: float,
+    loaded: loading.Loaded | None,
+) -> loading.Loaded:
+    """Serve one agent until it has gone. `loaded` is what an orphan had under the last one."""
+    place = f"{job.ring.generation} {job.ring.ring} {job.index}"
+    arena = Arena(shared[0], job.pin.row_bytes)
+    flags = ReadyFlags(shared[1])
+    if loaded is None:
+        # Safeguard: the device slot's lock
+        _lock_slot(job)
+    setproctitle(f"ringserve stage {place}")
     wake_on_time()
     record = Record(Path(job.record))
-    layers = backend_named(job.pin.backend).load(
-        Path(job.folder),
-        job.pin,
-        range(job.layers[0], job.layers[1] + 1),
-        blocks=job.blocks,
-        device=job.device,
-        settings=job.settings,
-    )
-    io = _BlockingIO(channel, arena, flags, layers, record)
-    with suppress(StopIteration):
+    if loaded is None:
+        loaded = loading.load(job, born_at, *shared[2:])
+    else:
+        loading.check_again(job, loaded)
+    io = _BlockingIO(channel, arena, flags, loaded.layers, record)
+    with closing(io), suppress(StopIteration, _AgentGoneError):
         # No call of `io` ever suspends, so the loop needs no event loop to drive it.
-        StageCore(job.ring, layers, seals, io).serve().send(None)
+        StageCore(job.ring, loaded.layers, loaded.blocks, io).serve().send(None)
+    setproctitle(f"ringserve orphan {place}")
+    return loaded
+
+
+class _AgentGoneError(Exception):
+    """The other end of the stage's channel is closed."""
 
 
 class _BlockingIO:
+    """Implements `StageIO`, for as long as one agent lives."""
+
     def __init__(
         self, channel: socket.socket, arena: Arena, flags: ReadyFlags, layers: Slice, record: Record
     ) -> None:
@@ -130,6 +175,11 @@ class _BlockingIO:
         self._lock = threading.Lock()
         threading.Thread(target=self._time_announcements, daemon=True).start()
 
+    def close(self) -> None:
+        self._announcements.put((0, 0))
+        self._incoming.close()
+        del self._record  # Which frees its lock, so that the next agent can close it.
+
     def now(self) -> float:
         return clock.now()
 
@@ -138,7 +188,10 @@ class _BlockingIO:
         return self._arena.lease_until
 
     def say(self, message: StageMessage) -> None:
-        self._channel.sendall(frame(message))
+        try:
+            self._channel.sendall(frame(message))
+        except ConnectionError as error:
+            raise _AgentGoneError from error
 
     def batch(self, buffer: int, rows: int) -> tuple[Table, Rows]:
         return self._arena.table(buffer, rows), self._arena.rows(buffer, rows)
@@ -165,14 +218,19 @@ class _BlockingIO:
     def _time_announcements(self) -> None:
         while True:
             flag, at = self._announcements.get()
+            if not flag:
+                return
             notice = frame(NearlyDone(flag))
             time.sleep(max(0, at - clock.now()))
-            with self._lock, suppress(OSError):  # If the agent has died, so will this process.
+            with self._lock, suppress(OSError):  # The loop will find the agent gone.
                 if flag == self._unannounced:
                     self._channel.sendall(notice)
 
     async def next_step(self) -> Run | None:
-        prefix = self._incoming.read(LENGTH.size)
+        try:
+            prefix = self._incoming.read(LENGTH.size)
+        except ConnectionError:
+            return None
         return _RUN.decode(self._incoming.read(*LENGTH.unpack(prefix))) if prefix else None
 
     async def wait_for_flag(self, flag: int) -> bool:
@@ -182,7 +240,8 @@ class _BlockingIO:
         self._layers.wait(started, rows, slowdown)
 
     async def sleep(self) -> None:
-        time.sleep(POLL_S)
+        if has_hung_up(self._channel.fileno(), POLL_S):
+            raise _AgentGoneError
 
 
 def _lock_slot(job: Launch) -> None:

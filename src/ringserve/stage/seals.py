@@ -16,9 +16,10 @@ SEAL = np.dtype(
     [
         ("stamp", f"V{STAMP.itemsize}"),
         ("next_position", "<u8"),  # The position after the last row that was written in the block.
-        ("checksum", "<u8"),
+        ("checksum", "<u8"),  # See `stage.blocks`.
     ]
 )
+BLANK = np.zeros((), SEAL)
 _HEADER_BYTES = 64
 
 
@@ -60,7 +61,9 @@ class Seals:
         if np.logical_and(expected != position, position).any():
             return False
         blocks = slot // BLOCK_ROWS
-        self.used = max(self.used, int(blocks.max()) + 1)
+        if (used := int(blocks.max()) + 1) > self.used:
+            self.records[self.used : used] = BLANK  # Nothing has checked what lies past the mark.
+            self.used = used
         self._next_position[blocks] = after
         self._stamps[blocks] = table["stamp"]
         return True

@@ -2,7 +2,7 @@
 
 import math
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -10,15 +10,15 @@ import numpy as np
 from msgspec import UNSET, Meta, Struct
 
 from ringserve.backends import folder as files
-from ringserve.backends.interface import ModelError, Pin, Token
-from ringserve.backends.llama.checkpoint import FINAL_NORM, Checkpoint, Tensor
+from ringserve.backends.interface import Array, Backend, Layout, ModelError, Pin, Plane, Token
+from ringserve.backends.llama.checkpoint import FINAL_NORM, Checkpoint
 from ringserve.backends.llama.config import Config, Floats, rotary_table
-from ringserve.backends.llama.engine import Cache, Head, engine_class
+from ringserve.backends.llama.engine import Cache, Head, Weights, cache_planes, engine_class
 from ringserve.backends.llama.fingerprint import arithmetic
 from ringserve.backends.llama.sampler import Sampler
 from ringserve.backends.llama.tokenizer import LlamaTokenizer
 from ringserve.backends.llama.vocabulary import Vocabulary
-from ringserve.rows import BLOCK_ROWS, MAX_BATCH_ROWS, SAMPLE, Rows, Table
+from ringserve.rows import MAX_BATCH_ROWS, SAMPLE, Rows, Table
 
 DEFAULT_MAX_THREADS = 8
 DEFAULT_CACHE_BYTES = 4 << 30
@@ -30,22 +30,22 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class LlamaSlice:
-    def __init__(self, checkpoint: Checkpoint, layers: range, blocks: int, threads: int) -> None:
+    def __init__(
+        self,
+        checkpoint: Checkpoint,
+        layers: range,
+        weights: Mapping[str, Array],
+        cache: Sequence[Plane],
+        threads: int,
+    ) -> None:
         config = checkpoint.config
-        shapes = checkpoint.shapes(layers)
-
-        def tensor(name: str) -> Tensor:
-            return checkpoint.tensor(name, shapes[name])
-
-        self._embedding = tensor(checkpoint.embedding_name) if layers.start == 0 else None
-        self._cache = Cache(config, len(layers), blocks)
-        self._sampler = None
-        head = None
-        if layers.stop == config.num_hidden_layers:
-            head = Head(tensor(FINAL_NORM), tensor(checkpoint.output_name))
-            self._sampler = Sampler(Vocabulary(checkpoint), self._cache)
+        self._embedding = weights.get("embedding")
+        self._cache = Cache(config, cache)
+        head = _part(weights, "head")
+        self._sampler = Sampler(Vocabulary(checkpoint), self._cache) if head else None
+        parts = [_part(weights, str(layer)) for layer in layers]
         self._engine = engine_class()(
-            config, map(checkpoint.layer, layers), head, self._cache, rotary_table(config), threads
+            config, parts, head, self._cache, rotary_table(config), threads
         )
 
     def attach(self, data: bytes) -> None:
@@ -85,7 +85,7 @@ class LlamaSlice:
         return self._engine.logits(x)
 
 
-class Llama:
+class Llama(Backend):
     settings_table = "llama"
 
     def pin(self, folder: Path, settings: Mapping[str, Any]) -> Pin:
@@ -107,20 +107,18 @@ class Llama:
             date=tokenizer.template.date if tokenizer.template else UNSET,
         )
 
-    def memory_bytes(self, folder: Path, pin: Pin, layers: range, blocks: int) -> int:
+    def layout(self, folder: Path, pin: Pin, layers: range) -> Layout:
         checkpoint = Checkpoint(folder, pin)
-        weights = sum(
+        weight_bytes = sum(
             math.prod(shape) * checkpoint.loaded_bytes(name)
             for name, shape in checkpoint.shapes(layers).items()
         )
-        return weights + blocks * BLOCK_ROWS * len(layers) * _cache_bytes(checkpoint.config)
+        planes = cache_planes(checkpoint.config, len(layers))
+        return Layout(planes, weight_bytes, sum(planes))
 
     def check_device(self, device: str) -> None:
         if device not in ("", "cpu"):
             raise ModelError(f"the llama back end runs on the CPU, not on the device {device!r}")
-
-    def layer_cost(self, settings: Mapping[str, Any]) -> tuple[float, float] | None:
-        return None
 
     def verify(self, folder: Path, pin: Pin, layers: range) -> None:
         checkpoint = _open(folder, pin)
@@ -128,12 +126,32 @@ class Llama:
             Vocabulary(checkpoint)
         _read_tensors(checkpoint, layers)
 
-    def load(
+    def read_weights(self, folder: Path, pin: Pin, layers: range) -> Iterator[tuple[str, Array]]:
+        checkpoint = _open(folder, pin)
+        shapes = checkpoint.shapes(layers)
+        engine = engine_class()
+
+        def tensor(name: str) -> Array:
+            return checkpoint.tensor(name, shapes[name])
+
+        if layers.start == 0:
+            yield "embedding", tensor(checkpoint.embedding_name)
+        for layer in layers:
+            for name, array in engine.arrange_layer(checkpoint.layer(layer)).items():
+                yield f"{layer}/{name}", array
+        if layers.stop == pin.layers:
+            head = Head(tensor(FINAL_NORM), tensor(checkpoint.output_name))
+            for name, array in engine.arrange_head(head).items():
+                yield f"head/{name}", array
+
+    def open_slice(
         self,
         folder: Path,
         pin: Pin,
         layers: range,
         *,
+        weights: Mapping[str, Array],
+        cache: Sequence[Plane],
         blocks: int,
         device: str,
         settings: Mapping[str, Any],
@@ -141,7 +159,7 @@ class Llama:
         self.check_device(device)
         cores = len(os.sched_getaffinity(0))
         threads = self._settings(settings).threads or min(cores, DEFAULT_MAX_THREADS)
-        return LlamaSlice(_open(folder, pin), layers, blocks, threads)
+        return LlamaSlice(_open(folder, pin), layers, weights, cache, threads)
 
     def tokenizer(self, folder: Path, pin: Pin) -> LlamaTokenizer:
         tokenizer = LlamaTokenizer(Checkpoint(folder, pin))
@@ -150,6 +168,11 @@ class Llama:
 
     def _settings(self, settings: Mapping[str, Any]) -> Settings:
         return files.convert(settings, Settings, f"the plan's [{self.settings_table}]")
+
+
+def _part(weights: Mapping[str, Array], part: str) -> Weights:
+    prefix = f"{part}/"
+    return {name.removeprefix(prefix): weights[name] for name in weights if name.startswith(prefix)}
 
 
 def _open(folder: Path, pin: Pin) -> Checkpoint:

@@ -6,20 +6,22 @@ Each is batch-invariant, but they differ from each other in the last bits, so a 
 import importlib
 import importlib.util
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Protocol
 
 import numpy as np
 import numpy.typing as npt
 from msgspec import Struct
 
-from ringserve.backends.interface import ModelError
+from ringserve.backends.interface import ModelError, Plane
 from ringserve.backends.llama.checkpoint import Layer, Tensor
 from ringserve.backends.llama.config import Config, Floats
-from ringserve.backends.memory import untouched_memory
 from ringserve.rows import BLOCK_ROWS, Table, TokenIds
 
 CHOICE = "RINGSERVE_LLAMA_ENGINE"
+
+Weights = dict[str, Tensor]
+"""A layer's or the head's tensors, as one engine has arranged them."""
 
 
 class Head(Struct, frozen=True):
@@ -27,16 +29,20 @@ class Head(Struct, frozen=True):
     output: Tensor
 
 
-class Cache:
-    """Keys and values by (layer, block, key or value, head), with each slot's token and each
-    block's predecessor."""
+def cache_planes(config: Config, layers: int) -> tuple[int, ...]:
+    """A block's bytes: its predecessor, its tokens, and each layer's keys and values."""
+    return 4, 4 * BLOCK_ROWS, *[2 * 4 * BLOCK_ROWS * config.key_size] * layers
 
-    def __init__(self, config: Config, layers: int, blocks: int) -> None:
-        shape = (layers, blocks, 2, config.num_key_value_heads, BLOCK_ROWS * config.head_dim)
-        memory = untouched_memory(4 * int(np.prod(shape)))
-        self.entries: Floats = np.frombuffer(memory, np.float32).reshape(shape)
-        self.parents: npt.NDArray[np.uint32] = np.zeros(blocks, np.uint32)
-        self._tokens = np.zeros(blocks * BLOCK_ROWS, np.uint32)
+
+class Cache:
+    """A view of `cache_planes`. A layer's entries lie by (block, key or value, head)."""
+
+    def __init__(self, config: Config, planes: Sequence[Plane]) -> None:
+        parents, tokens, *layers = planes
+        shape = (-1, 2, config.num_key_value_heads, BLOCK_ROWS * config.head_dim)
+        self.entries: list[Floats] = [layer.view(np.float32).reshape(shape) for layer in layers]
+        self.parents: npt.NDArray[np.uint32] = parents.view(np.uint32).ravel()
+        self._tokens = tokens.view(np.uint32).ravel()
         self._context = config.context_tokens
 
     def link(self, table: Table) -> None:
@@ -64,8 +70,8 @@ class Engine(Protocol):
     def __init__(
         self,
         config: Config,
-        layers: Iterable[Layer],
-        head: Head | None,
+        layers: Iterable[Weights],
+        head: Weights | None,
         cache: Cache,
         rotary: Floats,
         threads: int,
@@ -74,6 +80,12 @@ class Engine(Protocol):
     @staticmethod
     def describe() -> str:
         """Name all that this engine's bits depend on."""
+
+    @staticmethod
+    def arrange_layer(layer: Layer) -> Weights: ...
+
+    @staticmethod
+    def arrange_head(head: Head) -> Weights: ...
 
     def forward(self, table: Table, x: Floats) -> Floats:
         """Run at most `MAX_BATCH_ROWS` rows through the layers. The next call reuses the result."""

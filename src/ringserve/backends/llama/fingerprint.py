@@ -13,8 +13,9 @@ from msgspec.structs import replace
 from ringserve.backends.folder import digest
 from ringserve.backends.llama.checkpoint import Tensor, join_layer, layer_shapes
 from ringserve.backends.llama.config import Config, rotary_table
-from ringserve.backends.llama.engine import Cache, Head, engine_class
+from ringserve.backends.llama.engine import Cache, Head, cache_planes, engine_class
 from ringserve.backends.llama.sampling import pick
+from ringserve.backends.memory import empty_cache
 from ringserve.rows import BLOCK_ROWS, ENTRY
 
 VERSION = 1
@@ -27,8 +28,9 @@ def arithmetic(config: Config) -> str:
     rotary = rotary_table(config)
     layer = join_layer({name: _noise(name, shape) for name, shape in layer_shapes(tiny).items()})
     head = Head(_noise("norm", (256,)), _noise("output", (512, 256)))
-    cache = Cache(tiny, 1, _ROWS // BLOCK_ROWS)
-    engine = engine_class()(tiny, [layer], head, cache, rotary, 1)
+    cache = Cache(tiny, empty_cache(cache_planes(tiny, 1), _ROWS // BLOCK_ROWS))
+    kind = engine_class()
+    engine = kind(tiny, [kind.arrange_layer(layer)], kind.arrange_head(head), cache, rotary, 1)
     table = np.zeros(min(_ROWS, config.context_tokens), ENTRY)
     table["position"] = table["slot"] = range(len(table))
     table["previous"][1:] = table["slot"][:-1]

@@ -10,7 +10,7 @@ import numpy.typing as npt
 from ringserve.backends.llama import _kernel
 from ringserve.backends.llama.checkpoint import Layer, Tensor
 from ringserve.backends.llama.config import Config, Floats
-from ringserve.backends.llama.engine import Cache, Head
+from ringserve.backends.llama.engine import Cache, Head, Weights
 from ringserve.backends.memory import aligned_empty
 from ringserve.rows import MAX_BATCH_ROWS, Table
 
@@ -34,8 +34,8 @@ class NativeEngine:
     def __init__(
         self,
         config: Config,
-        layers: Iterable[Layer],
-        head: Head | None,
+        layers: Iterable[Weights],
+        head: Weights | None,
         cache: Cache,
         rotary: Floats,
         threads: int,
@@ -68,14 +68,36 @@ class NativeEngine:
         if head:
             self._head = np.array(
                 [
-                    self._step(Operation.NORM, self._x, self._normed, _floats(head.norm)),
-                    self._step(Operation.PRODUCT, self._normed, self._logits, _pack(head.output)),
+                    self._step(Operation.NORM, self._x, self._normed, head["norm"]),
+                    self._step(Operation.PRODUCT, self._normed, self._logits, head["output"]),
                 ]
             )
 
     @staticmethod
     def describe() -> str:
         return f"native kernel {_kernel.VERSION}"
+
+    @staticmethod
+    def arrange_layer(layer: Layer) -> Weights:
+        inputs = layer.gate.shape[1]
+        halves = [half.reshape(-1, PANEL // 2, inputs) for half in (layer.gate, layer.up)]
+        weights = {
+            "attention_norm": _floats(layer.attention_norm),
+            "qkv": _pack(layer.qkv),
+            "output": _pack(layer.output),
+            "mlp_norm": _floats(layer.mlp_norm),
+            "gated": _pack(np.concatenate(halves, axis=1).reshape(-1, inputs)),
+            "down": _pack(layer.down),
+        }
+        if layer.qkv_bias is not None:
+            weights["qkv_bias"] = _floats(_pad(layer.qkv_bias))
+        if layer.head_norms is not None:
+            weights["head_norms"] = _floats(layer.head_norms)
+        return weights
+
+    @staticmethod
+    def arrange_head(head: Head) -> Weights:
+        return {"norm": _floats(head.norm), "output": _pack(head.output)}
 
     def forward(self, table: Table, x: Floats) -> Floats:
         self._positions[: len(x)] = table["position"]
@@ -95,26 +117,22 @@ class NativeEngine:
             self._pool.submit(_kernel.work, self._model, steps, len(x), progress)
         _kernel.work(self._model, steps, len(x), progress)
 
-    def _layer(self, layer: Layer, cache: Floats) -> Steps:
+    def _layer(self, layer: Weights, cache: Floats) -> Steps:
         x = self._x
         normed = self._normed
         qkv = self._qkv
         mixed = self._mixed
         inner = self._inner
-        bias = None if layer.qkv_bias is None else _floats(_pad(layer.qkv_bias))
-        head_norms = None if layer.head_norms is None else _floats(layer.head_norms)
-        halves = [half.reshape(-1, PANEL // 2, x.shape[1]) for half in (layer.gate, layer.up)]
-        gated = np.concatenate(halves, axis=1).reshape(-1, x.shape[1])
         return np.array(
             [
-                self._step(Operation.NORM, x, normed, _floats(layer.attention_norm)),
-                self._step(Operation.PRODUCT, normed, qkv, _pack(layer.qkv), bias),
-                self._step(Operation.STORE, qkv, qkv, cache, head_norms),
+                self._step(Operation.NORM, x, normed, layer["attention_norm"]),
+                self._step(Operation.PRODUCT, normed, qkv, layer["qkv"], layer.get("qkv_bias")),
+                self._step(Operation.STORE, qkv, qkv, cache, layer.get("head_norms")),
                 self._step(Operation.ATTEND, qkv, mixed, cache),
-                self._step(Operation.ADD_PRODUCT, mixed, x, _pack(layer.output)),
-                self._step(Operation.NORM, x, normed, _floats(layer.mlp_norm)),
-                self._step(Operation.GATED_PRODUCT, normed, inner, _pack(gated)),
-                self._step(Operation.ADD_PRODUCT, inner, x, _pack(layer.down)),
+                self._step(Operation.ADD_PRODUCT, mixed, x, layer["output"]),
+                self._step(Operation.NORM, x, normed, layer["mlp_norm"]),
+                self._step(Operation.GATED_PRODUCT, normed, inner, layer["gated"]),
+                self._step(Operation.ADD_PRODUCT, inner, x, layer["down"]),
             ]
         )
 

@@ -10,6 +10,7 @@ import functools
 import itertools
 import platform
 import re
+import warnings
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -22,31 +23,33 @@ from torch.nn import functional
 from ringserve.backends.interface import ModelError
 from ringserve.backends.llama.checkpoint import Layer, Tensor
 from ringserve.backends.llama.config import Config, Floats
-from ringserve.backends.llama.engine import Cache, Head
+from ringserve.backends.llama.engine import Cache, Head, Weights
+from ringserve.backends.memory import aligned_copy
 from ringserve.rows import BLOCK_ROWS, Table
 
 TILE_ROWS = 16
 
-Weights = dict[str, torch.Tensor]
+Tensors = dict[str, torch.Tensor]
 
 
 class TorchEngine:
     def __init__(
         self,
         config: Config,
-        layers: Iterable[Layer],
-        head: Head | None,
+        layers: Iterable[Weights],
+        head: Weights | None,
         cache: Cache,
         rotary: Floats,
         threads: int,
     ) -> None:
         self._config = config
-        self._layers = [_widen(asdict(layer)) for layer in layers]
-        self._head = _widen(asdict(head)) if head else {}
+        self._layers = list(map(_share, layers))
+        self._head = _share(head or {})
         self._parents = cache.parents
-        self._cache = torch.from_numpy(cache.entries).view(
-            *cache.entries.shape[:-1], BLOCK_ROWS, -1
-        )
+        self._cache = [
+            torch.from_numpy(layer).view(*layer.shape[:-1], BLOCK_ROWS, -1)
+            for layer in cache.entries
+        ]
         self._rotary = torch.from_numpy(rotary)
         self._pool = ThreadPoolExecutor(threads, initializer=torch.set_num_threads, initargs=(1,))
         torch.set_num_threads(1)
@@ -64,6 +67,14 @@ class TorchEngine:
         )
         capability = torch.backends.cpu.get_cpu_capability()
         return f"torch {torch.__version__} on {platform.machine()} {capability} {' '.join(model)}"
+
+    @staticmethod
+    def arrange_layer(layer: Layer) -> Weights:
+        return _widen(asdict(layer))
+
+    @staticmethod
+    def arrange_head(head: Head) -> Weights:
+        return _widen(asdict(head))
 
     def forward(self, table: Table, x: Floats) -> Floats:
         count = len(table)
@@ -108,7 +119,7 @@ class TorchEngine:
             start += count
         return groups
 
-    def _project(self, layer: Weights, x: torch.Tensor, rotations: torch.Tensor) -> torch.Tensor:
+    def _project(self, layer: Tensors, x: torch.Tensor, rotations: torch.Tensor) -> torch.Tensor:
         config = self._config
         normed = self._norm(x, layer["attention_norm"])
         heads = functional.linear(normed, layer["qkv"], layer.get("qkv_bias"))
@@ -123,7 +134,7 @@ class TorchEngine:
         turned[:] = torch.cat([low * cos - high * sin, high * cos + low * sin], -1)
         return heads
 
-    def _finish(self, layer: Weights, x: torch.Tensor, mixed: torch.Tensor) -> torch.Tensor:
+    def _finish(self, layer: Tensors, x: torch.Tensor, mixed: torch.Tensor) -> torch.Tensor:
         x = x + functional.linear(mixed, layer["output"])
         normed = self._norm(x, layer["mlp_norm"])
         gate = functional.silu(functional.linear(normed, layer["gate"]))
@@ -154,10 +165,15 @@ def _tiles(x: torch.Tensor) -> list[torch.Tensor]:
 
 def _widen(tensors: dict[str, Tensor | None]) -> Weights:
     return {
-        name: torch.tensor(tensor.astype(np.float32))
+        name: aligned_copy(tensor, np.float32)
         for name, tensor in tensors.items()
         if tensor is not None
     }
+
+
+def _share(weights: Weights) -> Tensors:
+    with warnings.catch_warnings(action="ignore"):  # PyTorch warns that they are read-only.
+        return {name: torch.from_numpy(tensor) for name, tensor in weights.items()}
 
 
 def _check_place_in_tile(weight: torch.Tensor) -> None:

@@ -1,7 +1,7 @@
 """The stand-in behind the back-end interface, with its compute delay."""
 
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -10,8 +10,7 @@ from msgspec import Meta, Struct
 
 from ringserve import clock
 from ringserve.backends import folder as files
-from ringserve.backends.interface import Pin, Token
-from ringserve.backends.memory import untouched_memory
+from ringserve.backends.interface import Array, Backend, Charges, Layout, Pin, Plane, Token
 from ringserve.backends.stand_in.layers import run_layers
 from ringserve.backends.stand_in.tokens import StandInTokenizer, next_tokens
 from ringserve.backends.stand_in.weights import (
@@ -22,9 +21,16 @@ from ringserve.backends.stand_in.weights import (
     read_tensors,
     tensor_names,
 )
-from ringserve.rows import Rows, Table
+from ringserve.rows import BLOCK_ROWS, Rows, Table
 
 ARITHMETIC = "stand-in 1"
+LAYER_BYTES = 2_900_000_000
+CACHE_BYTES = 4096
+"""What a large model's layer would take on a GPU for its weights, and for each cached row."""
+START_S = 5.0
+ATTACH_S = 0.2
+CHECK_BYTES_PER_S = 1000e9
+COPY_BYTES_PER_S = 25e9
 MAX_SPIN_S = 250e-6
 MAX_SPIN_SHARE = 1 / 32
 """Of a delay, so that hundreds of small stages on one machine do not spin each other out."""
@@ -43,13 +49,12 @@ class Delay(Struct, frozen=True, forbid_unknown_fields=True):
 
 class StandInSlice:
     def __init__(
-        self, tensors: Lanes, layers: range, last: bool, blocks: int, delay: Delay
+        self, tensors: Lanes, layers: range, last: bool, cache: Plane, delay: Delay
     ) -> None:
         count = len(layers)
         self._embed = tensors[0] if layers.start == 0 else None
         self._weights = tensors[-count:]
-        cache = untouched_memory(4 * blocks * count)
-        self._memory = np.frombuffer(cache, np.uint32).reshape(blocks, count)
+        self._memory = cache.view(np.uint32)
         self._last = last
         self._batch_s = count * delay.batch_ms / 1e3
         self._row_s = count * delay.row_us / 1e6
@@ -78,8 +83,9 @@ class StandInSlice:
             pass
 
 
-class StandIn:
+class StandIn(Backend):
     settings_table = "stand_in"
+    simulated = True
 
     def pin(self, folder: Path, settings: Mapping[str, Any]) -> Pin:
         delay = self._delay(settings)
@@ -99,8 +105,10 @@ class StandIn:
     def check_device(self, device: str) -> None:
         """The stand-in plays any device."""
 
-    def memory_bytes(self, folder: Path, pin: Pin, layers: range, blocks: int) -> int:
-        return len(tensor_names(layers)) * ROW_BYTES + 4 * blocks * len(layers)
+    def charges(self, settings: Mapping[str, Any]) -> Charges:
+        load_s = self._delay(settings).load_s
+        fixed = min(START_S, load_s), min(ATTACH_S, load_s)
+        return Charges(load_s, *fixed, CHECK_BYTES_PER_S, COPY_BYTES_PER_S)
 
     def layer_cost(self, settings: Mapping[str, Any]) -> tuple[float, float] | None:
         delay = self._delay(settings)
@@ -111,22 +119,27 @@ class StandIn:
     def verify(self, folder: Path, pin: Pin, layers: range) -> None:
         _read_pinned(folder, pin, layers)
 
-    def load(
+    def layout(self, folder: Path, pin: Pin, layers: range) -> Layout:
+        count = len(layers)
+        return Layout((4 * count,), count * LAYER_BYTES, count * BLOCK_ROWS * CACHE_BYTES)
+
+    def read_weights(self, folder: Path, pin: Pin, layers: range) -> Iterable[tuple[str, Array]]:
+        return [("tensors", _read_pinned(folder, pin, layers))]
+
+    def open_slice(
         self,
         folder: Path,
         pin: Pin,
         layers: range,
         *,
+        weights: Mapping[str, Array],
+        cache: Sequence[Plane],
         blocks: int,
         device: str,
         settings: Mapping[str, Any],
     ) -> StandInSlice:
-        started = clock.now()
-        delay = self._delay(settings)
-        tensors = _read_pinned(folder, pin, layers)
-        loaded = StandInSlice(tensors, layers, layers.stop == pin.layers, blocks, delay)
-        _sleep_until(started + delay.load_s)
-        return loaded
+        last = layers.stop == pin.layers
+        return StandInSlice(weights["tensors"], layers, last, cache[0], self._delay(settings))
 
     def tokenizer(self, folder: Path, pin: Pin) -> StandInTokenizer:
         return StandInTokenizer()

@@ -42,6 +42,8 @@ def main() -> None:
             time.sleep(ADOPTION_POLL_S)
         die_with(launcher)
         sys.argv = argv[argv.index("-m") + 1 :]
+        if sys.argv[1] == "agent":
+            sys.argv += ["--launcher", str(launcher)]
         cli.main()
         return
     print(*pids)

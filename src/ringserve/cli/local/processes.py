@@ -1,7 +1,7 @@
 """Starts nodes as child processes, reaps them, and leaves none behind.
 
 Each node leads its own process group, so Ctrl-C reaches this process alone, which then stops the
-nodes in order. If this process is killed, the kernel kills the nodes, and with each its stages.
+nodes in order. If this process is killed, the kernel kills the nodes, and the keepers end.
 """
 
 import asyncio
@@ -22,6 +22,7 @@ import psutil
 
 from ringserve import clock
 from ringserve.errors import RingserveError
+from ringserve.keeper import handover
 from ringserve.stage.linux import adopt_orphans, die_with
 
 STOP_ORDER = (("gateway", 1.0), ("gateway", 1.0), ("agent", 3.0), ("loader", 2.0))
@@ -89,7 +90,7 @@ class Processes:
         self._ended = ended
         self._running: dict[int, Node] = {}
         self._stopping = False
-        adopt_orphans()  # The forked nodes, and the stages of an agent that is killed.
+        adopt_orphans()  # The forked nodes, and the keeper of an agent that is killed.
         asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._reap)
 
     def start(self, nodes: Sequence[Node]) -> None:
@@ -140,6 +141,13 @@ class Processes:
                 return True
             if (node := self._running.pop(pid, None)) and not self._stopping:
                 self._ended(node, os.waitstatus_to_exitcode(status))
+
+
+def dismiss_keepers(cluster_id: str, nodes: Sequence[Node]) -> None:
+    """An agent that was restarted by hand and then killed has left one that is no descendant."""
+    for node in nodes:
+        if node.role == "agent":
+            handover.take_over(handover.address(cluster_id, node.name), "")
 
 
 async def trim_logs(nodes: Sequence[Node]) -> NoReturn:

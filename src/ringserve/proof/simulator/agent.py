@@ -7,23 +7,30 @@ from functools import partial
 from pathlib import Path
 from typing import assert_never
 
+from msgspec.structs import replace
+
 from ringserve.agent import instructions as do
 from ringserve.agent.core import TICK_S, AgentCore
 from ringserve.agent.link import Transmit
+from ringserve.agent.supervisor import wanted
+from ringserve.backends.registry import backend_named
+from ringserve.keeper.holdings import ADOPT_S, StageId
 from ringserve.plan.schema import Plan
 from ringserve.proof.simulator.data_plane import SimDataPlane, SimPool
 from ringserve.proof.simulator.flags import Flags
+from ringserve.proof.simulator.keeper import Keeper, Memory
 from ringserve.proof.simulator.limits import Machine
 from ringserve.proof.simulator.network import Dialler, End
 from ringserve.proof.simulator.site import Site
-from ringserve.proof.simulator.stage import Stage
+from ringserve.proof.simulator.stage import Employer, Stage
 from ringserve.proof.simulator.world import Args, Process
 from ringserve.protocol import control
 from ringserve.protocol.fence import Refused, RingId
 from ringserve.protocol.handshake import Hello
 from ringserve.protocol.sessions import GatewayToHead
 from ringserve.protocol.usage import Delivered
-from ringserve.stage.messages import StageMessage
+from ringserve.stage.blocks import Blocks, cache_bytes
+from ringserve.stage.messages import Ready, StageMessage
 
 
 @dataclass
@@ -31,6 +38,8 @@ class Disk:
     known: control.Assignment | None = None
     other_weights: bool = False
     """Every model folder holds another model's bytes."""
+    keeper: Keeper | None = None
+    """What the last agent on this disk has left running."""
 
 
 class Agent(Process):
@@ -42,6 +51,8 @@ class Agent(Process):
         self._incarnation = site.world.random.getrandbits(63)
         self.core = AgentCore(name, self._incarnation, disk.known)
         self.stages: dict[tuple[RingId, int], Stage] = {}
+        self.keeper = Keeper(site.world, disk.keeper)
+        self._memories: dict[tuple[RingId, int], tuple[StageId, Memory]] = {}
         self.listed = True
         """Whether this is the machine that the operator means by the host's name."""
         self.pools: dict[RingId, SimPool] = {}
@@ -63,18 +74,29 @@ class Agent(Process):
             on_message=self._from_loader,
         )
         self.every(TICK_S, self._tick)
-        self.on_death[self._take_stages_along] = None
+        self.on_death[self._leave_stages] = None
         site.limits.machines.append(watched := Machine(name, machine, lambda: self.core.known))
         self.on_death[lambda silently: site.limits.machine_gone(watched)] = None
 
-    def _take_stages_along(self, silently: bool) -> None:
-        for key in list(self.stages):
-            self.end_stage(key)
+    def _leave_stages(self, silently: bool) -> None:
+        """A power loss ends everything, and so may a killer. Otherwise ready stages live on."""
+        survive = not silently and self.world.chance(0.8)
+        self.disk.keeper = self.keeper if survive else None
+        for key, stage in self.stages.items():
+            self._unlist(stage)
+            if survive and self._memories[key][1].process is stage:
+                stage.orphan()
+            else:
+                stage.kill()
+        self.stages.clear()
+        self.keeper.agent_died()
 
     def leak(self) -> str:
         """What an agent with no request left still holds, if anything."""
         if any(pool.held for pool in self.pools.values()):
             return f"{self.name} still holds buffers"
+        if any((each.ring, each.index) not in self.stages for each in self.keeper.holdings.kept):
+            return f"{self.name} still keeps the memory of a stage that it does not run"
         for member in self.core.members:
             work = member.head.work if member.head else None
             if work and (work.sessions or work.cache.held or work.decoding):
@@ -84,6 +106,22 @@ class Agent(Process):
     def _tick(self) -> None:
         self._loader.give_up_if_silent(control.SILENT_S)
         self._feed(self.core.tick, self.clock)
+        for stage, kept in self.keeper.holdings.kept.items():
+            if (stage.ring, stage.index) in self.stages:
+                kept.note.remember(self.core.rings[stage.ring].stages[stage.index].cost)
+        self.keeper.expire()
+        self._read_ahead()
+
+    def _read_ahead(self) -> None:
+        self.keeper.read_more(
+            self, self._folder, lambda: self._feed(self.core.send_status, self.clock)
+        )
+
+    def _assigned(self, known: control.Assignment) -> None:
+        stages = (each for ring in self.core.rings.values() for each in ring.stages.values())
+        self.keeper.holdings.assign(wanted(stages))
+        self.keeper.shelf.assign(known.staging)
+        self._read_ahead()
 
     def _join(self) -> None:
         self._loader.send(control.Join(self.machine, self.core.known))
@@ -144,24 +182,48 @@ class Agent(Process):
         self.pools[ring] = pool
 
         def say(message: StageMessage) -> None:
+            if isinstance(message, Ready):
+                memory.process = stage
+                self.keeper.holdings.ready(order.stage_id, memory, layout, stage.listed.pid)
             self._from_stage(lambda: self.core.stage_said(ring, index, message, self.clock))
 
         def lease() -> do.SetLease:
             return self._leases.get(ring, do.SetLease(ring, 0))
 
         folder = self._folder(order.load.plan)
-        stage = Stage(self._site, self, order, folder, self._flags, pool, lease, say)
+        pin = order.load.pin
+        layout = backend_named(pin.backend).layout(folder, pin, order.ring.stages[index].layers)
+        source, memory = self.keeper.take(order.stage_id, cache_bytes(layout, order.blocks))
+        employer = Employer(self, order, self._flags, pool, lease, say)
+        if memory.process:
+            stage = memory.process
+            self.after(ADOPT_S, lambda: self._end_if_deaf((ring, index), stage))
+        else:
+            blocks = Blocks(memoryview(memory.cache), layout, order.blocks)
+            stage = Stage(self._site, employer, folder, memory.weights, blocks)
+        stage.employ(employer, source)
+        if kept := self.keeper.holdings.kept.get(order.stage_id):
+            self.core.rings[ring].stages[index].recall_cost(*kept.note.cost)
         self.stages[ring, index] = stage
+        self._memories[ring, index] = order.stage_id, memory
         if self.listed:
             self._site.stages[stage.listed] = None
             self._site.list_processes()
-        self.core.stage_spawned(ring, index, stage.listed.pid, stage.seals)
+        self.core.stage_spawned(ring, index, stage.listed.pid, stage.blocks.seals)
+
+    def _end_if_deaf(self, key: tuple[RingId, int], stage: Stage) -> None:
+        if self.stages.get(key) is stage and not stage.has_job:
+            self.end_stage(key)
+
+    def _unlist(self, stage: Stage) -> None:
+        self._site.stages.pop(stage.listed, None)
+        self._site.list_processes()
 
     def end_stage(self, key: tuple[RingId, int]) -> None:
         if stage := self.stages.pop(key, None):
             stage.kill()
-            self._site.stages.pop(stage.listed, None)
-            self._site.list_processes()
+            self._unlist(stage)
+            self.keeper.ended(*self._memories.pop(key), stage.failed)
             self._from_stage(lambda: self.core.stage_exited(*key, self.clock))
 
     def _from_stage(self, event: Callable[[], None]) -> None:
@@ -207,12 +269,13 @@ class Agent(Process):
             case do.WakeAt():
                 self.after(order.time - self.clock + 1e-6, self._wake)
             case do.ToLoader():
-                self._loader.send(order.status)
+                self._loader.send(replace(order.status, staged=self.keeper.shelf.status))
             case do.Rejoin():
                 self.world.reached["agent fenced by a peer"] += 1
                 self._join()
             case do.Store():
                 self._unstored.append(order.known)
+                self._assigned(order.known)
                 self.after(self.world.random.choice([0.001, 0.02, 0.4]), self._store)
             case do.Connect():
                 self._data_plane.connect(order.peers, order.row_peers, order.addresses)

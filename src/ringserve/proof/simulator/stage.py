@@ -3,10 +3,11 @@
 import types
 from collections import deque
 from collections.abc import Callable, Generator
+from dataclasses import dataclass
 from pathlib import Path
 
 from ringserve.agent.instructions import SetLease, StartStage
-from ringserve.backends.interface import ModelError
+from ringserve.backends.interface import Layout, ModelError, Pin, Slice
 from ringserve.backends.registry import backend_named
 from ringserve.proof.history import StageProcess
 from ringserve.proof.simulator.data_plane import SimPool
@@ -14,10 +15,20 @@ from ringserve.proof.simulator.flags import Flags
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import Action, Process
 from ringserve.rows import Rows, Table
+from ringserve.stage import weights
+from ringserve.stage.blocks import Blocks
 from ringserve.stage.core import StageCore, StepError
 from ringserve.stage.flags import PATIENCE_S, Outcome
-from ringserve.stage.messages import Done, Failed, Held, NearlyDone, NotStarted, Run, StageMessage
-from ringserve.stage.seals import Seals, seals_bytes
+from ringserve.stage.messages import (
+    Done,
+    Failed,
+    Held,
+    NearlyDone,
+    NotStarted,
+    Run,
+    Source,
+    StageMessage,
+)
 
 POLL_S = 0.1
 
@@ -27,59 +38,100 @@ def _until_woken() -> Generator[None, None, None]:
     yield
 
 
+def read_weights(folder: Path, pin: Pin, layers: tuple[int, int]) -> tuple[Layout, bytearray]:
+    backend = backend_named(pin.backend)
+    what = folder, pin, range(layers[0], layers[1] + 1)
+    layout = backend.layout(*what)
+    return layout, bytearray().join(weights.pack(layout, backend.read_weights(*what)))
+
+
+@dataclass
+class Employer:
+    """What a stage has from its present agent."""
+
+    agent: Process
+    order: StartStage
+    flags: Flags
+    pool: SimPool
+    lease: Callable[[], SetLease]
+    say: Callable[[StageMessage], None]
+
+
 class Stage(Process):
     """Implements `StageIO`."""
 
     def __init__(
-        self,
-        site: Site,
-        agent: Process,
-        order: StartStage,
-        folder: Path,
-        flags: Flags,
-        pool: SimPool,
-        lease: Callable[[], SetLease],
-        say: Callable[[StageMessage], None],
+        self, site: Site, employer: Employer, folder: Path, packed: bytearray, blocks: Blocks
     ) -> None:
-        super().__init__(site.world, agent.machine)
+        super().__init__(site.world, employer.agent.machine)
+        order = employer.order
         self.after_notice: Action | None = None
-        self.seals = Seals(bytearray(seals_bytes(order.blocks)))
+        self.blocks = blocks
+        self.failed = False
+        self.has_job = False
         self._site = site
-        self._agent = agent
-        self._order = order
-        self._flags = flags
-        self._pool = pool
-        self._lease = lease
-        self._say = say
+        self._employer = employer
+        self._folder = folder
+        self._packed = packed
         self._steps: deque[Run] = deque()
         self._unannounced = 0
         self._unreleased: list[tuple[Rows, Rows]] = []
         """Rows reach their buffer only with the release, so whoever looks early is caught."""
-        self._id = order.load.ring_id(order.ring.name).unplaced
+        self._id = order.stage_id.ring
         self._placed = order.ring.stages[order.index]
         self.listed = StageProcess(
             self._id.generation, self._id.ring, order.index, self._placed.host, next(site.numbers)
         )
+        self._layers: Slice | None = None
         self._loop: Generator[None, None, None] | None = None
-        self.after(site.world.random.uniform(0.01, 0.8), lambda: self._load(folder))
 
     @property
     def clock(self) -> float:
-        return self._agent.clock
+        return self._employer.agent.clock
 
-    def _load(self, folder: Path) -> None:
-        blocks = self._order.blocks
-        pin = self._order.load.pin
+    def employ(self, employer: Employer, source: Source) -> None:
+        self._employer = employer
+        longest_s = 0.8 if source is Source.DISK else 0.2
+        self.after(self.world.random.uniform(0.01, longest_s), lambda: self._load(employer, source))
+
+    def orphan(self) -> None:
+        if self._loop:
+            self._loop.close()
+        self._loop = self.after_notice = None
+        self.has_job = False
+        self._steps.clear()
+        self._unreleased.clear()
+
+    def _load(self, employer: Employer, source: Source) -> None:
+        if not employer.agent.alive:
+            return
+        self.has_job = True
+        self.world.reached[f"stage started from {source.value} weights"] += 1
+        order = employer.order
+        pin = order.load.pin
         try:
-            layers = backend_named(pin.backend).load(
-                folder, pin, self._placed.layers, blocks=blocks, device="", settings={}
-            )
-        except ModelError as error:
-            self.world.reached["other weights refused"] += 1
-            self._say(Failed(str(error), bad_model=True))
-        else:
-            self._loop = StageCore(self._id, layers, self.seals, self).serve().__await__()
-            self._wake()
+            if source is Source.DISK:
+                self._packed[:] = read_weights(self._folder, pin, order.stage_id.weights.layers)[1]
+            _, arrays = weights.unpack(memoryview(self._packed).toreadonly())
+        except (ModelError, weights.DamagedError) as error:
+            bad_model = isinstance(error, ModelError)
+            self.world.reached["other weights refused" if bad_model else "damaged weights"] += 1
+            self.failed = True
+            employer.say(Failed(str(error), bad_model))
+            return
+        self._layers = self._layers or backend_named(pin.backend).open_slice(
+            self._folder,
+            pin,
+            self._placed.layers,
+            weights=arrays,
+            cache=self.blocks.planes,
+            blocks=order.blocks,
+            device="",
+            settings={},
+        )
+        self.blocks.verify()
+        self._loop = StageCore(self._id, self._layers, self.blocks, self).serve().__await__()
+        self._wake()
 
     def _wake(self) -> None:
         """Every wait checks its own condition again, so a wake-up for no reason is harmless."""
@@ -112,11 +164,13 @@ class Stage(Process):
         return self._steps.popleft()
 
     async def wait_for_flag(self, flag: int) -> bool:
-        if self._flags.peek(flag) is Outcome.PENDING:
-            self._flags.when_done(flag, lambda _: self.after(0, self._wake))
-            await self._wait(PATIENCE_S, lambda: self._flags.peek(flag) is not Outcome.PENDING)
+        if self._employer.flags.peek(flag) is Outcome.PENDING:
+            self._employer.flags.when_done(flag, lambda _: self.after(0, self._wake))
+            await self._wait(
+                PATIENCE_S, lambda: self._employer.flags.peek(flag) is not Outcome.PENDING
+            )
         # Now and then a set flag looks void, as when a later one has taken its word.
-        is_set = self._flags.peek(flag) is Outcome.SET and not self.world.chance(0.01)
+        is_set = self._employer.flags.peek(flag) is Outcome.SET and not self.world.chance(0.01)
         self.world.reached["batch not started at an unset flag"] += not is_set
         return is_set
 
@@ -134,18 +188,20 @@ class Stage(Process):
         return self.clock
 
     def lease_until(self) -> float:
-        return self._lease().until
+        return self._employer.lease().until
 
     def batch(self, buffer: int, rows: int) -> tuple[Table, Rows]:
-        shared = self._pool.rows(buffer, rows)
+        shared = self._employer.pool.rows(buffer, rows)
         self._unreleased.append((shared, shared.copy()))
-        return self._pool.table(buffer, rows), self._unreleased[-1][1]
+        return self._employer.pool.table(buffer, rows), self._unreleased[-1][1]
 
     def attachment(self, buffer: int, rows: int, size: int) -> bytes:
-        return self._pool.attachment(buffer, rows, size)
+        return self._employer.pool.attachment(buffer, rows, size)
 
     def record(self, table: Table) -> None:
-        self._site.usage.record(self.machine, self._id, self._order.ring, self._order.index, table)
+        self._site.usage.record(
+            self.machine, self._id, self._employer.order.ring, self._employer.order.index, table
+        )
 
     def announce(self, flag: int, at: float) -> None:
         self._unannounced = flag
@@ -154,7 +210,7 @@ class Stage(Process):
     def _announce(self, flag: int) -> None:
         if flag == self._unannounced:
             self.world.reached["step announced"] += 1
-            self._say(NearlyDone(flag))
+            self._employer.say(NearlyDone(flag))
             if action := self.after_notice:
                 self.after_notice = None
                 action()
@@ -164,7 +220,7 @@ class Stage(Process):
 
     def set_flag(self, flag: int) -> None:
         self._release()
-        self._flags.set(flag)
+        self._employer.flags.set(flag)
 
     def say(self, message: StageMessage) -> None:
         if isinstance(message, Done):
@@ -173,7 +229,7 @@ class Stage(Process):
             self.world.reached["output held for want of a lease"] += 1
         elif isinstance(message, NotStarted) and self.lease_until() <= self.clock:
             self.world.reached["batch not started for want of a lease"] += 1
-        self._say(message)
+        self._employer.say(message)
 
     def _release(self) -> None:
         self._require_unfenced("released its output")
@@ -183,10 +239,10 @@ class Stage(Process):
 
     def _require_unfenced(self, did: str) -> None:
         """One fenced host silences the ring within a lease, as each host's own clock counts it."""
-        fenced_for_s = self._site.limits.fenced_for_s(self._lease().ring)
-        late_s = fenced_for_s - self._order.load.plan.lease_s(self._order.ring)
+        fenced_for_s = self._site.limits.fenced_for_s(self._employer.lease().ring)
+        late_s = fenced_for_s - self._employer.order.load.plan.lease_s(self._employer.order.ring)
         self.world.reached["stale rows run under a frozen clock"] += late_s > 0
         self.world.require(
-            late_s <= self._agent.frozen_s,
+            late_s <= self._employer.agent.frozen_s,
             f"{self.listed} {did} {late_s:.3f} s after its ring should have been silent",
         )

@@ -1,0 +1,140 @@
+"""Which memory a host keeps, and what a stage that starts may use of it.
+
+Kept memory is only a shortcut, so any doubt drops it.
+
+- A stage's memory is kept from when the stage is ready until the assignment no longer has it.
+- It serves only a start of exactly the same ring, index, layers, pin, device and size.
+- It is dropped if its process failed by itself, or is the second to end within `SECOND_CRASH_S`.
+- What an earlier agent left is dropped unless the first assignment asks for it, and after
+  `ORPHAN_S` without one.
+"""
+
+import hashlib
+import math
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from ringserve.backends.interface import Layout, Pin
+from ringserve.protocol.fence import RingId
+from ringserve.schedule.costs import Cost
+
+ORPHAN_S = 60.0
+ADOPT_S = 2.0
+"""An orphan that has not taken its job by then is killed, and its memory given to another."""
+SECOND_CRASH_S = 30.0
+COST_DRIFT = 0.1
+
+Memory = TypeVar("Memory")
+"""The shell's handle. Memory is freed with its last handle."""
+
+
+class WeightsId(Struct, frozen=True, array_like=True):
+    """Equal only for equal bytes."""
+
+    pin: bytes
+    layers: tuple[int, int]
+
+    @staticmethod
+    def of(pin: Pin, layers: tuple[int, int]) -> "WeightsId":
+        encoded = msgspec.msgpack.encode(pin, order="sorted")
+        return WeightsId(hashlib.sha256(encoded).digest(), layers)
+
+
+class StageId(Struct, frozen=True, array_like=True):
+    """All that must be equal for a stage to use another's memory."""
+
+    ring: RingId
+    """Without a placement, which a stage's process outlives."""
+    index: int
+    weights: WeightsId
+    device: str
+    blocks: int
+
+
+class StageNote(Struct, tag=True):
+    """What the next agent is told about a stage's memory."""
+
+    id: StageId
+    layout: Layout
+    cost: tuple[float, float, float] = (0, 0, 0)
+    """The stage's measured `Cost`."""
+    crashed_at: float = -math.inf
+    pid: int = 0
+    """Of the process that has the memory, if there is one."""
+
+    def remember(self, cost: Cost) -> None:
+        """Only a real change is noted, since each one is a message to the keeper."""
+        pairs = zip((cost.fixed_s, cost.row_s), self.cost, strict=False)
+        if not all(math.isclose(new, old, rel_tol=COST_DRIFT) for new, old in pairs):
+            self.cost = cost.fixed_s, cost.row_s, cost.handover_s
+
+
+@dataclass
+class Kept(Generic[Memory]):
+    """One stage's weights and KV cache."""
+
+    note: StageNote
+    memory: Memory
+    expires_at: float | None = None
+    """Set while it is an earlier agent's."""
+
+
+class Holdings(Generic[Memory]):
+    """The kept memory of one host's stages."""
+
+    def __init__(self, abandon: Callable[[Memory], None]) -> None:
+        """`abandon` kills the orphan that an earlier agent left with this memory, if any."""
+        self.kept: dict[StageId, Kept[Memory]] = {}
+        self._abandon = abandon
+        self._assigned: Collection[tuple[RingId, int]] = ()
+
+    def inherit(self, note: StageNote, memory: Memory, expires_at: float) -> None:
+        self.kept[note.id] = Kept(note, memory, expires_at)
+
+    def claim(self, stage: StageId) -> Kept[Memory] | None:
+        """Return what a start may use. If it has a pid, that process is to be adopted."""
+        if kept := self.kept.get(stage):
+            kept.expires_at = None
+        return kept
+
+    def ready(self, stage: StageId, memory: Memory, layout: Layout, pid: int) -> None:
+        if (stage.ring, stage.index) in self._assigned:
+            self.kept.setdefault(stage, Kept(StageNote(stage, layout), memory)).note.pid = pid
+
+    def ended(self, stage: StageId, by_itself: bool, now: float) -> None:
+        if kept := self.kept.get(stage):
+            # Safeguard: a stage that failed, or crashed twice, gets fresh memory
+            if by_itself or now < kept.note.crashed_at + SECOND_CRASH_S:
+                del self.kept[stage]
+            kept.note.crashed_at = now
+            kept.note.pid = 0
+
+    def assign(self, stages: Collection[tuple[RingId, int]]) -> None:
+        """An assignment has these stages, and each that is new has made its `claim`."""
+        self._assigned = stages
+        # Safeguard: what the first assignment does not ask for is dropped
+        self.expire(math.inf)
+        for stage in list(self.kept):
+            if (stage.ring, stage.index) not in stages:
+                del self.kept[stage]
+
+    def expire(self, now: float) -> None:
+        for stage, kept in list(self.kept.items()):
+            if kept.expires_at is not None and kept.expires_at <= now:
+                self._abandon(self.kept.pop(stage).memory)
+
+    @property
+    def device_bytes(self) -> int:
+        """What the fullest device holds."""
+        slots: dict[tuple[str, int], int] = {}
+        for stage, kept in self.kept.items():
+            layout = kept.note.layout
+            size = layout.weight_bytes + stage.blocks * layout.block_bytes
+            slots[stage.ring.ring, stage.index] = (
+                slots.get((stage.ring.ring, stage.index), 0) + size
+            )
+        return max(slots.values(), default=0)

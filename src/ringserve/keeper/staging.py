@@ -1,0 +1,122 @@
+"""Which weights a host reads into its memory ahead of time, and how many processes it parks.
+
+- The host holds exactly the slices that its assignment stages, and reads `READERS` at a time.
+- A read that fails is reported, and tried again after `RETRY_S`.
+- A parked process has started and waits for a job. There is one for each of the host's device
+  slots, and for each that it would take over from a lost host.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+from typing import Generic
+
+from msgspec import Struct
+
+from ringserve.backends.interface import Layout
+from ringserve.keeper.holdings import Memory, WeightsId
+from ringserve.protocol.control import Load, Staged, Staging
+from ringserve.stage.messages import Failed
+
+READERS = 2
+RETRY_S = 10.0
+
+
+class WeightsNote(Struct, frozen=True, tag=True):
+    """What the next agent is told about staged weights."""
+
+    id: WeightsId
+    layout: Layout
+
+
+@dataclass
+class Shelved(Generic[Memory]):
+    """One slice's weights, read and verified."""
+
+    note: WeightsNote
+    memory: Memory
+    expires_at: float | None = None
+    """Set while they are an earlier agent's."""
+
+
+class Shelf(Generic[Memory]):
+    """The weights that wait in one host's memory."""
+
+    def __init__(self) -> None:
+        self.held: dict[WeightsId, Shelved[Memory]] = {}
+        self.wanted: dict[WeightsId, Load] = {}
+        self._generations: dict[int, list[WeightsId]] = {}
+        self._reading: set[WeightsId] = set()
+        self._failed: dict[WeightsId, tuple[Failed, float]] = {}
+
+    def inherit(self, note: WeightsNote, memory: Memory, expires_at: float) -> None:
+        self.held[note.id] = Shelved(note, memory, expires_at)
+
+    def assign(self, staging: Sequence[Staging]) -> None:
+        self.wanted = {}
+        self._generations = {}
+        for each in staging:
+            slices = [WeightsId.of(each.load.pin, layers) for layers in each.slices]
+            self._generations[each.load.generation] = slices
+            self.wanted |= dict.fromkeys(slices, each.load)
+        self.held = {
+            weights: Shelved(held.note, held.memory)
+            for weights, held in self.held.items()
+            if weights in self.wanted
+        }
+        self._failed = {key: why for key, why in self._failed.items() if key in self.wanted}
+
+    def expire(self, now: float) -> None:
+        for weights, held in list(self.held.items()):
+            if held.expires_at is not None and held.expires_at <= now:
+                del self.held[weights]
+
+    def next_read(self, now: float) -> WeightsId | None:
+        """Return a slice to read now. One `read_ended` must follow."""
+        if len(self._reading) < READERS:
+            for weights in self.wanted:
+                resting = weights in self._failed and now < self._failed[weights][1] + RETRY_S
+                if not (resting or weights in self.held or weights in self._reading):
+                    self._reading.add(weights)
+                    return weights
+        return None
+
+    def read_ended(
+        self, weights: WeightsId, result: tuple[Layout, Memory] | Failed, now: float
+    ) -> None:
+        self._reading.remove(weights)
+        if weights not in self.wanted:
+            return
+        if isinstance(result, Failed):
+            self._failed[weights] = result, now
+        else:
+            self._failed.pop(weights, None)
+            self.held[weights] = Shelved(WeightsNote(weights, result[0]), result[1])
+
+    def doubt(self, weights: WeightsId) -> None:
+        """A stage has failed on these, so they are read again."""
+        self.held.pop(weights, None)
+
+    @property
+    def status(self) -> tuple[Staged, ...]:
+        statuses = []
+        for generation, slices in self._generations.items():
+            ready = sum(each in self.held for each in slices)
+            why = next((self._failed[e][0] for e in slices if e in self._failed), Failed(""))
+            statuses.append(Staged(generation, ready, len(slices), why.error, why.bad_model))
+        return tuple(statuses)
+
+    @property
+    def host_bytes(self) -> int:
+        return sum(held.note.layout.weight_bytes for held in self.held.values())
+
+
+def to_park(host: str, slots: Collection[tuple[str, int]], staging: Sequence[Staging]) -> int:
+    """`slots` are the ring's name and the index of each stage that the host runs."""
+    own = set(slots)
+    lost = 0
+    for ring in (ring for each in staging for ring in each.rings):
+        own |= {(ring.name, index) for index, stage in enumerate(ring.stages) if stage.host == host}
+        if host not in ring.hosts:
+            lost = max(lost, *Counter(stage.host for stage in ring.stages).values())
+    return len(own) + lost

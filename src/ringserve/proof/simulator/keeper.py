@@ -1,0 +1,105 @@
+"""A host's kept memory and staged weights: the real decisions, on real bytes.
+
+Now and then a process that dies damages the memory that it leaves.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from ringserve.backends.interface import ModelError
+from ringserve.keeper.holdings import ORPHAN_S, Holdings, StageId, WeightsId
+from ringserve.keeper.staging import Shelf
+from ringserve.plan.schema import Plan
+from ringserve.proof.simulator.stage import Stage, read_weights
+from ringserve.proof.simulator.world import Action, Process, World
+from ringserve.protocol.control import Load
+from ringserve.stage.messages import Failed, Source
+
+DAMAGE_SHARE = 0.3
+
+
+@dataclass
+class Memory:
+    """One stage's weights and KV cache, and the process that has them."""
+
+    weights: bytearray
+    cache: bytearray
+    process: Stage | None = None
+
+    def abandon(self) -> None:
+        if self.process:
+            self.process.world.reached["stale orphan dropped"] += 1
+            self.process.kill()
+
+
+class Keeper:
+    """What one agent keeps. It is the next agent's to take over once that one has died."""
+
+    def __init__(self, world: World, earlier: "Keeper | None") -> None:
+        self.holdings: Holdings[Memory] = Holdings(Memory.abandon)
+        self.shelf: Shelf[bytearray] = Shelf()
+        self._world = world
+        if earlier:
+            earlier.expire()
+            expires_at = world.now + ORPHAN_S
+            for kept in earlier.holdings.kept.values():
+                self.holdings.inherit(kept.note, kept.memory, kept.expires_at or expires_at)
+            for held in earlier.shelf.held.values():
+                self.shelf.inherit(held.note, held.memory, held.expires_at or expires_at)
+
+    def expire(self) -> None:
+        self.holdings.expire(self._world.now)
+        self.shelf.expire(self._world.now)
+
+    def take(self, stage: StageId, size: int) -> tuple[Source, Memory]:
+        if kept := self.holdings.claim(stage):
+            return Source.ORPHAN if kept.memory.process else Source.KEPT, kept.memory
+        if staged := self.shelf.held.get(stage.weights):
+            return Source.STAGED, Memory(staged.memory.copy(), bytearray(size))
+        return Source.DISK, Memory(bytearray(), bytearray(size))
+
+    def ended(self, stage: StageId, memory: Memory, failed: bool) -> None:
+        memory.process = None
+        self.holdings.ended(stage, failed, self._world.now)
+        if failed:
+            self.shelf.doubt(stage.weights)
+        self._damage(memory)
+
+    def agent_died(self) -> None:
+        for kept in self.holdings.kept.values():
+            kept.expires_at = kept.expires_at or self._world.now + ORPHAN_S
+            self._damage(kept.memory)
+        for held in self.shelf.held.values():
+            held.expires_at = held.expires_at or self._world.now + ORPHAN_S
+            if self._world.chance(DAMAGE_SHARE / 10):
+                self._flip(held.memory)
+
+    def read_more(self, agent: Process, folder: Callable[[Plan], Path], changed: Action) -> None:
+        def finish(weights: WeightsId, load: Load) -> None:
+            try:
+                read = read_weights(folder(load.plan), load.pin, weights.layers)
+                self.shelf.read_ended(weights, read, self._world.now)
+            except ModelError as error:
+                self.shelf.read_ended(weights, Failed(str(error), bad_model=True), self._world.now)
+            self.read_more(agent, folder, changed)
+            changed()
+
+        def begin(weights: WeightsId, load: Load) -> None:
+            agent.after(self._world.random.uniform(0.01, 0.8), lambda: finish(weights, load))
+
+        while weights := self.shelf.next_read(self._world.now):
+            begin(weights, self.shelf.wanted[weights])
+
+    def _damage(self, memory: Memory) -> None:
+        if self._world.chance(DAMAGE_SHARE):
+            self._world.reached["kept memory damaged"] += 1
+            for _ in range(self._world.random.choice([1, 30])):
+                self._flip(memory.weights if self._world.chance(0.02) else memory.cache)
+
+    def _flip(self, memory: bytearray) -> None:
+        """Aim at bytes that are in use, since most of a cache is empty."""
+        start = self._world.random.randint(0, len(memory))
+        rest = memory[start:].lstrip(b"\0")
+        if rest:
+            memory[-len(rest)] ^= 1 << self._world.random.randrange(8)

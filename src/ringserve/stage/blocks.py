@@ -1,0 +1,107 @@
+"""A stage's KV cache as blocks of bytes with their seals. It needs no model, only a `Layout`.
+
+- When a block is whole, its seal gets a checksum of its number, its stamp and its bytes.
+- A dying process can write anywhere, so memory that another process or host has had is verified
+  before it is used. A block that fails, or was not whole, loses its seal and counts as empty.
+- A saved block carries its seal. One that was read while it changed just fails that check.
+"""
+
+from collections.abc import Iterator, Sequence
+from itertools import accumulate
+
+import numpy as np
+import numpy.typing as npt
+from xxhash import xxh3_64_intdigest
+
+from ringserve.backends.interface import Layout, Plane
+from ringserve.rows import BLOCK_ROWS, Table
+from ringserve.stage.seals import BLANK, SEAL, Seals, seals_bytes
+
+_ALIGNMENT = 4096
+_CHUNK_BYTES = 1 << 20
+"""Blocks are copied together to be hashed, this much at a time."""
+_COVERED = slice(0, SEAL.itemsize - 8)
+"""A seal's bytes but for its checksum."""
+
+Numbers = npt.NDArray[np.integer]
+
+
+def _offsets(layout: Layout, blocks: int) -> list[int]:
+    """Where the seals end, and then each plane."""
+    sizes = [seals_bytes(blocks), *(blocks * size for size in layout.planes)]
+    return list(accumulate(size + -size % _ALIGNMENT for size in sizes))
+
+
+def cache_bytes(layout: Layout, blocks: int) -> int:
+    return _offsets(layout, blocks)[-1]
+
+
+class Blocks:
+    """A view of `cache_bytes` of memory, which starts with the seals and is all zeros at first."""
+
+    def __init__(self, memory: memoryview, layout: Layout, blocks: int) -> None:
+        self.layout = layout
+        self.seals = Seals(memory[: seals_bytes(blocks)])
+        self.planes: list[Plane] = [
+            np.ndarray((blocks, size), np.uint8, memory, offset)
+            for size, offset in zip(layout.planes, _offsets(layout, blocks), strict=False)
+        ]
+        size = sum(layout.planes)
+        self.record = np.dtype([("block", "<u4"), ("seal", SEAL), ("data", np.uint8, (size,))])
+        """One saved block."""
+        self._seal_bytes = self.seals.records.view(np.uint8).reshape(blocks, SEAL.itemsize)
+        self._checksums = self.seals.records["checksum"]
+        self._chunk = max(1, _CHUNK_BYTES // self.record.itemsize)
+
+    def seal(self, table: Table) -> None:
+        """Checksum the blocks that these rows, which have just run, have filled."""
+        slots = table["slot"]
+        filled = slots[slots % BLOCK_ROWS == BLOCK_ROWS - 1] // BLOCK_ROWS
+        if len(filled):
+            self._checksums[filled] = np.fromiter(self._hashes(filled), np.uint64)
+
+    def verify(self) -> int:
+        """Clear the seal of every block that cannot be trusted, and return how many were read."""
+        used = self.seals.used
+        # With no planes, the blocks' bytes are the back end's own, and nothing can vouch for them.
+        sealed = np.flatnonzero(self._checksums[: used if self.planes else 0])
+        sound = np.zeros(used, bool)
+        # Safeguard: a kept block passes its checksum
+        sound[sealed] = np.fromiter(self._hashes(sealed), np.uint64) == self._checksums[sealed]
+        self.seals.records[:used][~sound] = BLANK
+        return len(sealed)
+
+    def save(self, numbers: Sequence[int] | Numbers) -> bytes:
+        """Return a `record` for each of these blocks."""
+        numbers = np.asarray(numbers, np.intp)
+        records = np.empty(len(numbers), self.record)
+        records["block"] = numbers
+        records["seal"] = self.seals.records[numbers]
+        for plane, part in self._parts():
+            records["data"][:, part] = plane[numbers]
+        return records.tobytes()
+
+    def restore(self, saved: bytes | memoryview) -> None:
+        """Put `record`s into their blocks. The first for a block wins. `verify` must follow."""
+        records = np.frombuffer(saved, self.record, len(saved) // self.record.itemsize)[::-1]
+        for start in range(0, len(records), self._chunk):
+            chunk = records[start : start + self._chunk]
+            chunk = chunk[chunk["block"] < len(self._checksums)]
+            numbers = chunk["block"]
+            self.seals.records[numbers] = chunk["seal"]
+            for plane, part in self._parts():
+                plane[numbers] = chunk["data"][:, part]
+            self.seals.used = max(self.seals.used, int(numbers.max(initial=0)) + 1)
+
+    def _parts(self) -> Iterator[tuple[Plane, slice]]:
+        """Each plane, and where its bytes lie in a record's data."""
+        for plane, end in zip(self.planes, accumulate(self.layout.planes), strict=True):
+            yield plane, slice(end - plane.shape[1], end)
+
+    def _hashes(self, numbers: Numbers) -> Iterator[int]:
+        for start in range(0, len(numbers), self._chunk):
+            chunk = numbers[start : start + self._chunk]
+            parts = [self._seal_bytes[chunk, _COVERED], *(plane[chunk] for plane in self.planes)]
+            joined = np.concatenate(parts, axis=1)
+            whole = joined.view(f"V{joined.shape[1]}").ravel().tolist()
+            yield from map(xxh3_64_intdigest, whole, chunk.tolist())

@@ -1,0 +1,62 @@
+"""A slice's weights as one run of bytes, which any process can map and use where it lies.
+
+The arrays come first, each at a multiple of 64 bytes. Then come an index, the index's size, and a
+checksum of all that.
+"""
+
+from collections.abc import Iterable, Iterator
+
+import msgspec
+import numpy as np
+from xxhash import xxh3_64, xxh3_64_digest
+
+from ringserve.backends.interface import Array, Layout
+from ringserve.errors import RingserveError
+
+_ALIGNMENT = 64
+_WORD = 8
+
+
+class DamagedError(RingserveError):
+    """Weights have changed in memory, so they and all that was computed with them must go."""
+
+
+class _Index(msgspec.Struct, array_like=True):
+    layout: Layout
+    arrays: list[tuple[str, str, tuple[int, ...], int]]
+    """Each one's name, type, shape and offset."""
+
+
+def pack(layout: Layout, arrays: Iterable[tuple[str, Array]]) -> Iterator[bytes | memoryview]:
+    checksum = xxh3_64()
+    for piece in _pieces(layout, arrays):
+        checksum.update(piece)
+        yield piece
+    yield checksum.digest()
+
+
+def _pieces(layout: Layout, arrays: Iterable[tuple[str, Array]]) -> Iterator[bytes | memoryview]:
+    index = _Index(layout, [])
+    offset = 0
+    for name, array in arrays:
+        index.arrays.append((name, array.dtype.name, array.shape, offset))
+        padding = bytes(-array.nbytes % _ALIGNMENT)
+        yield array.ravel().view(np.uint8).data
+        yield padding
+        offset += array.nbytes + len(padding)
+    encoded = msgspec.msgpack.encode(index)
+    yield encoded + len(encoded).to_bytes(_WORD, "little")
+
+
+def unpack(memory: memoryview) -> tuple[Layout, dict[str, Array]]:
+    """Check the bytes, and return views of them."""
+    # Safeguard: kept weights pass their checksum
+    if xxh3_64_digest(memory[:-_WORD]) != memory[-_WORD:]:
+        raise DamagedError("the weights were damaged in memory, and will be read again")
+    end = len(memory) - 2 * _WORD
+    start = end - int.from_bytes(memory[end:-_WORD], "little")
+    index = msgspec.msgpack.decode(memory[start:end], type=_Index)
+    return index.layout, {
+        name: np.ndarray(shape, np.dtype(kind), memory, offset)
+        for name, kind, shape, offset in index.arrays
+    }

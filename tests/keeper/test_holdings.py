@@ -1,0 +1,98 @@
+"""What is kept, staged and parked."""
+
+from msgspec.structs import replace
+
+from ringserve.backends.interface import Layout
+from ringserve.keeper.holdings import SECOND_CRASH_S, Holdings, StageId, StageNote, WeightsId
+from ringserve.keeper.staging import RETRY_S, Shelf, to_park
+from ringserve.proof.plans import ring
+from ringserve.protocol.control import Load, Staged, Staging
+from ringserve.protocol.fence import RingId
+from ringserve.stage.messages import Failed
+from tests.loader.world import PIN, plan
+
+LAYOUT = Layout((4,), 1000, 10)
+STAGE = StageId(RingId(7, 1234, "east"), 1, WeightsId.of(PIN, (2, 3)), "", 8)
+ASSIGNED = {(STAGE.ring, STAGE.index)}
+EAST = ring("east", "h1 h1 h1 h2", 12)
+STAGING = Staging(Load(7, 1234, plan(), PIN), (EAST,), ((0, 2), (3, 5), (6, 8)))
+
+
+def serving():
+    holdings = Holdings(print)
+    holdings.assign(ASSIGNED)
+    holdings.ready(STAGE, "memory", LAYOUT, pid=5)
+    return holdings
+
+
+def test_memory_outlives_one_kill_but_not_a_failure_or_a_second_kill_soon_after():
+    holdings = serving()
+    for now in (100, 100 + SECOND_CRASH_S):
+        holdings.ended(STAGE, by_itself=False, now=now)
+        assert holdings.claim(STAGE).memory == "memory"
+    holdings.ended(STAGE, by_itself=False, now=101 + SECOND_CRASH_S)
+    assert holdings.claim(STAGE) is None
+    holdings = serving()
+    holdings.ended(STAGE, by_itself=True, now=100)
+    assert holdings.claim(STAGE) is None
+
+
+def test_a_stage_that_is_no_longer_assigned_keeps_nothing_even_if_it_is_ready_late():
+    holdings = serving()
+    assert holdings.device_bytes == 1080
+    holdings.assign(set())
+    holdings.ready(STAGE, "memory", LAYOUT, pid=5)
+    assert not holdings.kept
+
+
+def test_an_orphan_that_differs_in_anything_is_killed():
+    for other in (
+        replace(STAGE, ring=RingId(7, 99, "east")),
+        replace(STAGE, index=2),
+        replace(STAGE, weights=WeightsId.of(PIN, (2, 4))),
+        replace(STAGE, weights=WeightsId.of(replace(PIN, arithmetic="other"), (2, 3))),
+        replace(STAGE, device="cuda:1"),
+        replace(STAGE, blocks=9),
+    ):
+        killed = []
+        holdings = Holdings(killed.append)
+        holdings.inherit(StageNote(other, LAYOUT, pid=5), "orphan", expires_at=60)
+        assert holdings.claim(STAGE) is None
+        holdings.assign(ASSIGNED)
+        assert killed == ["orphan"] and not holdings.kept
+
+
+def test_an_orphan_expires_unless_it_was_claimed():
+    killed = []
+    holdings = Holdings(killed.append)
+    holdings.inherit(StageNote(STAGE, LAYOUT, pid=5), "claimed", expires_at=60)
+    holdings.inherit(StageNote(replace(STAGE, index=2), LAYOUT, pid=6), "left", expires_at=60)
+    holdings.claim(STAGE)
+    holdings.expire(59)
+    assert killed == []
+    holdings.expire(60)
+    assert killed == ["left"] and list(holdings.kept) == [STAGE]
+
+
+def test_slices_are_read_two_at_a_time_and_a_failure_is_reported_and_tried_later():
+    shelf = Shelf()
+    shelf.assign([STAGING])
+    first, second = shelf.next_read(0), shelf.next_read(0)
+    assert shelf.next_read(0) is None
+    shelf.read_ended(first, Failed("other bytes", bad_model=True), 1)
+    third = shelf.next_read(1)
+    for weights in (second, third):
+        shelf.read_ended(weights, (LAYOUT, "memory"), 2)
+    assert shelf.status == (Staged(7, 2, 3, "other bytes", True),)
+    assert shelf.next_read(2) is None
+    assert shelf.next_read(1 + RETRY_S) == first
+    shelf.read_ended(first, (LAYOUT, "memory"), 12)
+    assert (shelf.status, shelf.host_bytes) == ((Staged(7, 3, 3),), 3000)
+    shelf.assign([])
+    assert (shelf.status, shelf.host_bytes) == ((), 0)
+
+
+def test_a_process_is_parked_for_each_device_that_may_need_one():
+    assert to_park("h1", [("east", 0), ("east", 0), ("east", 1)], []) == 2
+    assert to_park("h2", [("east", 3)], [STAGING]) == 1
+    assert to_park("spare", [], [STAGING]) == 3
