@@ -1,5 +1,6 @@
 """What the connected nodes have said. None of it is journaled: they say it again after a crash."""
 
+from collections import Counter
 from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
 
@@ -9,6 +10,7 @@ from ringserve.protocol.control import (
     AgentStatus,
     Assignment,
     GatewayStatus,
+    Staged,
     StageStatus,
     Trial,
     Unreachable,
@@ -16,6 +18,7 @@ from ringserve.protocol.control import (
 )
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Hello
+from ringserve.protocol.health import Neighbour
 from ringserve.protocol.sessions import RingReport
 from ringserve.protocol.traffic import Traffic
 
@@ -57,10 +60,16 @@ class Node:
     stages: dict[tuple[RingId, int], StageStatus] = field(default_factory=dict)
     reports: dict[RingId, RingReport] = field(default_factory=dict)
     problem: str = ""
+    neighbours: dict[str, Neighbour] = field(default_factory=dict)
+    staged: dict[int, Staged] = field(default_factory=dict)
+    """By generation."""
+    device_bytes: int = 0
+    host_bytes: int = 0
     drained: frozenset[RingId] = frozenset()
     healthy: frozenset[RingId] = frozenset()
     unready: dict[int, str] = field(default_factory=dict)
     requests: int = 0
+    held: int = 0
     traffic: tuple[Traffic, ...] = ()
     trials: dict[RingId, Trial] = field(default_factory=dict)
     unreachable: tuple[Unreachable, ...] = ()
@@ -68,6 +77,9 @@ class Node:
     """By their purpose."""
     standby_failures: dict[int, StandbyFailure] = field(default_factory=dict)
     """By generation."""
+    failed_proofs: int = 0
+    unproven: str = ""
+    """Why this host, which was given up, last failed to prove itself."""
 
     @property
     def name(self) -> str:
@@ -97,11 +109,16 @@ class Node:
             self.stages = {(stage.ring, stage.index): stage for stage in status.stages}
             self.reports = {report.ring: report for report in status.rings}
             self.problem = status.problem
+            self.neighbours = {each.host: each for each in status.neighbours}
+            self.staged = {each.generation: each for each in status.staged}
+            self.device_bytes = status.device_bytes
+            self.host_bytes = status.host_bytes
         else:
             self.drained = frozenset(status.drained)
             self.healthy = frozenset(status.healthy)
             self.unready = status.unready
             self.requests = status.requests
+            self.held = status.held
             self.traffic = status.traffic
             self.trials = {trial.ring: trial for trial in status.trials}
         self.unreachable = status.unreachable
@@ -110,7 +127,9 @@ class Node:
     def _news(self) -> object:
         states = [stage.state for stage in self.stages.values()]
         health = [report.healthy for report in self.reports.values()]
-        return self.sequence, states, health, self.drained, self.unready, self.trials
+        heard = [each.state for each in self.neighbours.values()]
+        of_gateway = self.drained, self.unready, self.trials
+        return self.sequence, states, health, heard, self.staged, of_gateway
 
 
 class Fleet:
@@ -130,6 +149,9 @@ class Fleet:
         """Silent hosts that closed their link. A paused or cut-off host does not do that."""
         self.returns: dict[str, set[float]] = {}
         """When each host lately came back in time to call a move off."""
+        self.times_given_up: Counter[str] = Counter()
+        self.disk_problem = ""
+        """Why the journal's disk takes no more than moves, as the shell last found."""
         self.store_weakness = ""
         """Why the store could lose a commit, as the shell last found."""
 
