@@ -17,6 +17,7 @@ SHELLS = {
     "head": "",
     "keeper": "handover messages process",
     "loader": "keys shell store",
+    "mirror": "image sender shell",
     "protocol": "handshake link trust",
     "stage": "arena flags linux loading process",
 }

@@ -26,6 +26,7 @@ from ringserve.agent.membership import Connection, Membership, Way
 from ringserve.agent.pipeline import Pipeline
 from ringserve.agent.supervisor import KILLED
 from ringserve.head.core import Head
+from ringserve.mirror.feed import Standby
 from ringserve.plan.schema import Ring
 from ringserve.protocol import signing
 from ringserve.protocol.control import STATUS_S, AgentStatus, Assignment, Load, Unreachable
@@ -145,6 +146,13 @@ class AgentCore:
             if member.id not in placements:
                 self._leave(member)
         self._keep_stages(stages, now)
+        standbys = {
+            each.load.ring_id(ring).unplaced: Standby(host, known.addresses[host])
+            for each in known.loads
+            for ring, host in each.mirrors.items()
+        }
+        for ring_id, hosted in self.rings.items():
+            hosted.standby = standbys.get(ring_id)
         # Safeguard: the assignment is stored
         # Safeguard: the assignment is acknowledged once stored
         self.out.append(do.Store(known))

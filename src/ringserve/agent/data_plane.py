@@ -68,8 +68,8 @@ class DataPlane:
         self._senders: dict[str, Sender | SenderProcess] = {}
         self._receivers: dict[str, tuple[Link, Arrivals[Pool]]] = {}
         self._sent_at: dict[str, float] = {}
-        self._door = joining.Door(tasks)
-        self.take = self._door.take
+        self.door = joining.Door(tasks)
+        self.take = self.door.take
 
     def _feed(self, event: Callable[[float], None]) -> None:
         event(clock.now())
@@ -270,12 +270,12 @@ class DataPlane:
         host = link.peer.name
         offer = await link.receive(joining.OFFER, HANDSHAKE_S)
         if offer.only_timing:
-            await timing.take_padding(link, await self._door.invite(link), self._flags)
+            await timing.take_padding(link, await self.door.invite(link), self._flags)
             return
         if not self._core.accepts_rows(host, offer.origin):
             link.send(joining.Declined(f"it expects {host} at another address"))
             return
-        sockets, secret = await self._door.invite(link)
+        sockets, secret = await self.door.invite(link)
         arrivals = Arrivals(host, self._core, self._pools, self._feed_from_thread)
         receiver = Receiver(
             sockets,

@@ -22,6 +22,7 @@ from ringserve.agent.queue import StageQueue
 from ringserve.agent.slot import DeviceSlot
 from ringserve.agent.supervisor import Event, State, Supervisor
 from ringserve.head import survey
+from ringserve.mirror.feed import Feed, Standby
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Load, StageStatus
 from ringserve.protocol.fence import RingId
@@ -51,6 +52,9 @@ class HostedRing:
         """For each placement of which this host is a member."""
         self.buffers = Buffers(lambda buffer: host.out.append(Free(ring, buffer)))
         self._shared = Shared(self.buffers)
+        self.standby: Standby | None = None
+        """Where the ring's mirror is, if it has one."""
+        self.mirror = Feed(ring, host.incarnation, host.out)
         self._host = host
         self._row_bytes = row_bytes
 
@@ -96,6 +100,7 @@ class HostedRing:
             if hang := stage.tick(elapsed_s, self._leased(index, now)):
                 self.stage_said(index, Failed(hang), now)
             stage.start_if_due(now)
+        self._aim_mirror()
         for placement, pipeline in self.pipelines.items():
             # Its head may be gone, and would then keep its blocks from the new one for ever.
             # Safeguard: a draining placement ends with its lease
@@ -134,7 +139,12 @@ class HostedRing:
         self._slot(index).dispatch(now)
         self._forget_if_gone(index)
 
+    def _aim_mirror(self) -> None:
+        loaded = tuple(index for index, stage in self.stages.items() if stage.loaded)
+        self.mirror.aim(self.standby, loaded)
+
     def _lose_stage(self, index: int, how: str, now: float) -> None:
+        self._aim_mirror()  # The copier must let go of memory that the stage may not get back.
         for pipeline in self._users(index):
             pipeline.lose(f"stage {index} {how}", now)
 
@@ -219,6 +229,7 @@ class HostedRing:
             ready=heartbeat.ready and linked and all(stage.loaded for stage in stages),
             busy=heartbeat.busy or busy,
             flight_fingerprint=self._mix(heartbeat.flight_fingerprint, pipeline.flight_losses),
+            copy=heartbeat.copy and self.mirror.take(heartbeat.copy),
             survey=self._surveyed(heartbeat.survey, pipeline),
             # Safeguard: a heartbeat gathers the highest epoch
             highest_epoch=max(heartbeat.highest_epoch, pipeline.epoch),

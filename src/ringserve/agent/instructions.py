@@ -10,6 +10,7 @@ from msgspec import Struct
 from ringserve.agent.buffer import Buffer
 from ringserve.agent.link import LinkOrder
 from ringserve.keeper.holdings import StageId, WeightsId
+from ringserve.mirror.feed import MirrorOrder
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import AgentStatus, Assignment, Load
 from ringserve.protocol.fence import RingId
@@ -166,4 +167,5 @@ Instruction = (
     | WakeAt
     | Log
     | LinkOrder
+    | MirrorOrder
 )

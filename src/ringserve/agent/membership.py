@@ -20,6 +20,7 @@ from ringserve.agent.instructions import Instruction, ToPeer
 from ringserve.agent.lease import Lease
 from ringserve.head import survey
 from ringserve.head.core import Head
+from ringserve.mirror.feed import Standby
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Load
 from ringserve.protocol.ring import Alarm, Ask, Heartbeat, HeartbeatId
@@ -40,6 +41,8 @@ Connection = tuple[Way, str]
 
 class Hosted(Protocol):
     """What a membership needs of the ring's stages on this host. See `HostedRing`."""
+
+    standby: Standby | None
 
     def inspect(self, heartbeat: Heartbeat, now: float) -> Heartbeat | None: ...
     def publish_lease(self) -> None: ...
@@ -131,6 +134,8 @@ class Membership:
             keeps = (self.head.keeps() or (0, b"")) if self._draining else None
             # Safeguard: the head vouches only for returned heartbeats
             heartbeat = Heartbeat(self.id, self.head.next_heartbeat(), self._returned, keeps=keeps)
+            if self._hosted.standby:
+                heartbeat = replace(heartbeat, copy=self.head.copy_order(now))
             if self.head.wants_survey:
                 heartbeat = replace(heartbeat, survey=survey.begin(self._hosted.stamps(0)))
             self._forward(heartbeat, now)

@@ -28,6 +28,8 @@ from ringserve.agent.link import Transmit
 from ringserve.agent.stages import Stages
 from ringserve.agent.verify import verify
 from ringserve.keeper.messages import Parcel
+from ringserve.mirror.feed import CopyBlocks, MirrorTo
+from ringserve.mirror.shell import Mirrors
 from ringserve.protocol.control import (
     SILENT_S,
     AgentStatus,
@@ -133,6 +135,7 @@ class Shell:
             self._flags,
             self.data_plane,
         )
+        self._mirrors = Mirrors(identity, core, self.stages, children, self.data_plane.door, tasks)
         self._loader: Link | None = None
         self._gateways: dict[int, Link] = {}
         self._gateway_numbers = itertools.count()
@@ -161,7 +164,8 @@ class Shell:
     def _with_memory(self, status: AgentStatus) -> AgentStatus:
         shelf = self._keeping.shelf
         held = self._keeping.holdings.device_bytes
-        return replace(status, staged=shelf.status, device_bytes=held, host_bytes=shelf.host_bytes)
+        host_bytes = shelf.host_bytes + self._mirrors.images.counted_bytes
+        return replace(status, staged=shelf.status, device_bytes=held, host_bytes=host_bytes)
 
     def stored(self, known: Assignment, problem: str) -> None:
         self._core.stored(known.sequence, problem, clock.now())
@@ -194,6 +198,8 @@ class Shell:
             await self.data_plane.converse(link)
         elif link.peer.purpose == "sessions":
             await self._serve_gateway(link)
+        elif link.peer.purpose == "mirror":
+            await self._mirrors.receive(link)
 
     async def _serve_gateway(self, link: Link) -> None:
         number = next(self._gateway_numbers)
@@ -254,6 +260,9 @@ class Shell:
             case do.Store():
                 self._state.keep(order.known)
                 self.stages.assigned(order.known)
+                self._mirrors.images.follow(order.known.staging)
+            case MirrorTo() | CopyBlocks():
+                self._mirrors.carry_out(order)
             case do.Connect():
                 self.data_plane.connect(order.peers, order.row_peers, order.addresses)
             case do.CloseRing():

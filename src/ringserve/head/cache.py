@@ -66,6 +66,10 @@ class KvCache:
             chain[index - 1] = self._shared[chain[index]].parent
         return chain
 
+    def is_used(self, block: int, digest: bytes) -> bool:
+        shared = self._shared.get(block)
+        return shared is not None and shared.users > 0 and shared.key == digest
+
     def in_use(self, prefix: list[int]) -> int:
         return sum(self._shared[block].users > 0 for block in prefix)
 

@@ -27,8 +27,10 @@ from ringserve.head.epoch import Epoch, Flight
 from ringserve.head.session import Priority, Session
 from ringserve.head.tables import rows_of
 from ringserve.head.work import Work
+from ringserve.mirror.choice import Mirror
 from ringserve.plan.schema import Limits, Ring
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.mirror import Copy
 from ringserve.protocol.ring import (
     MAX_BATCHES_IN_FLIGHT,
     Alarm,
@@ -74,6 +76,7 @@ class _Residence:
 
     work: Work
     admission: Admission
+    mirror: Mirror
     conversations: OrderedDict[int, int]
     """The rows of the most recent ones, by key."""
     costs: RingCosts | None = None
@@ -162,6 +165,8 @@ class Head:
     ) -> None:
         """`stamps` are the first stage's, if the heartbeat has a survey."""
         self._answered_at = now
+        if heartbeat.copy and self._residence:
+            self._residence.mirror.answered(heartbeat.copy)
         # Safeguard: a heartbeat from before a loss opens nothing
         if heartbeat.id[1] <= self._stale_heartbeats:
             return
@@ -233,7 +238,8 @@ class Head:
     def _begin_residence(self, heartbeat: Heartbeat) -> Work:
         # Safeguard: the cache fits every stage
         work = Work(min(heartbeat.blocks, cache_blocks(self.limits.cache_rows)))
-        self._residence = _Residence(work, Admission(work, self._served_s), OrderedDict())
+        admission = Admission(work, self._served_s)
+        self._residence = _Residence(work, admission, Mirror(work.cache), OrderedDict())
         return work
 
     def _end_residence(self) -> None:
@@ -278,6 +284,20 @@ class Head:
     def _await_heartbeat(self) -> None:
         self._stale_heartbeats = self._heartbeats
         self.wants_heartbeat = not self._handed_over
+
+    def copy_order(self, now: float) -> Copy | None:
+        """What the next heartbeat should have the hosts copy to the standby."""
+        epoch = self.epoch
+        if not (self._residence and epoch and epoch.costs) or self._handed_over:
+            return None
+        row_s = epoch.costs.slowest_link_row_s
+        return self._residence.mirror.order(
+            epoch.work.sessions.values(),
+            self.limits.mirrored_rows // BLOCK_ROWS,
+            self._row_bytes / row_s if row_s else 0,
+            row_s * (self._tokens.per_s(now) + self._prompt_rows.per_s(now)),
+            now,
+        )
 
     # Draining beside a newer placement
 
@@ -579,6 +599,7 @@ class Head:
             capacity_used=most_used.share,
             bottleneck=most_used.bottleneck,
             link_bytes_per_s=tuple((i, self._row_bytes / s) for i, s in link_rows_s if s),
+            mirrored=self._residence.mirror.share(work.sessions.values()),
             slow_stages=self._residence.costs.slow_stages,
         )
 

@@ -75,13 +75,16 @@ class Assignments:
         return replace(assignment, slowdowns=slowdowns, rest_orders=(order,) if order else ())
 
     def _mirror(self, ring: LiveRing) -> str | None:
-        """The first standby that is idle, and so stages the ring's generation."""
+        """The first standby that is idle, and so stages the ring's generation.
+
+        One that several rings share has no mirror, since its link and memory suffice for one.
+        """
         live = self._state.live[ring.id.generation]
         if ring.state.has_stages and live.load.plan.limits.mirror_rows:
             for host in ring.ring.standby:
                 staged = self._staging.get(host)
                 ours = staged and staged.load.generation == live.generation
-                named = staged and ours and ring.ring in staged.rings
+                named = staged and ours and staged.rings == (ring.ring,)
                 if named and host in self._state.agents and host not in ring.hosts:
                     return host
         return None

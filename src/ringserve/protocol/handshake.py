@@ -22,7 +22,7 @@ HANDSHAKE_S = 10.0
 MAX_HELLO_BYTES = 4096
 LENGTH = struct.Struct("<I")
 
-Purpose = Literal["control", "operator", "usage", "sessions", "ring", "rows"]
+Purpose = Literal["control", "operator", "usage", "sessions", "ring", "rows", "mirror"]
 DIALLERS: dict[Purpose, tuple[Role, ...]] = {
     "control": ("agent", "gateway"),
     "operator": ("operator",),
@@ -30,6 +30,7 @@ DIALLERS: dict[Purpose, tuple[Role, ...]] = {
     "sessions": ("gateway",),
     "ring": ("agent",),
     "rows": ("agent",),
+    "mirror": ("agent",),
 }
 LISTENERS: dict[Purpose, Role] = {
     "control": "loader",
@@ -38,6 +39,7 @@ LISTENERS: dict[Purpose, Role] = {
     "sessions": "agent",
     "ring": "agent",
     "rows": "agent",
+    "mirror": "agent",
 }
 
 

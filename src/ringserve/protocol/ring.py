@@ -17,6 +17,7 @@ from msgspec import Struct
 
 from ringserve.backends.interface import Token
 from ringserve.protocol.fence import Refused, RingId
+from ringserve.protocol.mirror import Copy
 
 MAX_BATCHES_IN_FLIGHT = 512
 """The head never has more than this in the ring. Each host has room for them all, so a full ring
@@ -125,6 +126,8 @@ class Heartbeat(Struct, frozen=True, tag=True):
     sequence slots that it may still use."""
     taken: bytes | None = b""
     """The union of what earlier placements keep of this one's stages. None means everything."""
+    copy: Copy | None = None
+    """For the ring's mirror."""
 
     def stage_costs(self) -> list[StageCost]:
         """By stage index."""

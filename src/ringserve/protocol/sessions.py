@@ -155,6 +155,8 @@ class RingReport(Struct, frozen=True, tag=True):
     """Interrupted answers that wait for prefill."""
     replay_rows: int = 0
     """The rows that those still lack."""
+    mirrored: float = 0
+    """The share of the running sessions' cache that the standby holds a copy of."""
 
 
 GatewayToHead = Open | Cancel | Confirm | Refused

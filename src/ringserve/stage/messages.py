@@ -71,7 +71,15 @@ class SendRows(Struct, frozen=True, tag=True):
     """Be the sender of a link between machines (see `agent.sender_process`)."""
 
 
-Job = Launch | ReadAhead | Inspect | SendRows
+class SendBlocks(Struct, frozen=True, tag=True):
+    """Be the sender of a ring's mirror (see `mirror.sender`). Each order is answered `Ready`."""
+
+    secret: bytes | None
+    stages: list[tuple[int, int, Layout]]
+    """The index, number of blocks and layout of each."""
+
+
+Job = Launch | ReadAhead | Inspect | SendRows | SendBlocks
 
 
 class Run(Struct, frozen=True, array_like=True):

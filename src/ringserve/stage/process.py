@@ -26,6 +26,7 @@ from ringserve import clock
 from ringserve.backends.interface import ModelError, Slice
 from ringserve.backends.registry import backend_named, footprint
 from ringserve.errors import RingserveError
+from ringserve.mirror import sender as mirror_sender
 from ringserve.net import sender_main
 from ringserve.protocol.handshake import LENGTH, frame
 from ringserve.protocol.ring import LEAD_S
@@ -44,6 +45,7 @@ from ringserve.stage.messages import (
     ReadAhead,
     Ready,
     Run,
+    SendBlocks,
     SendRows,
     StageMessage,
 )
@@ -101,7 +103,7 @@ def _last_word(channel: socket.socket) -> Iterator[None]:
 
 
 def _do_errand(
-    job: ReadAhead | Inspect | SendRows, channel: socket.socket, shared: list[int]
+    job: ReadAhead | Inspect | SendRows | SendBlocks, channel: socket.socket, shared: list[int]
 ) -> None:
     if isinstance(job, ReadAhead):
         setproctitle("ringserve reader")
@@ -109,6 +111,9 @@ def _do_errand(
     elif isinstance(job, Inspect):
         setproctitle("ringserve verify")
         channel.sendall(frame(_inspect(job)))
+    elif isinstance(job, SendBlocks):
+        setproctitle("ringserve mirror")
+        mirror_sender.main(job, channel, shared)
     else:
         setproctitle("ringserve sender")
         sender_main.main(socket.socket(fileno=shared[0]), ReadyFlags(shared[1]))

@@ -15,11 +15,13 @@ from ringserve.agent.link import Transmit
 from ringserve.agent.supervisor import wanted
 from ringserve.backends.registry import backend_named
 from ringserve.keeper.holdings import ADOPT_S, StageId
+from ringserve.mirror.feed import CopyBlocks, MirrorTo
 from ringserve.plan.schema import Plan
 from ringserve.proof.simulator.data_plane import SimDataPlane, SimPool
 from ringserve.proof.simulator.flags import Flags
 from ringserve.proof.simulator.keeper import Keeper, Memory
 from ringserve.proof.simulator.limits import Machine
+from ringserve.proof.simulator.mirror import SimMirrors
 from ringserve.proof.simulator.network import Dialler, End
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.stage import Employer, Stage
@@ -30,7 +32,7 @@ from ringserve.protocol.handshake import Hello
 from ringserve.protocol.sessions import GatewayToHead
 from ringserve.protocol.usage import Delivered
 from ringserve.stage.blocks import Blocks, cache_bytes
-from ringserve.stage.messages import Ready, StageMessage
+from ringserve.stage.messages import Ready, Source, StageMessage
 
 
 @dataclass
@@ -60,6 +62,7 @@ class Agent(Process):
         self._data_plane = SimDataPlane(
             self, site, name, self._incarnation, self.core, self._drain, self._flags
         )
+        self._mirrors = SimMirrors(site, self, name, self.core, self._blocks_of)
         self._leases: dict[RingId, do.SetLease] = {}
         self._gateways: dict[int, End] = {}
         self._from_stages: deque[Callable[[], None]] = deque()
@@ -200,6 +203,8 @@ class Agent(Process):
             self.after(ADOPT_S, lambda: self._end_if_deaf((ring, index), stage))
         else:
             blocks = Blocks(memoryview(memory.cache), layout, order.blocks)
+            if source in (Source.DISK, Source.STAGED):
+                self._mirrors.restore(ring, index, blocks)
             stage = Stage(self._site, employer, folder, memory.weights, blocks)
         stage.employ(employer, source)
         if kept := self.keeper.holdings.kept.get(order.stage_id):
@@ -210,6 +215,10 @@ class Agent(Process):
             self._site.stages[stage.listed] = None
             self._site.list_processes()
         self.core.stage_spawned(ring, index, stage.listed.pid, stage.blocks.seals)
+
+    def _blocks_of(self, ring: RingId, index: int) -> Blocks | None:
+        stage = self.stages.get((ring, index))
+        return stage.blocks if stage else None
 
     def _end_if_deaf(self, key: tuple[RingId, int], stage: Stage) -> None:
         if self.stages.get(key) is stage and not stage.has_job:
@@ -273,7 +282,10 @@ class Agent(Process):
             case do.Rejoin():
                 self.world.reached["agent fenced by a peer"] += 1
                 self._join()
+            case MirrorTo() | CopyBlocks():
+                self._mirrors.carry_out(order)
             case do.Store():
+                self._mirrors.images.follow(order.known.staging)
                 self._unstored.append(order.known)
                 self._assigned(order.known)
                 self.after(self.world.random.choice([0.001, 0.02, 0.4]), self._store)

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from ringserve import __version__
 from ringserve.cluster import Role
+from ringserve.mirror.image import Images
 from ringserve.proof.history import Processes, StageProcess
 from ringserve.proof.simulator.limits import Limits
 from ringserve.proof.simulator.network import Network
@@ -25,6 +26,8 @@ class Site:
     layer_s: float
     """What a turn costs for each layer. A row adds a hundredth of that."""
     stages: dict[StageProcess, None] = field(default_factory=dict)
+    images: dict[str, Images] = field(default_factory=dict)
+    """What the newest agent on each machine holds as a standby."""
     on_join: list[Action] = field(default_factory=list)
     numbers: "itertools.count[int]" = field(default_factory=lambda: itertools.count(1))
 

@@ -1,0 +1,137 @@
+"""Which blocks the head has copied to the standby, and how fast.
+
+- A row's cache, over all layers, is many times the row itself, so one link cannot carry it all. A
+  copy is worth the time for which it will be needed. So the sessions that have most tokens left go
+  first, each from its start. On the chat mix, a quarter of the copying covers half the live rows.
+- The standby's link is taken to be as fast as the ring's slowest. Copies use only what the ring's
+  own rows leave of each host's link.
+- Nothing is acknowledged. Once a copy may have been lost, all are made again.
+"""
+
+from collections import OrderedDict
+from collections.abc import Collection
+from dataclasses import dataclass
+
+import numpy as np
+
+from ringserve.head.cache import KvCache
+from ringserve.head.session import Session
+from ringserve.protocol.mirror import MAX_ORDER_BLOCKS, PLACED, Copy
+
+STANDBY_SHARE = 0.85
+"""The most of the standby's link that copies fill."""
+HOST_SHARE = 0.6
+"""Copies stop where they and the ring's rows would fill more of a host's link than this."""
+UNTIMED_BYTES_PER_S = 125e6
+"""For a ring that has no link to time."""
+LEAST_PERIOD_S = 0.2
+MOST_PERIOD_S = 0.5
+LIKELY_TOKENS = 256
+"""What an answer that may end at any token is taken to have left."""
+KEEP_S = 90.0
+"""An unused copy this old gives up its place, since all that the image holds delays a takeover."""
+
+
+@dataclass(slots=True)
+class _Held:
+    place: int
+    digest: bytes
+    wanted_at: float
+
+
+class Mirror:
+    """The head's account of what its standby holds. It lasts as long as one prefix cache."""
+
+    def __init__(self, cache: KvCache) -> None:
+        self._cache = cache
+        self._held: OrderedDict[int, _Held] = OrderedDict()
+        """By block, least recently wanted first."""
+        self._copied: dict[int, int] = {}
+        """By the `serial` of a session: how many of its blocks, from the first, are held."""
+        self._answer = Copy(0, ready=False)
+        self._orders = 0
+        self._ordered_at = 0.0
+        self._credit = 0.0
+
+    def share(self, sessions: Collection[Session]) -> float:
+        """How much of these sessions' cache the standby holds."""
+        blocks = sum(session.shared_blocks for session in sessions)
+        copied = sum(self._copied.get(session.serial, 0) for session in sessions if session.started)
+        return copied / blocks if blocks else 0
+
+    def answered(self, answer: Copy) -> None:
+        before = self._answer
+        if (answer.number, answer.fingerprint) != (before.number + 1, before.fingerprint):
+            self._copied.clear()
+            for held in self._held.values():
+                held.digest = b""
+        self._answer = answer
+
+    def order(
+        self,
+        sessions: Collection[Session],
+        places: int,
+        link_bytes_per_s: float,
+        link_use: float,
+        now: float,
+    ) -> Copy | None:
+        """The next order, if one is due. The standby has room for `places` blocks."""
+        period_s = min(now - self._ordered_at, MOST_PERIOD_S)
+        if 0 <= period_s < LEAST_PERIOD_S:
+            return None
+        self._ordered_at = now
+        self._orders += 1
+        answer = self._answer
+        if not (answer.ready and answer.host_bytes):
+            return Copy(self._orders)
+        share = min(STANDBY_SHARE / answer.ring_bytes, (HOST_SHARE - link_use) / answer.host_bytes)
+        blocks_per_s = share * (link_bytes_per_s or UNTIMED_BYTES_PER_S)
+        self._credit = self._credit % 1 + max(0, blocks_per_s * period_s)
+        chosen = self._choose(sessions, places, min(int(self._credit), MAX_ORDER_BLOCKS))
+        return Copy(self._orders, np.array(chosen, PLACED).tobytes(), period_s)
+
+    def _choose(
+        self, sessions: Collection[Session], places: int, most: int
+    ) -> list[tuple[int, int]]:
+        started = [session for session in sessions if session.started]
+        copied = self._copied = {s.serial: self._copied.get(s.serial, 0) for s in started}
+        behind = (each for each in started if copied[each.serial] < each.shared_blocks)
+        chosen: list[tuple[int, int]] = []
+        for session in sorted(behind, key=_worth, reverse=True):
+            for index in range(copied[session.serial], session.shared_blocks):
+                block = session.blocks[index]
+                held = self._held.get(block)
+                if held is None or held.digest != session.digest(index):
+                    if len(chosen) == most:
+                        return chosen
+                    place = held.place if held else self._free_place(places)
+                    if place is None:
+                        return chosen
+                    self._held[block] = _Held(place, session.digest(index), 0)
+                    chosen.append((block, place))
+                self._want(block)
+                copied[session.serial] = index + 1
+        return chosen
+
+    def _want(self, block: int) -> None:
+        self._held[block].wanted_at = self._ordered_at
+        self._held.move_to_end(block)
+
+    def _free_place(self, places: int) -> int | None:
+        has_room = len(self._held) < places
+        for _ in range(min(len(self._held), MAX_ORDER_BLOCKS)):
+            block, oldest = next(iter(self._held.items()))
+            if has_room and self._ordered_at < oldest.wanted_at + KEEP_S:
+                break
+            if not self._cache.is_used(block, oldest.digest):
+                return self._held.pop(block).place
+            self._want(block)
+        return len(self._held) if has_room else None
+
+
+def _worth(session: Session) -> tuple[int, float]:
+    """The tokens that it probably has left. Among equals, the newest has longest to live."""
+    options = session.request.options
+    made = session.ending.count
+    sure = options.max_tokens if options.ignore_eos else options.min_tokens
+    return max(sure - made, min(options.max_tokens - made, LIKELY_TOKENS)), session.opened_at

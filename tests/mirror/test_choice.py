@@ -1,0 +1,110 @@
+"""The head's choice of blocks for its standby, on a model ring."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from ringserve.mirror.choice import HOST_SHARE, KEEP_S, STANDBY_SHARE, Mirror
+from ringserve.protocol.mirror import PLACED
+from ringserve.rows import BLOCK_ROWS
+from tests.head.ring import TICK_S, Pipeline
+
+RING_BYTES, HOST_BYTES = 6000, 1000
+
+
+class Standby:
+    """Plays the hosts and the standby, and keeps each copied block's stamp by its place."""
+
+    def __init__(self, blocks_per_s, places=10_000):
+        self.ring = Pipeline(4)
+        self.mirror = Mirror(self.ring.head.work.cache)
+        self.image = {}
+        self.copies = 0
+        self.link_use = 0
+        self.answer = {"ring_bytes": RING_BYTES, "host_bytes": HOST_BYTES}
+        self._link = blocks_per_s * RING_BYTES / STANDBY_SHARE
+        self._places = places
+
+    def run(self, seconds):
+        before = self.copies
+        for _ in range(round(seconds / TICK_S)):
+            self.ring.run(TICK_S)
+            sessions = self.ring.head.work.sessions.values()
+            now = self.ring.now
+            order = self.mirror.order(sessions, self._places, self._link, self.link_use, now)
+            for block, place in np.frombuffer(order.blocks, PLACED).tolist():
+                self.image[place] = block, self.ring.seals.stamps["digest"][block].tobytes()
+                self.copies += 1
+            self.mirror.answered(replace(order, **self.answer))
+        return self.copies - before
+
+    def rows_of(self, request):
+        """How much of a running request's cache the image has, from the start."""
+        session = self.ring.head.work.sessions[request.session]
+        held = set(self.image.values())
+        blocks = enumerate(session.blocks[: session.shared_blocks])
+        lacking = (at for at, block in blocks if (block, session.digest(at)) not in held)
+        return next(lacking, session.shared_blocks) * BLOCK_ROWS
+
+    def ask(self, prompt, tokens):
+        return self.ring.ask(prompt, tokens, options={"ignore_eos": True})
+
+
+def test_the_answers_with_most_left_are_copied_first_and_within_the_link():
+    standby = Standby(blocks_per_s=20)
+    short, long = standby.ask(1600, 300), standby.ask(1600, 3000)
+    standby.run(1)
+    assert 76 <= standby.run(4) <= 80
+    assert standby.rows_of(long) >= 1280
+    assert standby.rows_of(short) < 320
+    assert 0.35 < standby.mirror.share(standby.ring.head.work.sessions.values()) < 0.5
+
+
+def test_a_shared_prefix_is_copied_once():
+    standby = Standby(blocks_per_s=400)
+    standby.ask(list(range(1600)), 1)
+    standby.ring.run_dry()
+    requests = [standby.ask([*range(1600), number], 60) for number in range(10)]
+    assert standby.run(2) < 150
+    assert all(standby.rows_of(request) >= 1600 for request in requests)
+
+
+def test_nothing_is_copied_over_a_busy_link_or_to_a_standby_that_lags():
+    standby = Standby(blocks_per_s=20)
+    standby.ask(1600, 3000)
+    standby.link_use = HOST_SHARE
+    assert standby.run(2) == 0
+    standby.answer["ready"] = False
+    standby.run(TICK_S)
+    standby.link_use = 0
+    assert standby.run(2) == 0
+    standby.answer["ready"] = True
+    assert standby.run(2) > 0
+
+
+def test_everything_is_copied_again_after_a_loss():
+    standby = Standby(blocks_per_s=400)
+    request = standby.ask(1600, 3000)
+    standby.run(2)
+    standby.image.clear()
+    standby.answer["fingerprint"] = 1
+    standby.run(2)
+    assert standby.rows_of(request) >= 1600
+
+
+def test_a_full_image_gives_up_only_blocks_that_no_session_uses():
+    standby = Standby(blocks_per_s=400, places=300)
+    lasting = standby.ask(1600, 3000)
+    for _ in range(10):
+        brief = standby.ask(1600, 60)
+        standby.run(1.5)
+        assert standby.rows_of(brief) >= 1600 <= standby.rows_of(lasting)
+        standby.run(3)
+    assert set(standby.image) == set(range(300))
+
+
+def test_an_image_stops_growing_once_its_oldest_blocks_are_stale():
+    standby = Standby(blocks_per_s=400)
+    for _ in range(round(3 * KEEP_S / 5)):
+        standby.ask(160, 30)
+        standby.run(5)
+    assert len(standby.image) < standby.copies / 2.5
