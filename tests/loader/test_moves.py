@@ -52,11 +52,9 @@ def lose(world, host, seconds=9):
 
 @pytest.mark.parametrize(("host", "hosts"), [("h2", "h1 h7 h7 h3"), ("h1", "h7 h2 h2 h3")])
 def test_the_first_standby_takes_a_lost_hosts_stages(world, host, hosts):
-    lose(world, host, 5.5)
+    lose(world, host, 1)
     assert f"moving from {host} to h7" in problems(world)["ring_moving"]
     world.run(1)
-    assert [ring.generation for ring in world["g1"].recovering] == [1]
-    world.run(4)
     assert in_force(world) == (1, hosts)
     assert moves(world) == [f"ring east from {host} to h7, as placement 1"]
     assert [(row.healthy, row.placement) for row in world.status().rings] == [(True, 1)]
@@ -73,7 +71,7 @@ def test_a_host_that_wakes_late_is_stale_and_changes_nothing(world):
     assert problems(world) == {}
 
 
-@pytest.mark.parametrize(("pause_s", "loads_slowly"), [(2, False), (7, False), (30, True)])
+@pytest.mark.parametrize(("pause_s", "loads_slowly"), [(1.2, False), (30, True)])
 def test_a_pause_that_ends_before_the_standby_is_ready_costs_no_move(world, pause_s, loads_slowly):
     if loads_slowly:
         world["h7"].slow_models.add("a")
@@ -98,8 +96,8 @@ def test_a_host_that_returns_late_without_its_stages_does_not_stop_the_move(worl
 
 
 def test_a_flapping_host_costs_one_move(world):
-    for _ in range(10):
-        lose(world, "h2", 4)
+    for _ in range(8):
+        lose(world, "h2", 1.1)
         world["h2"].up = True
         world.run(6)
     assert in_force(world) == (1, "h1 h7 h7 h3")
@@ -113,14 +111,10 @@ def test_a_host_that_only_the_loader_misses_keeps_its_stages(world, host):
     assert in_force(world) == (0, "h1 h2 h2 h3")
 
 
-def test_a_host_that_is_cut_off_from_its_ring_is_lost_but_one_broken_link_blames_no_one(world):
-    world["h1"].unreachable.add("h2")
-    world.run(30)
-    assert in_force(world) == (0, "h1 h2 h2 h3")
-    assert "host h1 cannot reach host h2" in problems(world)["ring_broken"]
-    world["h2"].unreachable.add("h3")
-    world.run(7)
-    assert in_force(world) == (1, "h1 h7 h7 h3")
+def test_streams_are_told_to_wait_while_the_standby_loads(world):
+    world["h7"].slow_models.add("a")
+    lose(world, "h2", 5)
+    assert [ring.generation for ring in world["g1"].recovering] == [1]
 
 
 def test_a_host_whose_stages_cannot_start_again_is_lost(world):
@@ -328,14 +322,11 @@ def test_a_host_that_is_lost_during_a_reload_moves_in_both_generations(world, st
     assert in_force(world, 2) == (1, "h1 h7 h7 h3")
 
 
-@pytest.mark.parametrize(
-    ("strategy", "ended"), [("overlap", True), ("swap", True), ("swap", False)]
-)
-def test_a_ring_that_has_lost_a_host_for_good_is_not_drained(strategy, ended):
+@pytest.mark.parametrize("strategy", ["overlap", "swap"])
+def test_a_ring_that_has_lost_a_host_for_good_is_not_drained(strategy):
     world = loaded("")
     world["g1"].busy = True
-    if ended:
-        world.hang_up("h2")
+    world.hang_up("h2")
     lose(world, "h2")
     began = world.now
     settled = world.load(plan("a", {"east": "h1 h7 h7 h3"}, strategy=strategy))

@@ -7,8 +7,8 @@ import msgspec
 
 from ringserve import __version__
 from ringserve.backends.interface import Pin
+from ringserve.health.links import links
 from ringserve.loader.core import TICK_S, Close, Commit, Loader
-from ringserve.loader.preflight import links
 from ringserve.loader.records import Entry, JournalLost
 from ringserve.loader.state import State
 from ringserve.plan.schema import Plan, Reload
@@ -17,6 +17,7 @@ from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol import control, operator
 from ringserve.protocol.control import RingState
 from ringserve.protocol.handshake import WIRE_VERSION, Hello
+from ringserve.protocol.health import RESTART_S, Neighbour
 from ringserve.protocol.sessions import RingReport
 
 UNIX_TIME = 1_800_000_000
@@ -54,6 +55,15 @@ class Node:
     unreachable: set = field(default_factory=set)
     """The hosts that it cannot dial."""
     cut_from_loader: bool = False
+    ran_at: float = 0
+    ended: bool = False
+    """It closed its links when it went down."""
+    stage_state: str = "ready"
+    step_s: float = 0.01
+    share_busy: float = 0.9
+    bytes_per_s: float = 1e9
+    """Of the rows that it sends."""
+    takes_bytes_per_s: float = 1e9
     busy: bool = False
     """A gateway has requests on every ring, or a head has sessions."""
 
@@ -92,8 +102,17 @@ class Node:
             return control.StageStatus(ring_id, index, "failed", error="bad bytes", bad_model=True)
         if model in self.crashing_models:
             return control.StageStatus(ring_id, index, "failed", error="no memory", failures=3)
-        state = "starting" if model in self.slow_models else "ready"
-        return control.StageStatus(ring_id, index, state, pid=1)
+        state = "starting" if model in self.slow_models else self.stage_state
+        return control.StageStatus(
+            ring_id, index, state, 1, busy=self.share_busy, fixed_s=self.step_s, row_s=1e-6
+        )
+
+    def staged(self):
+        for staging in self.known.staging if self.known else ():
+            model, total = staging.load.plan.model, len(staging.slices)
+            bad = model in self.bad_models
+            ready = 0 if bad or model in self.slow_models else total
+            yield control.Staged(staging.load.generation, ready, total, "bad bytes" * bad, bad)
 
 
 class World:
@@ -138,6 +157,7 @@ class World:
         """Close a node's link from its side, as a reset or the end of its process does."""
         self.core.disconnected(self.now, self[name].link)
         self[name].link = None
+        self[name].ended = True
 
     def hello(self, node):
         return Hello(
@@ -151,6 +171,8 @@ class World:
     def step(self):
         self.now += TICK_S
         for node in self.nodes.values():
+            if node.up:
+                node.ran_at, node.ended = self.now, False
             if node.up and not node.cut_from_loader:
                 self._speak(node)
         self.core.tick(self.now)
@@ -210,6 +232,8 @@ class World:
             bad = message.plan.rings and message.plan.model in node.bad_models
             failed = node.failed_dials(message.dial)
             verified = control.Verified(message.question, fault if bad else "", failed)
+            speeds = {host: control.LinkSpeed(self._speed(node, host)) for host in message.time}
+            verified = msgspec.structs.replace(verified, speeds=speeds)
             self.core.node_said(self.now, node.link, verified)
         elif isinstance(message, control.Current):
             node.recovering = message.recovering
@@ -245,10 +269,27 @@ class World:
             status = msgspec.structs.replace(status, trials=tuple(node.trials()))
         else:
             status = control.AgentStatus(self.now, sequence, *self._stages_and_reports(node))
+            neighbours, staged = tuple(self._neighbours(node)), tuple(node.staged())
+            status = msgspec.structs.replace(status, neighbours=neighbours, staged=staged)
         failed = node.failed_dials(node.known.addresses if node.known else ())
         self.core.node_said(
             self.now, node.link, msgspec.structs.replace(status, unreachable=failed)
         )
+
+    def _speed(self, node, host):
+        passes = host not in node.unreachable and node.name not in self[host].unreachable
+        return min(node.bytes_per_s, self[host].takes_bytes_per_s) * passes
+
+    def _neighbours(self, node):
+        rings = [each for _, each, _, state in node.rings() if state.has_stages]
+        rings += [incoming for _, _, incoming, _ in node.placements("incoming")]
+        near = {h for each in rings for link in links(each) if node.name in link for h in link}
+        for host in sorted(near.intersection(self.nodes) - {node.name}):
+            quiet_s, speed = self.now - self[host].ran_at, self._speed(node, host)
+            state = "heard" if speed and quiet_s < 0.5 else "unheard"
+            if self[host].ended and quiet_s < RESTART_S:
+                state = "awaited"
+            yield Neighbour(host, state, 1 / speed if speed else 0, 0.9)
 
     def _stages_and_reports(self, node):
         stages, reports = [], []
@@ -263,7 +304,15 @@ class World:
                         msgspec.structs.replace(stage, state="suspended") if lapsed else stage
                     )
                 if each.head == node.name:
-                    reports.append(RingReport(ring_id, 0, healthy, running=int(node.busy)))
+                    reports.append(
+                        RingReport(
+                            ring_id,
+                            0,
+                            healthy,
+                            running=int(node.busy),
+                            link_bytes_per_s=((0, 1e9),),
+                        )
+                    )
         for assigned, now, incoming, ring_id in node.placements("incoming"):
             for index, (old, new) in enumerate(
                 zip(now.stage_hosts, incoming.stage_hosts, strict=True)

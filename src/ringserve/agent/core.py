@@ -26,13 +26,16 @@ from ringserve.agent.membership import Connection, Membership, Way
 from ringserve.agent.pipeline import Pipeline
 from ringserve.agent.supervisor import KILLED
 from ringserve.head.core import Head
+from ringserve.health.links import links, row_links
+from ringserve.health.watch import Watch
 from ringserve.mirror.feed import Standby
 from ringserve.plan.schema import Ring
 from ringserve.protocol import signing
 from ringserve.protocol.control import STATUS_S, AgentStatus, Assignment, Load, Unreachable
 from ringserve.protocol.fence import Refused, RingId, admits
-from ringserve.protocol.ring import Alarm, Ask, Heartbeat, PeerMessage, Returned
-from ringserve.protocol.sessions import Cancel, Confirm, GatewayToHead, Open
+from ringserve.protocol.health import Pulse
+from ringserve.protocol.ring import Alarm, Ask, Heartbeat, Returned, RingMessage
+from ringserve.protocol.sessions import Cancel, Confirm, Ended, GatewayToHead, Open
 from ringserve.stage.messages import Done, NearlyDone, NotStarted, StageMessage
 from ringserve.stage.seals import Seals
 
@@ -56,6 +59,9 @@ class AgentCore:
         self.links = Links(self.out, self._release)
         self._host = Host(host, incarnation, self.links, self.out)
         self._unreachable: dict[str, Unreachable] = {}
+        self._watch = Watch(TICK_S)
+        self._worked = False
+        """Since the last tick."""
         self._gateways: list[int] = []
         self._stored_sequence = 0
         self._problem = ""
@@ -123,13 +129,15 @@ class AgentCore:
         unreachable = tuple(self._unreachable.values())
         sequence = self._stored_sequence
         status = AgentStatus(now, sequence, tuple(stages), rings, self._problem, unreachable)
-        self.out.append(do.ToLoader(status))
+        byte_s = {host: cost for host, (_, cost) in self.links.measures.items()}
+        self.out.append(do.ToLoader(replace(status, neighbours=self._watch.report(byte_s))))
 
     def _adopt(self, known: Assignment, now: float) -> None:
         self.known = known
         name = self._host.name
         stages: dict[tuple[RingId, int], tuple[Load, Ring]] = {}
         placements: dict[RingId, tuple[Load, Ring, _Role]] = {}
+        linked: list[Ring] = []
         for load, ring, role in _placements(known):
             ring_id = load.ring_id(ring.name)
             if role is _Role.OUTGOING and self._pipeline(ring_id) is None:
@@ -139,6 +147,8 @@ class AgentCore:
                 # Safeguard: a replaced host stops its stages
                 if stage.host == name and (move is None or move.hosts[index] == name):
                     stages.setdefault((ring_id.unplaced, index), (load, ring))
+            if move is None and name in ring.hosts:
+                linked.append(ring)
             # Safeguard: a move ends the placements before it
             if role is not _Role.INCOMING and move is None and name in ring.hosts:
                 placements[ring_id] = (load, ring, role)
@@ -162,9 +172,19 @@ class AgentCore:
         for key, slot in self._host.slots.items():
             slot.slowdown = slowdowns.get(key, 1.0)
             slot.dispatch(now)
-        peers = frozenset(peer for member in self.members for peer in member.peers)
-        connections = (each for member in self.members for each in member.connections)
-        row_peers = frozenset(host for way, host in connections if way is Way.ROWS_OUT)
+        self._link_up(linked, known)
+
+    def _link_up(self, rings: list[Ring], known: Assignment) -> None:
+        """A placement that is still to come has its links too, so they are proved and ready."""
+        name = self._host.name
+        every = {link for ring in rings for link in links(ring) if name in link}
+        rows = {link for ring in rings for link in row_links(ring)}
+        self._watch.expect(
+            {host for link in every for host in link} - {name},
+            {start for start, end in rows if end == name},
+        )
+        peers = frozenset(end for start, end in every if start == name)
+        row_peers = frozenset(end for start, end in rows if start == name)
         self.out.append(do.Connect(peers, row_peers, known.addresses))
 
     def _keep_stages(self, wanted: dict[tuple[RingId, int], tuple[Load, Ring]], now: float) -> None:
@@ -215,10 +235,21 @@ class AgentCore:
             pipeline.member.tick(elapsed_s, now)
             pipeline.dispatch(now)
             self._flush(pipeline, now, report)
+        self._tick_watch(elapsed_s)
         # The loader's answer to a status confirms a head's rings, so it must outpace a lease.
         period_s = STATUS_S / 2 if any(member.head for member in self.members) else STATUS_S
-        if now - self._status_at >= period_s - TICK_S / 2:
+        urgent = self._watch.has_news or self._watch.complains
+        if urgent or now - self._status_at >= period_s - TICK_S / 2:
             self.send_status(now)
+
+    def _tick_watch(self, elapsed_s: float) -> None:
+        row_bytes = max((hosted.row_bytes for hosted in self.rings.values()), default=0)
+        sent = self.links.rows_sent
+        wire_s = {host: rows * self.links.cost(host, row_bytes)[1] for host, rows in sent.items()}
+        if pulse := self._watch.tick(elapsed_s, self._worked, wire_s):
+            self.out += (do.ToPeer(host, pulse) for host in self._watch.hosts)
+        sent.clear()
+        self._worked = False
 
     def wake(self, now: float) -> None:
         for slot in self._host.slots.values():
@@ -226,7 +257,14 @@ class AgentCore:
 
     # Messages from other agents
 
-    def from_peer(self, host: str, message: PeerMessage, now: float) -> None:
+    def pulsed(self, host: str, pulse: Pulse, records: int, now: float) -> bool:
+        """`records` have come on the present link for rows from that host. True: drop that link."""
+        stuck = self._watch.pulsed(host, pulse, records)
+        if self._watch.has_news:
+            self.send_status(now)
+        return stuck
+
+    def from_peer(self, host: str, message: RingMessage, now: float) -> None:
         if isinstance(message, Refused):
             self.refused(message, now)
             return
@@ -238,6 +276,8 @@ class AgentCore:
         match message:
             case Returned():
                 pipeline.receive_returned(message, now)
+            case Heartbeat() if self._lacks_rows(pipeline.member):
+                pass  # So the lease lapses, and the ring says that it cannot answer.
             case Heartbeat():
                 pipeline.member.receive_heartbeat(message, now)
                 pipeline.dispatch(now)
@@ -249,12 +289,19 @@ class AgentCore:
                 assert_never(message)
         self._flush(pipeline, now)
 
+    def _lacks_rows(self, member: Membership) -> bool:
+        senders = (host for way, host in member.connections if way is Way.ROWS_IN)
+        return any(map(self._watch.rows_are_stuck, senders))
+
     def peer_changed(self, host: str, up: bool, now: float) -> None:
         """The link for messages that this agent dials to `host` has come up or gone down."""
+        if not up:
+            self._watch.closed(host)
         self._connection_changed((Way.MESSAGES_OUT, host), up, now)
 
     def peer_left(self, host: str, now: float) -> None:
         """The last link for messages that `host` dialled to this agent has closed."""
+        self._watch.closed(host)
         for pipeline in self.pipelines:
             if pipeline.member.head and pipeline.member.returns_from == host:
                 # Safeguard: a broken link from the last stage closes the epoch
@@ -334,13 +381,14 @@ class AgentCore:
             return
         if isinstance(message, Done | NearlyDone | NotStarted):
             step = stage.steps[0]
+            self._worked |= not step.buffers[0].batch.probe
             step.owner.step_answered(stage, message, now)
             if pipeline := self._pipeline(step.buffers[0].batch.ring):
                 self._flush(pipeline, now)
         else:
             self.rings[ring].stage_said(index, message, now)
             self._flush_all(now)
-            self._status_at = 0
+            self.send_status(now)
 
     def stage_exited(self, ring: RingId, index: int, now: float) -> None:
         self.rings[ring].stage_exited(index, now)
@@ -375,6 +423,11 @@ class AgentCore:
             self.out.append(do.ToGateway(gateway, self._refusal(message.ring)))
             return
         match message:
+            case Open(resumed=False) if (
+                self.known and message.ring.generation < self.known.rollback
+            ):
+                refusal = Ended(message.ring, message.session, "overloaded", 1)
+                self.out.append(do.ToGateway(gateway, refusal))
             case Open():
                 head.open(gateway, message, now)
             case Cancel():

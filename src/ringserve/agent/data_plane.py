@@ -31,6 +31,7 @@ from ringserve.net.wire import Receiver, Sender
 from ringserve.protocol.control import LinkSpeed
 from ringserve.protocol.fence import Refused, RingId
 from ringserve.protocol.handshake import HANDSHAKE_S, Identity, LinkError, Purpose
+from ringserve.protocol.health import Pulse
 from ringserve.protocol.link import REDIAL_S, Link, cause_of, dial
 from ringserve.protocol.ring import PeerMessage
 from ringserve.stage.flags import ReadyFlags
@@ -66,7 +67,7 @@ class DataPlane:
         self._outgoing: dict[str, Link] = {}
         self._incoming: dict[str, list[Link]] = {}
         self._senders: dict[str, Sender | SenderProcess] = {}
-        self._receivers: dict[str, tuple[Link, Arrivals[Pool]]] = {}
+        self._receivers: dict[str, tuple[Link, Arrivals[Pool], Inbox[Pool]]] = {}
         self._sent_at: dict[str, float] = {}
         self.door = joining.Door(tasks)
         self.take = self.door.take
@@ -161,12 +162,13 @@ class DataPlane:
 
     def send(self, host: str, message: PeerMessage) -> None:
         """Send if there is a link. The protocol survives the loss of any of these messages."""
-        if isinstance(message, Refused) and host in self._incoming:
-            # Every incarnation that has dialled hears it, since the stale one needs it most.
-            for link in self._incoming[host]:
-                link.send(message)
-        elif host in self._outgoing:
+        # Every incarnation that has dialled hears a refusal, since the stale one needs it most.
+        answers = isinstance(message, Refused) and host in self._incoming
+        if host in self._outgoing and not answers:
             self._outgoing[host].send(message)
+        elif isinstance(message, Refused | Pulse):
+            for link in self._incoming.get(host, ()):
+                link.send(message)
 
     async def _send_messages(self, link: Link, linked: Callable[[], None]) -> None:
         host = link.peer.name
@@ -194,8 +196,16 @@ class DataPlane:
     async def _listen(self, link: Link) -> None:
         while True:
             message = await link.receive(_MESSAGE)
-            self._core.from_peer(link.peer.name, message, clock.now())
+            if isinstance(message, Pulse):
+                self._take_pulse(link.peer.name, message)
+            else:
+                self._core.from_peer(link.peer.name, message, clock.now())
             self._drain()
+
+    def _take_pulse(self, host: str, pulse: Pulse) -> None:
+        link, _, inbox = self._receivers.get(host, (None, None, None))
+        if self._core.pulsed(host, pulse, inbox.records if inbox else 0, clock.now()) and link:
+            self._wire_ended(link, "nothing arrives on it, though that host's probes do")
 
     # Rows
 
@@ -277,18 +287,19 @@ class DataPlane:
             return
         sockets, secret = await self.door.invite(link)
         arrivals = Arrivals(host, self._core, self._pools, self._feed_from_thread)
+        inbox = Inbox(self._flags, arrivals)
         receiver = Receiver(
             sockets,
             Decryptor(secret, "dialler") if secret else None,
-            Inbox(self._flags, arrivals),
+            inbox,
             partial(self._wire_ended, link),
         )
         receiver.start()
         if host in self._receivers:
-            replaced_link, replaced = self._receivers[host]
+            replaced_link, replaced, _ = self._receivers[host]
             replaced.is_current = False
             replaced_link.abort()
-        self._receivers[host] = link, arrivals
+        self._receivers[host] = link, arrivals, inbox
         try:
             self._feed(partial(self._core.row_link_changed, host, False, True))
             await link.receive(_ANYTHING)

@@ -56,7 +56,7 @@ class HostedRing:
         """Where the ring's mirror is, if it has one."""
         self.mirror = Feed(ring, host.incarnation, host.out)
         self._host = host
-        self._row_bytes = row_bytes
+        self.row_bytes = row_bytes
 
     # Stage processes
 
@@ -255,7 +255,7 @@ class HostedRing:
         following = pipeline.member.ring.stages[stage.index + 1 : stage.index + 2]
         link = (0.0, 0.0)
         if following and following[0].host != self._host.name:
-            link = self._host.links.cost(following[0].host, self._row_bytes)
+            link = self._host.links.cost(following[0].host, self.row_bytes)
         cost = stage.cost
         return StageCost(stage.index, cost.fixed_s, cost.row_s, cost.handover_s, *link)
 

@@ -9,7 +9,7 @@
 """
 
 import itertools
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
@@ -55,6 +55,8 @@ class Links:
         self._up: dict[str, dict[Lane, _Lane]] = {}
         self.measures: dict[str, tuple[float, float]] = {}
         """Each link's fixed cost, and its cost for a byte. They outlast a redial."""
+        self.rows_sent: Counter[str] = Counter()
+        """To each host, since its reader last cleared this."""
         self._tickets = itertools.count(1)
 
     def opened(self, host: str) -> None:
@@ -77,6 +79,7 @@ class Links:
     def sent(self, host: str, ticket: int) -> None:
         for lane in self._up.get(host, {}).values():
             if buffer := lane.window.pop(ticket, None):
+                self.rows_sent[host] += buffer.batch.rows
                 self._release(buffer)
                 self._fill_window(host, lane)
 

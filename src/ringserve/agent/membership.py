@@ -80,7 +80,6 @@ class Membership:
         if self.relays:
             self.returns_to = ring.head
         self.returns_from = last_host if recorder == host else recorder
-        self.peers = {self.next_host, self.returns_to or host} - {host}
         hops = [(a.host, b.host) for a, b in pairwise(ring.stages) if a.host != b.host]
         self.connections = {(Way.ROWS_OUT, end) for start, end in hops if start == host}
         """Those that must be up, and whose loss may lose a batch."""

@@ -6,7 +6,8 @@ wait for the interpreter at each step, and a busy head would halve its link (jou
 - The process gets the sockets, the secret and the shared memory, and then only orders to transmit.
   It sends nothing that the core has not handed to it.
 - The agent keeps its own copies of the sockets, so it can stop the wire at once.
-- If the process ends or stops reading its orders, the link ends and is dialled again.
+- If the process ends, so does the link. If it hangs, the other end drops the link, for want of
+  padding. Either way the link is dialled again.
 """
 
 import asyncio
@@ -19,12 +20,11 @@ from ringserve.agent.children import Children
 from ringserve.agent.link import Transmit
 from ringserve.agent.pool import Pool
 from ringserve.net import sender_main as wire
-from ringserve.net.wire import backlog_bytes, shut_down
+from ringserve.net.wire import shut_down
 from ringserve.protocol.fence import RingId
 from ringserve.stage.flags import ReadyFlags
 from ringserve.stage.messages import SendRows
 
-WATCH_S = 10.0
 _encode = msgspec.msgpack.Encoder().encode
 _REPORT = msgspec.msgpack.Decoder(wire.Sent | wire.Ended)
 
@@ -50,8 +50,6 @@ class SenderProcess:
         self._channel.setblocking(False)
         asyncio.get_running_loop().add_reader(self._channel.fileno(), self._hear)
         self._tell(start, *(sock.fileno() for sock in sockets))
-        self._suspected = False
-        self._watch = asyncio.get_running_loop().call_later(WATCH_S, self._check_progress)
 
     def transmit(self, order: Transmit, pool: Pool) -> None:
         ring = order.batch.ring.unplaced
@@ -69,17 +67,9 @@ class SenderProcess:
     def stop(self) -> None:
         shut_down(self._sockets)
         self._child.kill()
-        self._watch.cancel()
         asyncio.get_running_loop().remove_reader(self._channel.fileno())
         for sock in (self._channel, *self._sockets):
             sock.close()
-
-    def _check_progress(self) -> None:
-        is_behind = backlog_bytes(self._channel) > 0
-        if is_behind and self._suspected:
-            self._ended("its process has hung")
-        self._suspected = is_behind
-        self._watch = asyncio.get_running_loop().call_later(WATCH_S, self._check_progress)
 
     def _tell(self, message: object, *descriptors: int) -> None:
         try:
@@ -99,7 +89,6 @@ class SenderProcess:
         except (OSError, msgspec.DecodeError):
             report = wire.Ended("its process has ended")
         if isinstance(report, wire.Sent):
-            self._suspected = False
             self._sent(report.ticket, report.byte_s)
         else:
             asyncio.get_running_loop().remove_reader(self._channel.fileno())

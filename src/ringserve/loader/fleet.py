@@ -147,8 +147,6 @@ class Fleet:
         """When a node was lately turned away for news that no loader had signed."""
         self.hung_up_at: dict[str, float] = {}
         """Silent hosts that closed their link. A paused or cut-off host does not do that."""
-        self.returns: dict[str, set[float]] = {}
-        """When each host lately came back in time to call a move off."""
         self.times_given_up: Counter[str] = Counter()
         self.disk_problem = ""
         """Why the journal's disk takes no more than moves, as the shell last found."""

@@ -5,31 +5,28 @@ stages, while the ring goes on as it is. A `Move` tombstone then puts the next p
 and makes the last one as stale as a retired generation. If the ring still answers, `HandedOver`
 comes between the two, and lets the running answers finish where they are.
 
-- A move to a standby begins as soon as a host is missed, and is called off if the host returns
-  before the standby has loaded. So a short pause costs no move, and patience costs no time.
-- A host is missed only while its ring is broken. Losing touch with the loader alone moves nothing.
-- A host that has been missed `FLAPS` times is not taken back, or it could break its ring for ever.
+- A move to a standby begins as soon as a host is suspected (see `suspects`), and is called off if
+  the host is cleared before the standby has loaded. So patience costs no time.
+- It is made only once the standby and its new neighbours hear each other.
+- If rows still get through, it is a live move, like an operator's.
 - An operator's move waits until all the new links have been dialled, so that it cannot break a ring
   that works.
 """
 
-import math
-
 from msgspec.structs import replace
 
-from ringserve.loader import preflight, records
+from ringserve.health.links import links
+from ringserve.loader import drains, preflight, records, recovered, suspects
 from ringserve.loader.fleet import Fleet, StandbyFailure
 from ringserve.loader.review import Review, cannot_start, listed, placement_s
-from ringserve.loader.standbys import Standbys
+from ringserve.loader.standbys import Standbys, name_standbys
 from ringserve.loader.state import LiveLoad, LiveRing
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Event
 
-REDIAL_S = 1.0
-"""A host whose link to the loader was only reset is back within this long."""
-FLAPS = 3
-FLAP_WINDOW_S = 600.0
+UNLINKED_S = 10.0
+"""A standby whose links have not come up after this long gives way to the next."""
 LOADED = ("ready", "suspended")
 BROKEN_S = 1.0
 """A previous placement that has been broken for this long has no answers left to finish."""
@@ -39,18 +36,19 @@ LOADER = "loader"
 
 def advance(review: Review) -> None:
     """Begin, finish or call off every move that is due."""
+    suspects.find(review)
     for live in review.state.live.values():
         standbys = Standbys(review, live)
         for ring in live.within(RingState.WAITING, RingState.DRAINING):
+            for host in missed_hosts(review, ring):
+                review.waited("missed", ring.id, host)  # A drain will ask for how long.
             if ring.move and not ring.move.automatic:
                 _follow_operator(review, live, ring, ring.move)
             elif ring.move or ring.ring.standby:
                 _fail_over(review, live, ring, standbys)
-            else:
-                for host in missed_hosts(review, ring):
-                    review.waited("missed", ring.id, host)  # A drain will ask for how long.
-            if ring.outgoing and (ring.move or _has_drained(review, live, ring.outgoing)):
+            if ring.outgoing and (ring.move or _has_drained(review, ring.outgoing)):
                 review.journal.retire_placements(ring.id, ring.ring.stage_hosts)
+        recovered.advance(review, live, LOADER)
 
 
 def described(substitutions: dict[str, str]) -> str:
@@ -59,23 +57,8 @@ def described(substitutions: dict[str, str]) -> str:
 
 def missed_hosts(review: Review, ring: LiveRing) -> dict[str, str]:
     """The hosts that keep a ring from answering, each with the reason."""
-    fleet = review.fleet
-    if not _is_broken(fleet, ring) or review.state.rests(ring):
-        return {}
-    silent = [
-        host
-        for host in fleet.silent(ring.hosts)
-        # Safeguard: a host has time to dial the loader again
-        if review.now - fleet.hung_up_at.get(host, -math.inf) >= REDIAL_S
-    ]
-    if ring.state < RingState.SERVING:
-        # A misspelt name, or a stage that has never started, fails the load instead.
-        return {host: "no contact" for host in silent if host in review.state.agents}
-    missed = dict.fromkeys(silent, "no contact")
-    for host, stage in zip(ring.ring.stage_hosts, fleet.stages(ring), strict=True):
-        if stage and cannot_start(stage):
-            missed[host] = f"stage {stage.index} cannot start: {stage.error}"
-    return missed if missed or fleet.silent(ring.hosts) else _cut_off(fleet, ring)
+    found = review.suspicions.get(ring.id, ())
+    return {each.hosts[0]: each.reason for each in found if each.stops and len(each.hosts) == 1}
 
 
 def recovering(review: Review) -> tuple[RingId, ...]:
@@ -99,70 +82,74 @@ def loading_hosts(fleet: Fleet, ring: LiveRing) -> list[str]:
     return list(dict.fromkeys(hosts))
 
 
-def _is_broken(fleet: Fleet, ring: LiveRing) -> bool:
-    # Safeguard: a ring that answers loses no host
-    if ring.ring.head in fleet.agents:
-        return not fleet.healthy(ring)
-    if any(ring.id in gateway.healthy for gateway in fleet.gateways.values()):
-        return False
-    # Another host's lease shows that the head still sends heartbeats round the whole ring.
-    return not any(stage and stage.state == "ready" for stage in fleet.stages(ring))
-
-
-def _cut_off(fleet: Fleet, ring: LiveRing) -> dict[str, str]:
-    """The one host that every broken link has in common. A single link blames neither end."""
-    broken = [
-        {dialler, host}
-        for dialler, host in preflight.links(ring.ring)
-        if fleet.agents[dialler].failed_dial(host)
-    ]
-    common = set.intersection(*broken) if broken else set()
-    return {common.pop(): "cut off from its ring"} if len(common) == 1 else {}
-
-
 def _fail_over(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standbys) -> None:
-    fleet = review.fleet
+    if standby := standbys.first(ring):
+        suspects.narrow(review, live, ring, standby)
     lost_s = live.load.plan.limits.lost_s
     missed = missed_hosts(review, ring)
+    found = review.suspicions.get(ring.id, ())
+    # A standby may be needed for a host that stops rows, so slow ones wait for their turn.
+    reasons = missed or {each.hosts[0]: each.reason for each in found if len(each.hosts) == 1}
     for host in ring.substitutions():
-        if host not in missed and not _takes_back(review, ring, host, lost_s):
-            missed[host] = "it came back too late, or has been missed too often"
-    overdue = [review.waited("missed", ring.id, host) >= lost_s for host in missed]
-    for host, stage in fleet.incoming_stages(ring):
-        if stage and cannot_start(stage):
-            failure = StandbyFailure(review.now, f"stage {stage.index} failed: {stage.error}")
-            fleet.agents[host].standby_failures[live.generation] = failure
-    chosen = standbys.choose(ring, list(missed))
+        if host not in reasons and not _takes_back(review, ring, host, lost_s):
+            reasons = reasons | {host: "it came back too late"}
+    overdue = [review.waited("suspected", ring.id, host) >= lost_s for host in reasons]
+    obstacle = _standby_obstacle(review, live, ring)
+    chosen = standbys.choose(ring, list(reasons))
     if chosen == ring.substitutions():
         # Safeguard: a short pause costs no move
-        if ring.move and all(overdue) and not loading_hosts(fleet, ring):
-            _finish(review, live, ring, ring.move)
+        if ring.move and all(overdue) and not obstacle:
+            _finish(review, live, ring, ring.move, gently=not missed)
+        elif ring.move:
+            review.move_progress[ring.id] = obstacle or "the host still has time to come back"
     elif chosen:
         hosts = tuple(chosen.get(host, host) for host in ring.ring.stage_hosts)
-        why = "; ".join(f"{host}: {reason}" for host, reason in missed.items())
+        why = "; ".join(f"{host}: {reason}" for host, reason in reasons.items())
         review.journal.write(
             records.MoveBegan(live.generation, ring.id.ring, hosts, True, LOADER, why)
         )
     else:
-        for host in ring.substitutions().keys() - missed.keys():
-            recent = {at for at in fleet.returns.get(host, ()) if review.now - at < FLAP_WINDOW_S}
-            fleet.returns[host] = recent | {review.now}
-        why = "no standby is left" if missed else "the host is back"
+        why = "no standby is left" if reasons else "the host is no longer suspected"
         review.journal.write(records.MoveCalledOff(live.generation, ring.id.ring, why))
 
 
 def _takes_back(review: Review, ring: LiveRing, host: str, lost_s: float) -> bool:
-    """Whether a missed host that is back keeps its stages."""
+    """Whether a host that is no longer suspected keeps its stages."""
     if review.state.rests(ring):
         return True
-    returns = review.fleet.returns.get(host, ())
-    # Safeguard: a flapping host is given up
-    if sum(0 < review.now - at < FLAP_WINDOW_S for at in returns) + 1 >= FLAPS:
-        return False
+    if host in review.state.given_up:
+        return False  # Another of its rings has left already, and took the evidence along.
     stages = zip(ring.ring.stage_hosts, review.fleet.stages(ring), strict=True)
     kept_its_stages = all(stage and stage.state in LOADED for at, stage in stages if at == host)
     # After a reboot it must load them again, and the standby has had a long start.
-    return kept_its_stages or review.waited("missed", ring.id, host) < lost_s
+    return kept_its_stages or review.waited("suspected", ring.id, host) < lost_s
+
+
+def _standby_obstacle(review: Review, live: LiveLoad, ring: LiveRing) -> str:
+    """What the standbys of a move still lack. One that has failed is noted as unfit."""
+    fleet = review.fleet
+    failures = {}
+    for host, stage in fleet.incoming_stages(ring):
+        if stage and cannot_start(stage):
+            failures[host] = f"stage {stage.index} failed: {stage.error}"
+    new = set(ring.substitutions().values())
+    incoming = ring.incoming if ring.state.has_stages else None
+    unlinked = ""
+    for link in sorted(links(incoming)) if incoming else ():
+        for host, other in link, link[::-1]:
+            if new.isdisjoint(link) or host not in fleet.agents:
+                continue
+            word = fleet.agents[host].neighbours.get(other)
+            # Safeguard: a standby takes over only once its links work
+            if word is None or word.state != "heard":
+                unlinked = f"host {host} gets no full-size probes from host {other} yet"
+                if review.waited("unlinked", ring.id, host, other) >= UNLINKED_S:
+                    failures |= dict.fromkeys(new.intersection(link), unlinked.removesuffix(" yet"))
+    for host in failures.keys() & fleet.agents.keys():
+        failure = StandbyFailure(review.now, failures[host])
+        fleet.agents[host].standby_failures[live.generation] = failure
+    loading = loading_hosts(fleet, ring)
+    return f"loading the stages on {listed('host', loading)}" if loading else unlinked
 
 
 def _follow_operator(
@@ -184,47 +171,46 @@ def _follow_operator(
         obstacle = f"loading the stages on {listed('host', loading)}"
     limit_s = placement_s(load.plan, load.pin)
     if obstacle and not error and review.waited(*purpose) >= limit_s:
-        error = f"gave up after {limit_s:g} s: {obstacle}"
+        error = f"gave up after {limit_s:g} s (place_s, and twice the load time): {obstacle}"
     if error:
         review.journal.write(records.MoveCalledOff(live.generation, ring.id.ring, error))
         _note(review, ring, move, "move failed", f"{described_move(ring, move)}: {error}")
     elif obstacle:
         review.move_progress[ring.id] = obstacle
     else:
-        _finish(review, live, ring, move)
+        _finish(review, live, ring, move, gently=not missed_hosts(review, ring))
 
 
 def described_move(ring: LiveRing, move: records.MoveBegan) -> str:
     return f"ring {ring.id.ring} {described(ring.ring.substitutions(move.hosts))}"
 
 
-def _finish(review: Review, live: LiveLoad, ring: LiveRing, move: records.MoveBegan) -> None:
+def _finish(
+    review: Review, live: LiveLoad, ring: LiveRing, move: records.MoveBegan, *, gently: bool
+) -> None:
+    """With `gently`, running answers finish on the old placement, if that can still answer."""
     given_up = ring.substitutions().keys() if move.automatic else set()
     what = f"{described_move(ring, move)}, as placement {ring.next_id.placement}"
     _note(review, ring, move, "move", what)
-    if ring.state >= RingState.SERVING and review.fleet.healthy(ring) and not ring.outgoing:
+    review.fleet.times_given_up.update(given_up - review.state.given_up.keys())
+    answers = ring.state >= RingState.SERVING and review.fleet.healthy(ring)
+    if gently and answers and not ring.outgoing:
         review.journal.write(records.HandedOver(live.generation, ring.id.ring))
     else:
         review.journal.retire_placements(ring.next_id, move.hosts)
     if given_up & set(ring.ring.standby) and ring.id.ring in live.ring_names:
-        # A standby that was lost in its turn must not be chosen again.
+        # A standby that was given up in its turn must prove itself like any other host.
         standby = tuple(host for host in ring.ring.standby if host not in given_up)
-        rings = tuple(
-            replace(each, standby=standby) if each.name == ring.id.ring else each
-            for each in live.load.plan.rings
-        )
-        load = replace(live.load, plan=replace(live.load.plan, rings=rings))
-        review.journal.revise(load, live.ring_names)
+        name_standbys(review, live, {ring.id.ring: standby})
 
 
-def _has_drained(review: Review, live: LiveLoad, outgoing: LiveRing) -> bool:
+def _has_drained(review: Review, outgoing: LiveRing) -> bool:
     report = review.fleet.report(outgoing)
     paused = report and report.intact and not review.fleet.silent(outgoing.hosts)
     if not report or not (report.healthy or paused):
         return review.waited("broken", outgoing.id) >= BROKEN_S
     head_is_done = report.running + report.waiting == 0 and not review.routed(outgoing.sequence)
-    overdue = review.drained_s(outgoing) >= live.load.plan.reload.drain_s
-    return head_is_done or overdue
+    return head_is_done or drains.is_overdue(review, outgoing)
 
 
 def _note(review: Review, ring: LiveRing, move: records.MoveBegan, action: str, what: str) -> None:

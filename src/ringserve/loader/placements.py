@@ -22,21 +22,30 @@ def reconcile(review: Review, plan: Plan) -> tuple[Plan, tuple[str, ...]]:
     notes = {}
     rings = []
     for ring in plan.rings:
-        substitutions = {}
+        substitutions: dict[str, str] = {}
         for old in (host for host in ring.hosts if host in replaced):
             new = replaced[old]
-            if old in review.fleet.agents:
+            # A host of the plan may have come back as the standby, and then taken these stages.
+            named = ring.standby if new in ring.hosts else {new}.intersection(ring.standby)
+            taken = {*ring.hosts, *substitutions.values()}
+            standby = next((host for host in named if host not in taken), None)
+            if old in review.fleet.agents and not (standby and old in review.state.given_up):
                 notes[old] = f"host {old}, which {new} had replaced, gets stages again"
-            elif new in ring.standby and new not in ring.hosts:
-                notes[old] = f"host {old} is still silent, so standby {new} takes its stages"
-                substitutions[old] = new
+            elif standby:
+                why = "was given up" if old in review.fleet.agents else "is still silent"
+                notes[old] = f"host {old} {why}, so standby {standby} takes its stages"
+                substitutions[old] = standby
             else:
                 # Safeguard: no load walks back onto a lost host
                 raise RingserveError(
                     f"ring {ring.name} names host {old}, which {new} has replaced, and which is "
                     "still silent; edit the plan, or pass --keep-hosts to use today's hosts"
                 )
-        rings.append(ring.placed_on([substitutions.get(host, host) for host in ring.stage_hosts]))
+        placed = ring.placed_on([substitutions.get(host, host) for host in ring.stage_hosts])
+        namesakes = [each.ring for each in review.state.rings() if each.id.ring == ring.name]
+        proven = {host for each in namesakes for host in each.standby} - set(ring.standby)
+        spares = tuple(host for host in substitutions if host in proven)
+        rings.append(replace(placed, standby=ring.standby + spares))
     return replace(plan, rings=tuple(rings)), tuple(notes.values())
 
 
@@ -101,6 +110,9 @@ def replace_host(
     new = request.new
     arriving = [ring for ring in state.rings() if old in ring.substitutions().values()]
     unmoved = [ring for ring in state.rings() if old in ring.hosts] + arriving
+    # Once a ring has moved, the freed host may come back into it at once, as its standby.
+    at_first = review.first(("replace", link), {ring.id.unplaced: ring.id for ring in unmoved})
+    unmoved = [ring for ring in unmoved if at_first.get(ring.id.unplaced, ring.id) == ring.id]
     if not begun:
         state.guard(request)
         if old == new:

@@ -12,10 +12,11 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
+from ringserve.health.links import links
 from ringserve.loader.fleet import Node
 from ringserve.loader.review import Review, cannot_reach, listed
 from ringserve.plan.schema import Plan, Ring
-from ringserve.protocol.control import Verified, Verify
+from ringserve.protocol.control import Load, Verified, Verify
 
 
 @dataclass
@@ -53,15 +54,6 @@ class Findings:
         if gateways := [node.name for node in self.unanswered]:
             return f"verifying the tokenizer and links of {listed('gateway', gateways)}"
         return ""
-
-
-def links(ring: Ring) -> set[tuple[str, str]]:
-    """Each pair of hosts of which the first dials the second, for rows, heartbeats or results."""
-    pairs = set(pairwise(ring.stage_hosts))
-    pairs.update(pairwise((*ring.hosts, ring.head)))
-    if ring.second_recorder:
-        pairs.update(pairwise((ring.stage_hosts[-1], ring.second_recorder, ring.head)))
-    return {(dialler, host) for dialler, host in pairs if dialler != host}
 
 
 def ask(
@@ -120,6 +112,16 @@ def ask_standby_links(
     for node in (*agents, *fleet.gateways.values()):
         findings.add(node, review.verify(purpose, node, inward))
     return findings
+
+
+def time_link(review: Review, purpose: Hashable, load: Load, start: str, end: str) -> float | None:
+    """The bytes of rows a second from one host to another, 0 if none pass, or None until known."""
+    agent = review.fleet.agents.get(start)
+    question = partial(_question, review, replace(load.plan, rings=()), load.pin, [end], [end])
+    answer = review.verify(purpose, agent, question) if agent else None
+    if answer is None:
+        return None
+    return answer.speeds[end].bytes_per_s if end in answer.speeds else 0
 
 
 def _question(

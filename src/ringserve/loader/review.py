@@ -2,15 +2,18 @@
 
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass, field
+from typing import TypeVar, cast
 
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
+from ringserve.health.judge import Judge, Suspicion
+from ringserve.health.judge import cannot_start as cannot_start
 from ringserve.loader.fleet import Fleet, Node, Question
 from ringserve.loader.journal import Journal
 from ringserve.loader.state import LiveRing
 from ringserve.plan.schema import Plan
-from ringserve.protocol.control import StageStatus, Unreachable, Verified, Verify
+from ringserve.protocol.control import Unreachable, Verified, Verify
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Progress
 
@@ -19,9 +22,10 @@ RETURN_S = 2.0
 NAMES_SHOWN = 5
 VERIFY_AGAIN_S = 10.0
 """A node that lacked the weights or a link is asked again after this long."""
-FAILED_STARTS = 3
 STOP_S = 10.0
 """How long a change waits for a reachable host to be rid of stages that are already silenced."""
+
+T = TypeVar("T")
 
 
 @dataclass
@@ -49,11 +53,14 @@ class Review:
         """Whether this loader has chosen a generation, after which it has no cause for doubt."""
         self.tried_at: dict[int, float] = {}
         self.move_progress: dict[RingId, str] = {}
-        """What each of the operators' moves waits for."""
+        """What each move waits for."""
+        self.judges: dict[RingId, Judge] = {}
+        """By ring id without a placement."""
+        self.suspicions: dict[RingId, list[Suspicion]] = {}
         self.standby_checks: dict[int, StandbyChecks] = {}
         """By generation."""
-        self._since: dict[Hashable, float] = {}
-        self._before: dict[Hashable, float] = {}
+        self._since: dict[Hashable, object] = {}
+        self._before: dict[Hashable, object] = {}
         self._asked: set[Hashable] = set()
         self._questions = 0
 
@@ -66,12 +73,17 @@ class Review:
                 del node.questions[purpose]
         self._asked = set()
         self.move_progress = {}
+        self.suspicions = {}
         self.standby_checks = {}
         self.tried_at = {g: at for g, at in self.tried_at.items() if g in self.state.live}
 
     def waited(self, *key: Hashable) -> float:
         """For how long every review has asked about `key`."""
-        return self.now - self._since.setdefault(key, self._before.get(key, self.now))
+        return self.now - self.first(key, self.now)
+
+    def first(self, key: Hashable, value: T) -> T:
+        """The value that `key` came with first, for as long as every review asks about it."""
+        return cast(T, self._since.setdefault(key, self._before.get(key, value)))
 
     def try_again(self, generation: int) -> None:
         """A load outlives some errors, and a new command must not inherit an earlier one's."""
@@ -136,10 +148,6 @@ def place(ring: LiveRing, index: int) -> str:
     return f"{ring.id} stage {index} on host {ring.ring.stages[index].host}"
 
 
-def cannot_start(stage: StageStatus) -> bool:
-    return stage.bad_model or stage.failures >= FAILED_STARTS
-
-
 def cannot_reach(node: Node, failed: Unreachable) -> str:
     return f"{node} cannot reach host {failed.host} at {failed.address}: {failed.cause}"
 
@@ -157,8 +165,11 @@ def trouble(fleet: Fleet, ring: LiveRing) -> str:
             if failed.host in ring.hosts:
                 return cannot_reach(agent, failed)
     for state in ("hung", "failed", "stopping", "starting"):
-        if found := [
-            str(i) for i, stage in stages if (stage.state if stage else "starting") == state
-        ]:
-            return f"{listed('stage', found)} {state}"
+        if found := [i for i, stage in stages if (stage.state if stage else "starting") == state]:
+            hosts = list(dict.fromkeys(ring.ring.stages[index].host for index in found))
+            return f"{listed('stage', list(map(str, found)))} on {listed('host', hosts)} {state}"
+    for agent in (fleet.agents[host] for host in ring.hosts):
+        unheard = (each.host for each in agent.neighbours.values() if each.state == "unheard")
+        if hosts := [host for host in unheard if host in ring.hosts]:
+            return f"{agent} gets no full-size probes from {listed('host', hosts)}"
     return "its stages are up, but no probe has gone round its hosts"

@@ -6,6 +6,8 @@
 - A standby stands in for one host at a time, since it has one host's memory.
 """
 
+from msgspec.structs import replace
+
 from ringserve.loader import preflight
 from ringserve.loader.fleet import Node
 from ringserve.loader.review import Review, StandbyChecks
@@ -14,6 +16,14 @@ from ringserve.protocol.control import RingState
 
 RETRY_FAILED_S = 60.0
 """A standby whose stages failed to start is passed over for this long."""
+
+
+def name_standbys(review: Review, live: LiveLoad, standbys: dict[str, tuple[str, ...]]) -> None:
+    """Revise the load, so that each of these rings has that list."""
+    plan = live.load.plan
+    rings = (replace(ring, standby=standbys.get(ring.name, ring.standby)) for ring in plan.rings)
+    load = replace(live.load, plan=replace(plan, rings=tuple(rings)))
+    review.journal.revise(load, live.ring_names)
 
 
 class Standbys:
@@ -30,6 +40,11 @@ class Standbys:
         for host in named:
             if host in self._checks.idle and host in review.fleet.agents:
                 self._verify(review.fleet.agents[host])
+
+    def first(self, ring: LiveRing) -> str | None:
+        """The standby that the ring would use next."""
+        idle = (host for host in ring.ring.standby if host in self._checks.idle)
+        return next(filter(self._is_fit, idle), None)
 
     def choose(self, ring: LiveRing, lost: list[str]) -> dict[str, str]:
         """A standby for each of the lost hosts, or none at all if that would not mend the ring."""

@@ -1,18 +1,35 @@
-"""The problems that `status` shows about links, standbys, moves and the store."""
+"""The problems that `status` shows about sick hosts, links, standbys, moves and the store."""
 
 from collections.abc import Iterator
 
 from ringserve.loader import moves
 from ringserve.loader.review import Review, cannot_reach, listed
+from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Problem
 
 
 def problems(review: Review) -> Iterator[Problem]:
+    yield from _sick_hosts(review)
     yield from _failed_dials(review)
     yield from _moves(review)
     yield from _standbys(review)
+    yield from _rings_with_no_standby(review)
+    if review.fleet.disk_problem:
+        yield Problem("disk_full", review.fleet.disk_problem)
     if review.fleet.store_weakness:
         yield Problem("store_unsafe", f"PostgreSQL: {review.fleet.store_weakness}")
+
+
+def _sick_hosts(review: Review) -> Iterator[Problem]:
+    """One problem for each host. A silent host has a problem of its own."""
+    texts = {}
+    for suspicion in (each for found in review.suspicions.values() for each in found):
+        verb = "is" if len(suspicion.hosts) == 1 else "may be"
+        for host in suspicion.hosts:
+            texts[host] = f"host {host} {verb} sick: {suspicion.reason}"
+    for host, text in texts.items():
+        if host in review.fleet.agents:
+            yield Problem("host_sick", text, host)
 
 
 def _failed_dials(review: Review) -> Iterator[Problem]:
@@ -35,6 +52,24 @@ def _moves(review: Review) -> Iterator[Problem]:
             substitutions = ring.substitutions()
             text = f"{ring.id} is moving {moves.described(substitutions)} ({ring.move.reason})"
             yield Problem("ring_moving", text, next(iter(substitutions)))
+
+
+def _rings_with_no_standby(review: Review) -> Iterator[Problem]:
+    """Only those that have had one. A standby that is free but unfit has a problem of its own."""
+    state = review.state
+    texts = {}
+    for ring in state.rings():
+        checks = review.standby_checks.get(ring.id.generation)
+        if ring.state != RingState.SERVING or not checks or checks.idle & set(ring.ring.standby):
+            continue
+        left = [host for host in state.given_up if state.replaced.get(host) in ring.hosts]
+        if ring.ring.standby or left:
+            text = f"ring {ring.id.ring} has no standby left"
+            for agent in filter(None, map(review.fleet.agents.get, left)):
+                if agent.unproven:
+                    text += f"; {agent} is not yet sound: {agent.unproven}"
+            texts[ring.id.ring] = text
+    yield from (Problem("no_standby", text) for text in texts.values())
 
 
 def _standbys(review: Review) -> Iterator[Problem]:

@@ -18,6 +18,7 @@ import msgspec
 from ringserve.attachments import MAX_ATTACHMENT_BYTES
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import LinkError
+from ringserve.protocol.health import FULL_SIZE_BYTES
 from ringserve.protocol.ring import Batch, Lane
 from ringserve.rows import MAX_BATCH_ROWS
 from ringserve.stage.flags import PATIENCE_S, Outcome
@@ -38,6 +39,10 @@ class Record(NamedTuple):
     ticket: int
     """Which batch of this link it belongs to."""
     body: memoryview
+
+
+IDLE_PADDING = Record(PADDING, False, 0, memoryview(bytes(FULL_SIZE_BYTES)))
+"""It shows the other end that an idle link would carry rows."""
 
 
 class Flags(Protocol):
@@ -160,6 +165,8 @@ class Inbox(Generic[P]):
         self._listener = listener
         self._open: dict[int, Arrival[P]] = {}
         self._scratch = memoryview(bytearray())
+        self.records = 0
+        """How many have come, padding included."""
 
     def destination(self, kind: int, ticket: int, size: int) -> memoryview:
         arrival = self._open.get(ticket) if kind in (ROWS, LAST_ROWS) else None
@@ -173,6 +180,7 @@ class Inbox(Generic[P]):
         return arrival.unfilled[:size]
 
     def received(self, record: Record) -> None:
+        self.records += 1
         if record.kind == HEADER:
             self._begin(record)
         arrival = self._open.get(record.ticket)

@@ -3,6 +3,7 @@
 - They only copy, encrypt and report. The event loop decides what is sent, and fences what arrives.
 - Between machines, records are encrypted and dealt out in turn to several TCP sockets, since many
   networks limit what one connection may carry. On one machine they cross a Unix socket as they are.
+- An idle link carries padding, so that its receiver can tell it from a stuck one.
 - Rows go one way. Neither end holds a key for the other direction.
 - `stop` shuts the sockets before it returns. So a buffer that is reused afterwards cannot reach the
   other end, even if a thread was still reading it.
@@ -24,6 +25,7 @@ from ringserve.net.cipher import TAG_BYTES, Decryptor, Encryptor
 from ringserve.net.meter import MIN_WINDOW_BYTES, Meter
 from ringserve.net.records import (
     ABORT,
+    IDLE_PADDING,
     LAST_ROWS,
     MAX_RECORD_BYTES,
     PADDING,
@@ -31,6 +33,7 @@ from ringserve.net.records import (
     Record,
 )
 from ringserve.protocol.handshake import LinkError
+from ringserve.protocol.health import PAD_S
 from ringserve.protocol.ring import LEAD_S, Batch, Lane
 from ringserve.stage.flags import ReadyFlags
 from ringserve.stage.linux import wake_on_time
@@ -47,8 +50,14 @@ _ZEROS = memoryview(bytes(MAX_RECORD_BYTES))
 
 
 def backlog_bytes(sock: socket.socket) -> int:
-    """What was written, and is not yet acknowledged. On a Unix socket, not yet read."""
-    return int(_INT.unpack(fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(_INT.size)))[0])
+    """What was written, and is not yet acknowledged. On a Unix socket, not yet read.
+
+    gVisor does not say. There the socket's buffer is the window, and full buffers set the pace.
+    """
+    try:
+        return int(_INT.unpack(fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(_INT.size)))[0])
+    except OSError:
+        return 0
 
 
 def shut_down(sockets: Sequence[socket.socket]) -> None:
@@ -148,6 +157,7 @@ class Sender(_Thread):
         self._handed: queue.SimpleQueue[tuple[int, Batch, memoryview, int] | None]
         self._handed = queue.SimpleQueue()
         self._written = 0
+        self._pad_at = 0.0
         self._backlog = 0
         """At most this many written bytes are unacknowledged."""
         self._unlooked = 0
@@ -176,6 +186,8 @@ class Sender(_Thread):
             record = self._outbox.next_record(meter.record_bytes, lead_bytes, has_room, clock.now())
             if record is None and has_room and self._should_pad():
                 record = Record(PADDING, False, 0, _ZEROS[: meter.record_bytes])
+            if record is None and has_room and clock.now() >= self._pad_at:
+                record = IDLE_PADDING
             if record is None:
                 self._rest()
                 continue
@@ -203,7 +215,8 @@ class Sender(_Thread):
                 self._take(min(excess / self.meter.rate, POLL_S))
             self._look(has_work or self._unlooked > 0)
         else:
-            self._take(POLL_S if has_work or self._outbox.holds(Lane.DECODE) else None)
+            idle_s = max(self._pad_at - clock.now(), POLL_S)
+            self._take(POLL_S if has_work or self._outbox.holds(Lane.DECODE) else idle_s)
             # Unacknowledged bytes are few, so they are not worth a system call on this path.
             self.meter.observe(self._written, False, clock.now())
             self._unlooked = 0
@@ -224,6 +237,7 @@ class Sender(_Thread):
 
     def _write(self, record: Record) -> None:
         size = self._writer.write(record)
+        self._pad_at = clock.now() + PAD_S
         self._written += size
         self._backlog += size
         self._unlooked += size

@@ -9,6 +9,10 @@ from msgspec import Struct
 
 FULL_SIZE_BYTES = 10_000
 """More than a jumbo frame holds, so a path that drops large packets drops this."""
+PAD_S = 0.5
+"""A link for rows that has carried nothing for this long carries full-size padding."""
+RESTART_S = 3.5
+"""A process that ends on a machine that still answers has this long to come back unsuspected."""
 
 
 class Pulse(Struct, frozen=True, tag=True):

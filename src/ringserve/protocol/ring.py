@@ -17,6 +17,7 @@ from msgspec import Struct
 
 from ringserve.backends.interface import Token
 from ringserve.protocol.fence import Refused, RingId
+from ringserve.protocol.health import Pulse
 from ringserve.protocol.mirror import Copy
 
 MAX_BATCHES_IN_FLIGHT = 512
@@ -147,4 +148,5 @@ class Ask(Struct, frozen=True, tag=True):
     ring: RingId
 
 
-PeerMessage = Returned | Heartbeat | Alarm | Ask | Refused
+RingMessage = Returned | Heartbeat | Alarm | Ask | Refused
+PeerMessage = RingMessage | Pulse

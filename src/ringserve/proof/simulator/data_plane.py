@@ -10,13 +10,22 @@ from ringserve.agent.arrivals import Arrivals
 from ringserve.agent.core import AgentCore
 from ringserve.agent.link import LinkOrder
 from ringserve.attachments import MAX_ATTACHMENT_BYTES
-from ringserve.net.records import ABORT, LAST_ROWS, MAX_RECORD_BYTES, Inbox, Outbox, Record
+from ringserve.net.records import (
+    ABORT,
+    IDLE_PADDING,
+    LAST_ROWS,
+    MAX_RECORD_BYTES,
+    Inbox,
+    Outbox,
+    Record,
+)
 from ringserve.proof.simulator.flags import Flags
 from ringserve.proof.simulator.network import Dialler, End
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import Process
 from ringserve.protocol.fence import Refused, RingId
 from ringserve.protocol.handshake import Hello, Purpose
+from ringserve.protocol.health import PAD_S, Pulse
 from ringserve.protocol.ring import Lane, PeerMessage
 from ringserve.rows import ENTRY, Rows, Table
 from ringserve.stage.arena import BUFFERS, frame_bytes, rows_offset, write_table
@@ -73,6 +82,12 @@ class _Wire:
         self._record_bytes = draw([MAX_RECORD_BYTES // 7, MAX_RECORD_BYTES])
         self._lead_bytes = draw([0, 1, 4]) * self._record_bytes
         self._record_s = draw([0.00002, 0.0002])
+        self._pad()
+
+    def _pad(self) -> None:
+        if self._end.open:
+            self._end.send(IDLE_PADDING)
+            self._end.process.after(PAD_S, self._pad)
 
     def write(self) -> None:
         process = self._end.process
@@ -182,11 +197,13 @@ class SimDataPlane:
         self._drain()
 
     def send(self, host: str, message: PeerMessage) -> None:
-        if isinstance(message, Refused) and host in self._incoming:
-            for end in self._incoming[host]:
+        _, dialler = self._dialling.get((host, "ring"), (None, None))
+        answers = isinstance(message, Refused) and host in self._incoming
+        if dialler and dialler.link and not answers:
+            dialler.send(message)
+        elif isinstance(message, Refused | Pulse):
+            for end in self._incoming.get(host, ()):
                 end.send(message)
-        elif (host, "ring") in self._dialling:
-            self._dialling[host, "ring"][1].send(message)
 
     def carry_out(self, order: LinkOrder) -> None:
         batch = order.batch
@@ -207,6 +224,14 @@ class SimDataPlane:
         return True
 
     def _from_peer(self, host: str, message: PeerMessage) -> None:
+        if isinstance(message, Pulse):
+            end, _, inbox = self._receivers.get(host, (None, None, None))
+            records = inbox.records if inbox else 0
+            if self._core.pulsed(host, message, records, self._process.clock) and end:
+                self._process.world.reached["stuck link for rows dropped"] += 1
+                end.drop()
+            self._drain()
+            return
         if isinstance(message, Refused) and message.notice and message.ring.unplaced in self.pools:
             self._process.world.reached["agent fenced by a peer"] += 1
         self._feed(partial(self._core.from_peer, host, message))

@@ -1,0 +1,303 @@
+"""Finds the host at which a ring's rows stop, or are held up. One `Judge` follows one ring.
+
+All evidence is about a host or about a link, and one rule reads it: **a host is suspected only if
+the evidence singles it out.** Bad links single out the host that they all have in common. One bad
+link leaves both of its ends suspect. Bad links with no host in common are a fault that the hosts
+share, which no move would mend. There are three kinds of evidence:
+
+- **Rows stop.** A host is unheard by a neighbour, out of the loader's reach, or has a stuck stage.
+  A process that has ended gets `RESTART_S` to come back first.
+- **Rows keep stopping**, though never for long enough to count by itself.
+- **Rows are slow.** A busy stage or link costs much more than it used to, and the others do not.
+  Costs are for a fixed amount of work, so neither a queue nor a long prompt raises them.
+"""
+
+import math
+from collections import deque
+from collections.abc import Collection, Hashable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from itertools import pairwise
+from statistics import median
+
+from ringserve.health.links import Link, links
+from ringserve.plan.schema import Ring
+from ringserve.protocol.control import StageStatus
+from ringserve.protocol.health import RESTART_S, Neighbour
+from ringserve.rows import PROBE_ROWS
+
+UNCLEAR_S = 2.0
+"""A lone bad link gets this long to be dialled again, or to turn out to be one of several."""
+SETTLE_S = 4.0
+"""The last hosts to come back from a shared fault are not blamed for this long."""
+FAILED_STARTS = 3
+
+STALLS = 3
+STALLED_S = 4.0
+STALLED_SHARE = 0.03
+"""Rows keep stopping if that many stalls cost that long, and this share of the time since."""
+STALL_MEMORY_S = 600.0
+UNSEEN_S = 0.5
+"""How long a stall has lasted by the time that it is reported."""
+
+SLOW_STAGE = 1.8
+SLOW_LINK = 2.5
+"""How many times its usual cost is slow. A link's measure is the noisier of the two."""
+SLOW_EXCESS_S = 0.008
+"""A busy host can keep any stage waiting for a time slice or two."""
+SLOW_FOR_S = 3.0
+BUSY = 0.4
+"""A stage or link that works for less of the time than this holds nothing up."""
+SAMPLE_S = 0.5
+SMOOTHING = 0.1
+
+Words = Mapping[str, Mapping[str, Neighbour]]
+Place = frozenset[str]
+"""One host, or the two ends of a link."""
+
+
+@dataclass(frozen=True)
+class Suspicion:
+    hosts: tuple[str, ...]
+    """One host, or the two ends of a link: the sender first."""
+    reason: str
+    stops: bool
+    """No rows get through now. Otherwise running answers can finish where they are."""
+    bytes_per_s: float = 0
+    """What a slow link carries."""
+
+
+@dataclass(frozen=True)
+class Evidence:
+    ring: Ring
+    gone: Collection[str]
+    """Hosts that the loader has lost, if the ring does not answer."""
+    words: Words
+    """What each host that has spoken lately says of its neighbours."""
+    stages: Sequence[StageStatus | None]
+    """Empty unless the ring has begun to serve. A stage that never starts fails its load."""
+
+
+@dataclass
+class _Cost:
+    """Of one stage or link. It belongs to the place in the ring, whichever host is there."""
+
+    smooth: float
+    usual: float = math.inf
+    """The least that `smooth` has been."""
+    samples: int = 0
+    slow_since: float | None = None
+
+    def ratio(self, cost: float) -> float:
+        self.samples += 1
+        self.smooth += (cost - self.smooth) * max(SMOOTHING, 1 / self.samples)
+        # The first samples come from a few probes, so they set no record.
+        settled = self.samples * SMOOTHING > 1
+        self.usual = min(self.usual, self.smooth) if settled else self.smooth
+        return cost / self.usual
+
+
+def cannot_start(stage: StageStatus) -> bool:
+    return stage.bad_model or stage.failures >= FAILED_STARTS
+
+
+class Judge:
+    def __init__(self) -> None:
+        self._ring: Ring | None = None
+        self._now = 0.0
+        self._since: dict[Hashable, float] = {}
+        self._before: dict[Hashable, float] = {}
+        self._widest = (0.0, -math.inf)
+        """The most hosts that were lately in trouble at once, and when."""
+        self._stalling: dict[Place, float] = {}
+        self._stalls: dict[Place, deque[tuple[float, float]]] = {}
+        """When each began, and what it cost."""
+        self._costs: dict[tuple[str, int], _Cost] = {}
+        self._sampled_at = -math.inf
+        self._slow: list[Suspicion] = []
+
+    def suspicions(self, evidence: Evidence, now: float) -> list[Suspicion]:
+        self._now = now
+        self._before = self._since
+        self._since = {}
+        if not self._ring or self._ring.stages != evidence.ring.stages:
+            self._moved(evidence.ring)
+        stops, stalling = self._stops(evidence)
+        self._count_stalls(stalling)
+        if now >= self._sampled_at + SAMPLE_S:
+            self._sampled_at = now
+            self._slow = [*self._slow_stages(evidence), *self._slow_links(evidence)]
+        found = list(stops)
+        for other in (*self._slow, *self._stalled(evidence.ring)):
+            if all(set(each.hosts).isdisjoint(other.hosts) for each in found):
+                found.append(other)
+        return found
+
+    def _moved(self, ring: Ring) -> None:
+        self._ring = ring
+        hosts = set(ring.hosts)
+        self._stalls = {place: each for place, each in self._stalls.items() if place <= hosts}
+        self._stalling = {}
+        self._slow = []
+        for cost in self._costs.values():
+            cost.slow_since = None
+
+    def _lasted(self, *key: Hashable) -> float:
+        return self._now - self._since.setdefault(key, self._before.get(key, self._now))
+
+    # Rows stop
+
+    def _stops(self, evidence: Evidence) -> tuple[list[Suspicion], set[Place]]:
+        """Also the places at which rows stand still, unless the fault is a shared one."""
+        ring = evidence.ring
+        words = evidence.words
+        bad = {link for link in links(ring) if _is_bad(link, words)}
+        silent = {host for link in bad for host in link if host not in words}
+        reasons = dict.fromkeys(sorted({*evidence.gone, *silent}), "no contact")
+        stuck = dict(self._stuck_stages(evidence))
+        reasons |= stuck if len(stuck) == 1 else {}
+        for host, stage in zip(ring.stage_hosts, evidence.stages, strict=False):
+            if stage and cannot_start(stage):
+                reasons[host] = f"stage {stage.index} cannot start: {stage.error}"
+        unexplained = {link for link in bad if reasons.keys().isdisjoint(link)}
+        ends = _single_out(unexplained)
+        shared = len(stuck) > 1 or (unexplained and not ends)
+        # Safeguard: a fault that hosts share blames none of them
+        if self._is_settling(math.inf if shared else len(reasons) + bool(ends)):
+            return [], set()
+        found = [Suspicion((host,), reason, stops=True) for host, reason in reasons.items()]
+        if ends:
+            accusers = [host for host in words if _is_unheard_by(host, ends[0], words)]
+            # A host's word against both its neighbours may only be the first news of their fault.
+            clear = len(ends) == 1 and accusers
+            if self._lasted("links", ends) >= (0 if clear else UNCLEAR_S):
+                where = _between(ends) if len(ends) == 2 else "between it and both its neighbours"
+                found.append(Suspicion(ends, f"full-size probes fail {where}", stops=True))
+        return found, {*map(frozenset, bad), *(frozenset([host]) for host in reasons)}
+
+    def _stuck_stages(self, evidence: Evidence) -> Iterator[tuple[str, str]]:
+        for host, stage in zip(evidence.ring.stage_hosts, evidence.stages, strict=False):
+            if stage and stage.state in ("hung", "stopping"):
+                stuck_s = self._lasted("stage", host, stage.index)
+                if stage.state == "hung":
+                    yield host, f"stage {stage.index} is hung"
+                # Safeguard: a stage that has failed has time to start again
+                elif stuck_s >= RESTART_S:
+                    yield host, f"stage {stage.index} was killed, but does not end"
+
+    def _is_settling(self, extent: float) -> bool:
+        """Whether the fault is a shared one, or what is left of a wider one."""
+        widest, at = self._widest
+        if extent >= widest or self._now - at >= SETTLE_S:
+            self._widest = (extent, self._now)
+        return extent == math.inf or 0 < extent < self._widest[0]
+
+    # Rows keep stopping
+
+    def _count_stalls(self, stalling: set[Place]) -> None:
+        for place in self._stalling.keys() - stalling:
+            began = self._stalling[place]
+            stalls = self._stalls.setdefault(place, deque(maxlen=64))
+            stalls.append((began, self._now - began + UNSEEN_S))
+        self._stalling = {place: self._stalling.get(place, self._now) for place in stalling}
+
+    def _stalled(self, ring: Ring) -> Iterator[Suspicion]:
+        for place, stalls in list(self._stalls.items()):
+            while stalls and self._now - stalls[0][0] > STALL_MEMORY_S:
+                stalls.popleft()
+            if not stalls:
+                del self._stalls[place]
+        if not any(map(self._keeps_stalling, self._stalls.values())):
+            return
+        lost_s = {place: sum(cost for _, cost in each) for place, each in self._stalls.items()}
+        worst = [place for place, cost in lost_s.items() if cost >= max(lost_s.values()) / 3]
+        common = frozenset.intersection(*worst)
+        if len(common) == 1:
+            yield Suspicion(tuple(common), "rows keep stopping there", stops=False)
+        elif common:
+            ends = min(link for link in links(ring) if set(link) == common)
+            yield Suspicion(ends, f"rows keep stopping {_between(ends)}", stops=False)
+
+    def _keeps_stalling(self, stalls: deque[tuple[float, float]]) -> bool:
+        total_s = 0.0
+        for count, (began, cost_s) in enumerate(reversed(stalls), 1):
+            total_s += cost_s
+            # Safeguard: a flapping host is given up
+            if count >= STALLS and total_s >= max(STALLED_S, STALLED_SHARE * (self._now - began)):
+                return True
+        return False
+
+    # Rows are slow
+
+    def _slow_stages(self, evidence: Evidence) -> Iterator[Suspicion]:
+        hosts = evidence.ring.stage_hosts
+        samples = {}
+        for stage in evidence.stages:
+            if stage and stage.row_s and stage.state == "ready":
+                cost_s = stage.fixed_s + PROBE_ROWS * stage.row_s
+                samples[stage.index] = (hosts[stage.index], cost_s, stage.busy)
+        slow = self._find_slow("stage", samples, SLOW_STAGE, SLOW_EXCESS_S)
+        if len({hosts[index] for index in slow}) == 1:
+            index = max(slow, key=slow.__getitem__)
+            reason = f"stage {index} takes {slow[index]:.1f} times as long as it did"
+            yield Suspicion((hosts[index],), reason, stops=False)
+
+    def _slow_links(self, evidence: Evidence) -> Iterator[Suspicion]:
+        hosts = evidence.ring.stage_hosts
+        samples = {}
+        for index, (start, end) in enumerate(pairwise(hosts)):
+            word = evidence.words.get(start, {}).get(end)
+            if evidence.stages and word and word.byte_s:
+                samples[index] = (start, word.byte_s, word.busy)
+        slow = self._find_slow("link", samples, SLOW_LINK, 0)
+        if ends := _single_out({(hosts[index], hosts[index + 1]) for index in slow}):
+            index = max(slow, key=slow.__getitem__)
+            speed = 1 / samples[index][1]
+            link = _between((hosts[index], hosts[index + 1]))
+            reason = f"rows are {slow[index]:.1f} times slower {link}, at {speed / 1e6:,.0f} MB/s"
+            yield Suspicion(ends, reason, stops=False, bytes_per_s=speed)
+
+    def _find_slow(
+        self, kind: str, samples: dict[int, tuple[str, float, float]], limit: float, excess: float
+    ) -> dict[int, float]:
+        """Take each one's host, cost and busy share. Return how many times slower some are."""
+        costs = {
+            index: self._costs.setdefault((kind, index), _Cost(cost))
+            for index, (_, cost, _) in samples.items()
+        }
+        ratios = {index: costs[index].ratio(cost) for index, (_, cost, _) in samples.items()}
+        slow = {}
+        for index, (host, cost, busy) in samples.items():
+            kept = costs[index]
+            ratio = ratios[index]
+            if ratio >= limit:
+                others = [ratios[other] for other in samples if samples[other][0] != host]
+                ratio /= max(1, median(others)) if others else ratio
+            since = self._now if kept.slow_since is None else kept.slow_since
+            established = self._now - since >= SLOW_FOR_S
+            # Safeguard: what is slow but holds nothing up is left alone
+            matters = established or busy >= BUSY
+            is_slow = matters and ratio >= limit and cost - cost / ratio >= excess
+            kept.slow_since = since if is_slow else None
+            if is_slow and established:
+                slow[index] = ratio
+        return slow
+
+
+def _is_unheard_by(listener: str, host: str, words: Words) -> bool:
+    word = words.get(listener, {}).get(host)
+    return bool(word and word.state == "unheard")
+
+
+def _is_bad(link: Link, words: Words) -> bool:
+    start, end = link
+    return _is_unheard_by(start, end, words) or _is_unheard_by(end, start, words)
+
+
+def _single_out(bad: Collection[Link]) -> tuple[str, ...]:
+    """The host that all these links have in common, or both ends if they are one link."""
+    common = set.intersection(*map(set, bad)) if bad else set()
+    return min(bad) if len(common) == 2 else tuple(common)
+
+
+def _between(link: Sequence[str]) -> str:
+    return f"between {link[0]} and {link[1]}"

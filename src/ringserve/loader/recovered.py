@@ -1,0 +1,77 @@
+"""Makes a host that the loader gave up a standby of the rings that it left, once it is sound.
+
+- It must have been in contact for `spare_after_s` without a break, with its old stages gone. That
+  time doubles whenever the same host is given up again.
+- It must then pass a standby's check of the weights, and carry rows to and from the ring about as
+  fast as the ring's own links do. If it fails, its time starts again.
+- A host that an operator replaced is left alone, since it may be about to be switched off.
+"""
+
+from msgspec.structs import replace
+
+from ringserve.health.judge import SLOW_LINK
+from ringserve.health.links import links
+from ringserve.loader import preflight, records
+from ringserve.loader.fleet import Node
+from ringserve.loader.review import Review
+from ringserve.loader.standbys import name_standbys
+from ringserve.loader.state import LiveLoad, LiveRing
+from ringserve.protocol.control import RingState
+from ringserve.protocol.operator import Event
+
+MOST_DOUBLINGS = 6
+
+
+def advance(review: Review, live: LiveLoad, by: str) -> None:
+    state = review.state
+    after_s = live.load.plan.limits.spare_after_s
+    for host in state.given_up if after_s else ():
+        agent = review.fleet.agents.get(host)
+        rings = [
+            ring
+            for ring in live.planned()
+            if ring.state == RingState.SERVING
+            and state.replaced.get(host) in ring.hosts
+            and host not in ring.hosts + ring.ring.standby
+        ]
+        busy = host in state.leftovers or host in state.resting_hosts
+        if not (agent and rings) or busy or agent.problem:
+            continue
+        purpose = ("spare", live.generation, agent.link, agent.failed_proofs)
+        doublings = min(max(review.fleet.times_given_up[host] - 1, 0), MOST_DOUBLINGS)
+        # Safeguard: a host that was given up proves itself first
+        if review.waited(*purpose) < after_s * 2**doublings:
+            continue
+        fault = _fault(review, purpose, live, rings[0], agent)
+        if fault:
+            agent.failed_proofs += 1
+            agent.unproven = fault
+        elif fault is not None:
+            name_standbys(review, live, {r.id.ring: (*r.ring.standby, host) for r in rings})
+            what = f"host {host} has recovered, and is a standby"
+            event = Event(review.journal.unix_time, "spare", live.generation, what, by, "")
+            review.journal.write(records.Noted(event))
+
+
+def _fault(
+    review: Review, purpose: tuple[object, ...], live: LiveLoad, ring: LiveRing, agent: Node
+) -> str | None:
+    """What is wrong with the host, or empty text. None until that is known."""
+    load = live.load
+    plan = replace(load.plan, rings=(replace(ring.ring, standby=(agent.name,)),))
+    weights = preflight.ask_standby(review, purpose, plan, load.pin, agent)
+    if weights is None or weights.error:
+        return weights.error if weights else None
+    report = review.fleet.report(ring)
+    slowest = min((speed for _, speed in report.link_bytes_per_s), default=0) if report else 0
+    back = [
+        agent.name if h == review.state.replaced[agent.name] else h for h in ring.ring.stage_hosts
+    ]
+    for start, end in sorted(links(ring.ring.placed_on(back))):
+        if agent.name in (start, end):
+            speed = preflight.time_link(review, (purpose, start, end), load, start, end)
+            if speed is None:
+                return None
+            if speed <= slowest / SLOW_LINK:
+                return f"the link from {start} to {end} carries {speed / 1e6:,.1f} MB/s"
+    return ""

@@ -1,0 +1,86 @@
+"""Brings each ring's evidence to its `Judge`, and settles what the judge leaves open.
+
+- The loader's own word against a host counts only while the ring is broken. Losing touch with the
+  loader alone moves nothing.
+- A host's word is old if the ring's other hosts have spoken since. So a loader that is behind with
+  its reading finds nobody silent.
+- When both ends of a link are suspect, the sender times a link to the standby. If that is clearly
+  faster, the receiver is at fault, and otherwise the sender.
+- A host that holds one ring up does the same to its other rings, even if they are idle.
+"""
+
+from dataclasses import replace
+
+from ringserve.health.judge import Evidence, Judge, Suspicion
+from ringserve.loader import preflight
+from ringserve.loader.fleet import Fleet
+from ringserve.loader.review import Review
+from ringserve.loader.state import LiveLoad, LiveRing
+from ringserve.protocol.control import STATUS_S, RingState
+from ringserve.protocol.health import RESTART_S
+
+OLD_WORD_S = 1.5 * STATUS_S
+TIMING_S = 3.0
+"""A sender that has not timed its link to the standby by then is at fault."""
+CLEARLY_FASTER = 1.5
+
+
+def find(review: Review) -> None:
+    """Fill `review.suspicions`."""
+    rings = [ring for ring in review.state.rings() if not review.state.rests(ring)]
+    before = review.judges
+    review.judges = {}
+    for ring in rings:
+        judge = review.judges[ring.id.unplaced] = before.get(ring.id.unplaced) or Judge()
+        review.suspicions[ring.id] = judge.suspicions(_evidence(review, ring), review.now)
+    lasting = [each for found in review.suspicions.values() for each in found if not each.stops]
+    for suspicion in lasting:
+        for ring in rings:
+            found = review.suspicions[ring.id]
+            named = {host for each in found for host in each.hosts}
+            if set(suspicion.hosts) <= set(ring.hosts) - named:
+                found.append(suspicion)
+
+
+def narrow(review: Review, live: LiveLoad, ring: LiveRing, standby: str) -> None:
+    """Replace the suspicion of a link by that of one end, as soon as that is known."""
+    found = review.suspicions.get(ring.id, [])
+    for position, suspicion in enumerate(found):
+        if len(suspicion.hosts) == 2 and (end := _faulty_end(review, live, suspicion, standby)):
+            found[position] = replace(suspicion, hosts=(end,))
+
+
+def _faulty_end(review: Review, live: LiveLoad, suspicion: Suspicion, standby: str) -> str | None:
+    sender, receiver = suspicion.hosts
+    purpose = ("end", sender, receiver, standby)
+    speed = preflight.time_link(review, purpose, live.load, sender, standby)
+    if speed is None:
+        return sender if review.waited(*purpose) >= TIMING_S else None
+    return receiver if speed > CLEARLY_FASTER * suspicion.bytes_per_s else sender
+
+
+def _evidence(review: Review, ring: LiveRing) -> Evidence:
+    fleet = review.fleet
+    agents = [fleet.agents[host] for host in ring.hosts if host in fleet.agents]
+    newest = max((agent.heard_at for agent in agents), default=0)
+    words = {each.name: each.neighbours for each in agents if newest - each.heard_at <= OLD_WORD_S}
+    gone = [
+        host
+        for host in fleet.silent(ring.hosts)
+        # Safeguard: a host has time to dial the loader again
+        if review.now - fleet.hung_up_at.get(host, review.started_at) >= RESTART_S
+        # A misspelt name fails the load instead.
+        and (host in review.state.agents or ring.state >= RingState.SERVING)
+    ]
+    stages = fleet.stages(ring) if ring.state >= RingState.SERVING else []
+    return Evidence(ring.ring, gone if gone and _is_broken(fleet, ring) else (), words, stages)
+
+
+def _is_broken(fleet: Fleet, ring: LiveRing) -> bool:
+    # Safeguard: a ring that answers loses no host
+    if ring.ring.head in fleet.agents:
+        return not fleet.healthy(ring)
+    if any(ring.id in gateway.healthy for gateway in fleet.gateways.values()):
+        return False
+    # Another host's lease shows that the head still sends heartbeats round the whole ring.
+    return not any(stage and stage.state == "ready" for stage in fleet.stages(ring))

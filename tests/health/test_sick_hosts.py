@@ -1,0 +1,163 @@
+"""Which host the loader blames, and when it blames none, on its core alone."""
+
+import pytest
+
+from ringserve.protocol import operator as op
+from tests.loader.test_moves import in_force, lose, moves, problems
+from tests.loader.world import World, plan
+
+HOSTS = "h1 h2 h3 h4"
+RING = {"east": HOSTS}
+UNMOVED = (0, HOSTS)
+
+
+def loaded(standby="h7"):
+    world = World(f"{HOSTS} h7")
+    assert world.load(plan("a", RING, standby)) == op.Settled(1)
+    world.run(6)
+    return world
+
+
+@pytest.fixture
+def world():
+    return loaded()
+
+
+def cut_off(world, host):
+    world[host].unreachable.update(set(world.nodes) - {host})
+
+
+FAULTS = {
+    "cut off": lambda world: cut_off(world, "h3"),
+    "hung": lambda world: setattr(world["h3"], "stage_state", "hung"),
+    "unkillable": lambda world: setattr(world["h3"], "stage_state", "stopping"),
+    "slow stage": lambda world: setattr(world["h3"], "step_s", 0.05),
+    "slow to send": lambda world: setattr(world["h3"], "bytes_per_s", 2e8),
+    "slow to receive": lambda world: setattr(world["h3"], "takes_bytes_per_s", 2e8),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_sick_host_is_replaced_and_by_a_live_move_if_rows_get_through(world, fault):
+    world["h1"].busy = True
+    FAULTS[fault](world)
+    world.run(6)
+    assert in_force(world) == (1, "h1 h2 h7 h4")
+    assert bool(list(world["h3"].placements("outgoing"))) == fault.startswith("slow")
+    assert "no_standby" in problems(world)
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_with_no_standby_a_sick_host_is_named_within_5_s(fault):
+    world = loaded("")
+    FAULTS[fault](world)
+    world.run(4.5)
+    assert "h3" in {each.subject for each in world.status().problems if each.kind == "host_sick"}
+    assert "no_standby" not in problems(world)
+
+
+@pytest.mark.parametrize(("also", "hosts"), [("", "h1 h2 h7 h4"), ("h7", "h1 h7 h3 h4")])
+def test_of_one_broken_link_the_sender_goes_only_if_it_cannot_reach_the_standby(world, also, hosts):
+    world["h2"].unreachable.update({"h3", also})
+    world.run(5)
+    assert in_force(world) == (1, hosts)
+
+
+def test_a_standby_that_a_neighbour_cannot_reach_does_not_take_over(world):
+    world["h7"].unreachable.add("h4")
+    lose(world, "h3", 15)
+    assert in_force(world) == UNMOVED
+    assert "no full-size probes" in problems(world)["standby_unfit"]
+
+
+def test_an_agent_that_is_started_again_does_not_even_begin_a_move(world):
+    written = list(world.disk)
+    for host in "h1", "h3", "h3", "h3":
+        world.hang_up(host)
+        lose(world, host, 3)
+        world[host].up = True
+        world.run(2)
+    assert world.disk == written
+
+
+def test_a_stage_that_ends_in_time_does_not_even_begin_a_move(world):
+    written = list(world.disk)
+    world["h3"].stage_state = "stopping"
+    world.run(2)
+    assert world.disk == written
+
+
+def test_a_cut_that_all_share_moves_nothing_even_if_one_host_comes_back_last(world):
+    for host in HOSTS.split():
+        world[host].unreachable.update(HOSTS.split())
+    world.run(20)
+    for host in "h1", "h2", "h4":
+        world[host].unreachable.clear()
+    world.run(3)
+    world["h3"].unreachable.clear()
+    world.run(10)
+    assert in_force(world) == UNMOVED
+
+
+@pytest.mark.parametrize(("what", "value"), [("step_s", 0.05), ("bytes_per_s", 2e8)])
+def test_slowness_that_all_share_moves_nothing(world, what, value):
+    for host in HOSTS.split():
+        setattr(world[host], what, value)
+    world.run(20)
+    assert in_force(world) == UNMOVED
+
+
+def test_a_host_that_was_always_the_slowest_stays():
+    world = World(f"{HOSTS} h7")
+    world["h4"].step_s = 0.05
+    world["h2"].bytes_per_s = 1e8
+    world.load(plan("a", RING, "h7"))
+    world.run(20)
+    assert in_force(world) == UNMOVED
+
+
+def test_a_slow_stage_with_little_to_do_stays(world):
+    world["h3"].step_s = 0.05
+    world["h3"].share_busy = 0.1
+    world.run(20)
+    assert in_force(world) == UNMOVED
+
+
+def test_a_pause_of_everything_moves_nothing(world):
+    for pause_s in 1, 1.4, 2, 10:
+        world.now += pause_s
+        world.run(5)
+    assert in_force(world) == UNMOVED
+
+
+def spares(world):
+    return world.status().rings[0].standby
+
+
+def test_a_host_that_has_recovered_becomes_the_spare_and_the_same_plan_leaves_it_so(world):
+    lose(world, "h3", 20)
+    world["h3"].up = True
+    world.run(50)
+    assert spares(world) == ()
+    world.run(15)
+    assert spares(world) == ("h3",) and problems(world) == {}
+    assert world.save(plan("a", RING, "h7")).joined
+    lose(world, "h2", 3)
+    assert in_force(world) == (2, "h1 h3 h7 h4")
+    assert world.load(plan("b", RING, "h7")).generation == 2
+    assert in_force(world, 2) == (0, "h1 h7 h3 h4")
+
+
+def test_a_host_whose_link_is_still_slow_does_not_become_the_spare(world):
+    FAULTS["slow to send"](world)
+    world.run(75)
+    assert "from h3 to h4 carries 200.0 MB/s" in problems(world)["no_standby"]
+    world["h3"].bytes_per_s = 1e9
+    world.run(60)
+    assert spares(world) == ("h3",)
+
+
+def test_a_host_that_an_operator_replaced_does_not_become_the_spare(world):
+    world.ask(op.Replace("h3", "h7"))
+    world.run(70)
+    assert spares(world) == () and len(moves(world)) == 1
