@@ -35,7 +35,7 @@ class Finish(IntEnum):
     FAILED = 4
     """No token: the model cannot go on, and the text says why."""
     RETRY = 5
-    """No token: the last stage is not ready for this session yet, so the gateway replays it."""
+    """No token: the last stage is still compiling a grammar, so the head runs the row again."""
 
 
 _unpack = msgpack.Decoder(tuple[bytes, Raw]).decode

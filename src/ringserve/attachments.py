@@ -12,8 +12,8 @@ from collections.abc import Iterator
 
 _ENTRY = struct.Struct("<QII")
 
-MAX_SAMPLER_BYTES = 32 << 10
-MAX_ATTACHMENT_BYTES = 4 * (_ENTRY.size + MAX_SAMPLER_BYTES)
+MAX_SAMPLER_BYTES = 128 << 10
+MAX_ATTACHMENT_BYTES = _ENTRY.size + MAX_SAMPLER_BYTES
 """For one batch. The head starts another batch before it would pass this."""
 
 

@@ -27,6 +27,8 @@ _CALLS = {
     "{% endfor %}",
     "mistral": "[TOOL_CALLS] [{% for c in m.tool_calls %}{{ c.function | tojson }}"
     "{{ raise_exception('ids have nine characters') if c.id | length != 9 }}{% endfor %}]",
+    "mistral_args": "{% for c in m.tool_calls %}[TOOL_CALLS]{{ c.function.name }}"
+    "[CALL_ID]{{ c.id }}[ARGS]{{ c.function.arguments | tojson }}{% endfor %}",
     "llama3": '{% set f = m.tool_calls[0].function %}{"name": "{{ f.name }}", '
     '"parameters": {{ f.arguments | tojson }}}',
 }
@@ -131,6 +133,7 @@ def scripted_model(folder, scripts, call_format="hermes", special=()):
             tensor[:] = "norm" in name
         codes = tensors["model.embed_tokens.weight"]
         codes[:] = np.random.default_rng(0).choice([-1, 1], codes.shape)
+        codes[:, 0] /= 2  # No two codes are then at right angles, which would leave no logit.
         for script in scripts:
             ids = [tokenizer.token_to_id(piece) for piece in [*script, "<|end|>"]]
             for token, following in itertools.pairwise(ids):

@@ -263,6 +263,7 @@ def test_a_request_that_waits_for_its_schema_is_billed_once(cluster):
     for name in ("prompt_tokens", "completion_tokens"):
         assert billed[name] == counts[name]
     assert (billed["completed"], billed["failed"]) == (1, 0)
+    assert counts["prompt_tokens_details"]["cached_tokens"] == billed["cached_tokens"] == 0
 
 
 def test_a_model_whose_logits_are_unsound_never_takes_over(cluster):

@@ -1,12 +1,15 @@
 """A model folder means what `transformers` takes it to mean, or is refused by name."""
 
 import json
+import math
 import shutil
 from random import Random
 
 import numpy as np
 import pytest
 import safetensors.numpy
+
+from tests.backends.models import logits_of
 
 pytest.importorskip("tokenizers")
 pytest.importorskip("ml_dtypes")
@@ -76,6 +79,16 @@ def test_a_folder_that_transformers_saved_agrees(tmp_path, family):
     assert_agrees_with_transformers(saved, PROMPTS)
 
 
+def test_attn_factor_scales_the_gain_of_yarn(tmp_path):
+    def logits(name, **more):
+        folder = tiny_model(tmp_path / name, rope_scaling={"type": "yarn", "factor": 4.0} | more)
+        return logits_of(folder, [[5, 6, 7]])[0]
+
+    scaled = logits("scaled", attn_factor=1 / (1 + math.log(4) / 10))
+    assert scaled == pytest.approx(logits("no gain", attention_factor=1.0), abs=1e-5)
+    assert scaled != pytest.approx(logits("plain"), abs=1e-3)
+
+
 @pytest.mark.parametrize("stored", ["both", "equal", "only the head"])
 def test_a_stored_output_head_counts_even_if_the_embeddings_are_tied(tmp_path, stored):
     edit_json(tiny_model(tmp_path) / "config.json", tie_word_embeddings=True)
@@ -118,6 +131,7 @@ def test_a_tensor_in_two_shards_is_refused(tmp_path):
         ("config", {"layer_types": ["sliding_attention"] * 3}, "layer_types"),
         ("config", {"rope_scaling": {"rope_type": "longrope", "factor": 2}}, "longrope"),
         ("config", {"rope_scaling": {"type": "yarn", "factor": 2, "mscale": 1}}, "mscale"),
+        ("config", {"rope_scaling": {"type": "linear", "factor": 2, "attn_factor": 2}}, "attn_"),
         ("config", {"rope_scaling": {"type": "linear"}}, "factor"),
         ("config", {"rope_parameters": {"rope_type": "default", "type": "yarn"}}, "yarn"),
         ("config", {"rope_scaling": "yarn"}, "malformed"),

@@ -178,10 +178,10 @@ def test_json_mode_gives_an_object_and_leaves_a_right_answer_as_it_is():
     ("body", "param", "named"),
     [
         ({"response_format": with_schema({"uniqueItems": True})}, "response_format", "uniqueItems"),
-        ({"response_format": with_schema({"type": "text"})}, "response_format", "text"),
+        ({"response_format": with_schema({"type": "text"})}, "response_format", "`type`"),
         ({"response_format": with_schema({"$ref": "#/none"})}, "response_format", "none"),
         (
-            {"response_format": with_schema({"enum": list(range(70_000))})},
+            {"response_format": with_schema({"enum": list(range(200_000))})},
             "response_format",
             "larger",
         ),
@@ -273,6 +273,7 @@ def test_random_weights_make_the_calls_that_are_required(tmp_path, call_format, 
 SCRIPTS = {
     "hermes": ["<tool_call>", '\n{"name": "clock", "argu', 'ments": {}}\n', "</tool_call>"],
     "mistral": ["[TOOL_CALLS]", ' [{"name": "clock", "argu', 'ments": {}}]'],
+    "mistral_args": ["[TOOL_CALLS]", "clock", "[ARGS]", "{}"],
     "llama3": ["<|python_tag|>", '{"name": "clock", "para', 'meters": {}}'],
 }
 
@@ -282,7 +283,7 @@ SCRIPTS = {
 def test_a_model_may_choose_to_call_or_to_speak(tmp_path, call_format, strict):
     calling = SCRIPTS[call_format][strict and call_format == "llama3" :]
     scripts = [["<asked>", *calling], ["<told>", "It is ", "noon."]]
-    special = ["[TOOL_CALLS]", "<|python_tag|>"]
+    special = ["[TOOL_CALLS]", "[ARGS]", "<|python_tag|>"]
     model = Reference(scripted_model(tmp_path, scripts, call_format, special))
     tools = [{"type": "function", "function": {"name": "clock", "strict": strict}}]
     first = choice(model, messages=HI, tools=tools)

@@ -224,7 +224,7 @@ def test_a_developer_message_is_a_system_message_unless_the_template_knows_bette
             {"messages": [{"role": "user", "content": "", "tool_calls": [{"function": {}}]}]},
             "messages[0].tool_calls",
         ),
-        ({"variables": {"enable_thinking": False}}, "chat_template_kwargs"),
+        ({"variables": {"enable_thinking": True}}, "chat_template_kwargs"),
         ({"variables": {"messages": []}}, "chat_template_kwargs"),
     ],
 )

@@ -42,6 +42,24 @@ def parsed(call_format, pieces, one_call=False):
         ("hermes", '<tool_call>\n{"na', None, []),
         ("hermes", CALL, None, []),
         ("mistral", f'[TOOL_CALLS] [{CALL[:-1]}, "id": "abc"}}, {CALL}]', "", [F, F]),
+        ("hermes", f"\n<think><tool_call>{CALL}</tool_call>?</think>\nNo.", None, []),
+        ("hermes", f"<think><tool_call>{CALL}", None, []),
+        (
+            "hermes",
+            f"<think><tool_call>{{}}</think>\n<tool_call>{CALL}",
+            "<think><tool_call>{}</think>",
+            [F],
+        ),
+        ("hermes", f"a <think><tool_call>{CALL}", "a <think>", [F]),
+        ("hermes", '<tool_call>{"name": "no name", "arguments": {}}', None, []),
+        ("llama3", f"<think>{CALL}</think>\n{CALL}", f"<think>{CALL}</think>", [F]),
+        (
+            "mistral_args",
+            f"Hm.[TOOL_CALLS]f[ARGS]{ARGUMENTS}[TOOL_CALLS]g[CALL_ID]a1[ARGS] {{}}",
+            "Hm.",
+            [F, ("g", "{}")],
+        ),
+        ("mistral_args", "[TOOL_CALLS] is a {word}", None, []),
         ("mistral", "[1] and [TOOL] ", None, []),
         ("llama3", " " + CALL.replace("arguments", "parameters"), "", [F]),
         ("llama3", f"{CALL}; {CALL}", "", [F, F]),
@@ -66,13 +84,29 @@ def test_only_the_first_call_is_kept_if_one_is_asked_for():
     assert parsed("hermes", [f"<tool_call>{CALL}</tool_call>" * 2], one_call=True) == ("", [F])
 
 
-WORDS = ["<tool_call>", "</tool_call>", "[TOOL_CALLS]", CALL, json.dumps({"name": "g"})]
+def test_thinking_that_the_prompt_has_opened_holds_no_call():
+    parser, thought = CallParser("hermes", {"f"}, True, thinking=True), f"<tool_call>{CALL}</think>"
+    content, [call] = parser.feed(thought + '<tool_call>{"name": "g"}', True)
+    assert (content, call.name) == (thought, "g")
+
+
+WORDS = [
+    "<think>",
+    "</think>",
+    "f[ARGS]",
+    "<tool_call>",
+    "</tool_call>",
+    "[TOOL_CALLS]",
+    CALL,
+    json.dumps({"name": "g"}),
+]
 WORDS += [*' \n<[]{}",\\x', "<tool", '{"name": "f", "arguments": ']
 
 
 @settings(max_examples=1000, deadline=None)
 @given(
-    st.sampled_from(["hermes", "mistral", "llama3"]), st.lists(st.sampled_from(WORDS), min_size=1)
+    st.sampled_from(["hermes", "mistral", "mistral_args", "llama3"]),
+    st.lists(st.sampled_from(WORDS), min_size=1),
 )
 def test_any_division_of_any_text_gives_the_same_result(call_format, words):
     text = "".join(words)

@@ -55,6 +55,12 @@ def test_a_whole_number_may_be_written_with_a_point():
         assert plain.input_hash("t") == pointed.input_hash("t")
 
 
+def test_the_defaults_that_routers_fill_in_ask_for_nothing():
+    filled = {"separate_reasoning": True, "stream_reasoning": True, "skip_special_tokens": True}
+    filled |= {"no_stop_trim": False, "continue_final_message": False, "logprobs": False}
+    assert read(prompt="x", **filled) == read(prompt="x")
+
+
 def test_an_earlier_refusal_is_the_assistants_text():
     said = read(messages=[{"role": "assistant", "content": "No."}])
     part = {"type": "refusal", "refusal": "No."}
@@ -147,7 +153,7 @@ def test_the_hash_stays_as_released():
                 "messages": [
                     {
                         "role": "assistant",
-                        "tool_calls": [CALL | {"function": {"name": "f", "arguments": "{"}}],
+                        "tool_calls": [CALL | {"function": {"name": "f", "arguments": 7}}],
                     }
                 ]
             },

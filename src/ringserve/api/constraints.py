@@ -8,15 +8,12 @@ import re
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, ValidationError, convert, field
-from msgspec.json import encode
 
 from ringserve.api.fields import invalid, unsupported
-from ringserve.backends.features import CallFormat
 
 MAX_TOOLS = 128
-_SPACE = r"[ \n\t\r]{1,24}"
-"""What may stand between two parts of JSON. With no bound, a model can write spaces for ever."""
-_NO_ARGUMENTS = {"type": "object", "properties": {}, "additionalProperties": False}
+NAME = re.compile(r"[\w.:/-]{1,128}")
+"""Of a function."""
 
 
 class Function(Struct, frozen=True):
@@ -61,9 +58,14 @@ class Constraint(Struct, frozen=True, omit_defaults=True):
     """What an answer that is no call must match."""
 
     @property
+    def from_first_token(self) -> bool:
+        """Whether the answer has no place for free text."""
+        return self.must_call or self.schema is not None
+
+    @property
     def has_grammar(self) -> bool:
         strict = any(function.strict for function in self.functions)
-        return self.must_call or self.restricted or strict or self.schema is not None
+        return self.from_first_token or self.restricted or strict
 
 
 def read_constraint(
@@ -113,7 +115,7 @@ def _functions(tools: list[dict[str, Any]]) -> dict[str, Function]:
             raise invalid(param, f"is no function tool: {error}") from None
         if tool.get("defer_loading") or tool["function"].get("defer_loading"):
             raise unsupported(f"{param}.defer_loading", "is not supported")
-        if not re.fullmatch(r"[\w.:/-]{1,128}", function.name) or function.name in functions:
+        if not NAME.fullmatch(function.name) or function.name in functions:
             problem = "must be unique, and be 1 to 128 letters, digits and any of _.:/-"
             raise invalid(f"{param}.function.name", problem)
         functions[function.name] = function
@@ -130,58 +132,3 @@ def _schema(response_format: ResponseFormat) -> dict[str, Any] | None:
     if schema is not None and kind == "text":
         raise invalid("response_format", "has a schema, but its type is text")
     return {"type": "object"} if schema is None and kind == "json_object" else schema
-
-
-def grammar(constraint: Constraint, call_format: CallFormat | None) -> str:
-    """Return the constraint in llguidance's Lark dialect, or nothing if the model is free."""
-    if not constraint.has_grammar:
-        return ""
-    rules = [f"SPACE: /{_SPACE}/"]
-    if constraint.schema is not None:
-        rules.append(f"answer: {_json_rule(constraint.schema, lenient=False)}")
-    if not (constraint.functions and call_format):
-        return "\n".join([*rules, "start: answer"])
-    rules += _call_rules(constraint.functions, call_format)
-    more = "" if constraint.one_call else _MORE_CALLS[call_format]
-    opener, rest = _CALLS[call_format]
-    rules.append(f"calls: {rest.format(more=more)}")
-    if constraint.must_call:
-        rules.append(f"start: {opener} calls")
-    elif constraint.schema is not None:
-        rules.append(f"start: answer | {opener} calls")
-    elif opener:
-        rules += ["TEXT: /(.|\\n)*/", f"lead[lazy]: TEXT {opener}", "start: TEXT | lead calls"]
-    else:
-        rules.append(r"start: /\s*([^{\s](.|\n)*)?/ | SPACE? calls")
-    return "\n".join(rules)
-
-
-_CALLS: dict[CallFormat, tuple[str, str]] = {
-    "hermes": ('"<tool_call>"', 'SPACE? call SPACE? "</tool_call>" {more}'),
-    "mistral": ('"[TOOL_CALLS]"', 'SPACE? "[" SPACE? call {more} SPACE? "]"'),
-    "llama3": ("", "call {more}"),
-}
-"""What opens a model's calls, and what follows that."""
-_MORE_CALLS: dict[CallFormat, str] = {
-    "hermes": '(SPACE? "<tool_call>" SPACE? call SPACE? "</tool_call>")*',
-    "mistral": '(SPACE? "," SPACE? call)*',
-    "llama3": "",  # Its templates refuse a history with several calls in one message.
-}
-
-
-def _call_rules(functions: tuple[Function, ...], call_format: CallFormat) -> list[str]:
-    key = "parameters" if call_format == "llama3" else "arguments"
-    rules = ["call: " + " | ".join(f"call_{index}" for index in range(len(functions)))]
-    for index, function in enumerate(functions):
-        words = ["{", '"name"', ":", f'"{function.name}"', ",", f'"{key}"', ":"]
-        opening = " SPACE? ".join(encode(word).decode() for word in words)
-        rules.append(f'call_{index}: {opening} SPACE? arguments_{index} SPACE? "}}"')
-        schema = {"type": "object"} | function.parameters if function.parameters else _NO_ARGUMENTS
-        # Only a strict tool asks for all of its schema, so only it is refused for an odd keyword.
-        rules.append(f"arguments_{index}: {_json_rule(schema, lenient=not function.strict)}")
-    return rules
-
-
-def _json_rule(schema: dict[str, Any], *, lenient: bool) -> str:
-    options = {"whitespace_pattern": _SPACE, "lenient": lenient, "coerce_one_of": lenient}
-    return "%json " + encode(schema | {"x-guidance": options}).decode()

@@ -59,7 +59,7 @@ _ONLY_EMPTY = """
 """
 _EITHER_WAY = """
     return_flat_raw_top_logprobs_b64 return_mm_kwargs spaces_between_special_tokens
-    stream_reasoning
+    separate_reasoning stream_reasoning
 """
 NEUTRAL: dict[str, tuple[Any, ...]] = {
     **dict.fromkeys(_ONLY_NULL.split(), ()),
@@ -76,7 +76,6 @@ NEUTRAL: dict[str, tuple[Any, ...]] = {
     "priority": (0,),
     "skip_special_tokens": (True,),
     "include_reasoning": (True,),
-    "separate_reasoning": (False,),
     "routed_experts_prompt_start": (0,),
     "routed_experts_start_len": (0,),
     "typical_p": (1,),

@@ -6,13 +6,12 @@ over it in silence.
 
 from typing import Annotated, Any, Literal
 
-import msgspec
 from msgspec import Meta, Raw, Struct
 
 from ringserve.api.fields import check_neutral, invalid, unsupported
+from ringserve.api.tool_calls import read_arguments
 
 ROLES = ("system", "developer", "user", "assistant", "tool", "function")
-MAX_CALLS = 128
 
 _ABSENT = Raw(b"null")
 _Name = Annotated[str, Meta(max_length=256)]
@@ -40,7 +39,7 @@ class Message(Struct):
     content: str | list[_Part] | None = None
     refusal: str | None = None
     name: _Name | None = None
-    tool_calls: Annotated[list[_Call], Meta(max_length=MAX_CALLS)] | None = None
+    tool_calls: list[_Call] | None = None
     tool_call_id: _Name | None = None
     reasoning_content: str | None = None
     reasoning: str | None = None
@@ -68,10 +67,7 @@ def read_message(message: Message, field: str) -> tuple[str, dict[str, Any]]:
     if message.tool_calls:
         if message.role != "assistant":
             raise invalid(f"{field}.tool_calls", "belongs in a message of the assistant")
-        read["tool_calls"] = [
-            _read_call(call, f"{field}.tool_calls[{index}].function.arguments")
-            for index, call in enumerate(message.tool_calls)
-        ]
+        read["tool_calls"] = list(map(_read_call, message.tool_calls))
     return "".join(texts), read
 
 
@@ -96,13 +92,14 @@ def _part_text(part: _Part, field: str) -> str:
     return text
 
 
-def _read_call(call: _Call, field: str) -> dict[str, Any]:
-    """Templates take a call's arguments as an object, where OpenAI's API has JSON text."""
+def _read_call(call: _Call) -> dict[str, Any]:
+    """Templates take a call's arguments as an object, where OpenAI's API has JSON text.
+
+    A model may have written any text there, and its chat must still be able to go on.
+    """
     arguments = call.function.arguments
     if isinstance(arguments, str):
-        try:
-            arguments = msgspec.json.decode(arguments.strip() or "{}", type=dict[str, Any])
-        except msgspec.DecodeError as error:
-            raise invalid(field, f"is not a JSON object: {error}") from None
+        read = read_arguments(arguments.strip() or "{}")
+        arguments = {"invalid_json": arguments} if read is None else read
     function = {"name": call.function.name, "arguments": arguments}
     return {"id": call.id, "type": "function", "function": function}

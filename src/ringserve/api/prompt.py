@@ -10,15 +10,15 @@ from msgspec import Struct
 from msgspec.structs import asdict, replace
 
 from ringserve.answer import Options
-from ringserve.api.constraints import grammar
 from ringserve.api.errors import ApiError
 from ringserve.api.fields import invalid, unsupported
+from ringserve.api.grammar.answers import grammar
 from ringserve.api.ids import digest
 from ringserve.api.logprobs import Notes
 from ringserve.api.request import PLAIN, Ask, Extras
 from ringserve.api.response import Calling, Style
 from ringserve.api.text import AnswerText
-from ringserve.backends.features import Features
+from ringserve.backends.features import THINK, Chat, Features
 from ringserve.backends.interface import PromptError, Tokenizer
 from ringserve.rows import TokenIds
 
@@ -77,6 +77,9 @@ def tokenize(ask: Ask, tokenizer: Tokenizer) -> TokenIds:
     if features is None and extras is not PLAIN and (param := _beyond_plain(extras)):
         raise unsupported(param, "is not supported by this model")
     with blaming(_field(ask)):
+        if features and ask.chat and extras.constraint.from_first_token:
+            chat = extras.chat or Chat.of(ask.messages)
+            return features.conversation(replace(chat, at_once=True))
         if features and extras.chat:
             return features.conversation(extras.chat)
         if ask.chat:
@@ -115,7 +118,7 @@ def prepare(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes)
         cache_salt=ask.cache_salt,
     )
     prompt = Prompt(tokens, options, drawn, chat=ask.chat)
-    if tokenizer.features and ask.extras is not PLAIN:
+    if tokenizer.features and (ask.extras is not PLAIN or ask.stop):
         return _with_extras(prompt, ask, tokenizer.features)
     return prompt
 
@@ -137,13 +140,15 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
             raise unsupported("tools", "needs a model that writes its calls in a known format")
         names = frozenset(function.name for function in constraint.functions)
         salt = digest(prompt.tokens.tobytes() + prompt.options.seed.to_bytes(8))
-        calling = Calling(features.call_format, names, constraint.one_call, salt)
-    sampling = replace(
-        ask.extras.sampling,
-        grammar=grammar(constraint, features.call_format),
-        spell_markers=calling is not None,
-    )
+        thinking = features.decode(prompt.tokens[-16:].tolist()).rstrip().endswith(THINK)
+        calling = Calling(features.call_format, names, constraint.one_call, salt, thinking)
     with blaming("tools" if constraint.schema is None else "response_format"):
+        sampling = replace(
+            ask.extras.sampling,
+            grammar=grammar(constraint, features.call_format, bool(calling and calling.thinking)),
+            spell_markers=calling is not None,
+            spelled_tokens=features.special_tokens(ask.stop),
+        )
         sampler = features.sampler(sampling, len(prompt.tokens), ask.min_tokens)
     logprobs = sampling.logprobs is not None
     options = replace(prompt.options, sampler=sampler, logprobs=logprobs)

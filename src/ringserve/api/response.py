@@ -25,6 +25,8 @@ class Calling(Struct, frozen=True):
     one_call: bool
     salt: bytes
     """Calls get their ids from it, so that a resend and the reference give the same ones."""
+    thinking: bool = False
+    """The prompt has opened a thinking block."""
 
 
 class Style(Struct, frozen=True):
@@ -117,7 +119,9 @@ class _Choices:
         self._begun = False
         self._parser = None
         if calling := heading.style.calling:
-            self._parser = CallParser(calling.format, calling.names, calling.one_call)
+            self._parser = CallParser(
+                calling.format, calling.names, calling.one_call, calling.thinking
+            )
 
     def write(self, text: str, finish: int, notes: bytes) -> dict[str, Any]:
         choice: dict[str, Any] = {"index": 0}
@@ -127,8 +131,10 @@ class _Choices:
             choice["text"] = text
         choice["logprobs"] = Raw(splice(notes, self._chat)) if self._style.logprobs else None
         reason = finish_reason(finish) if finish else None
-        called = self._parser and self._parser.calls
-        choice["finish_reason"] = "tool_calls" if called and reason == "stop" else reason
+        if reason == "stop" and self._parser and self._parser.calls:
+            # Clients run the calls after `stop` too. Only `length` tells them that one is unfit.
+            reason = "tool_calls" if self._parser.all_whole else "length"
+        choice["finish_reason"] = reason
         return choice
 
     def _delta(self, text: str, finish: int) -> dict[str, Any]:

@@ -1,33 +1,47 @@
 """Finds the tool calls in an answer's text, as the text arrives.
 
-| Format    | Models          | A call                                                  |
-|-----------|-----------------|---------------------------------------------------------|
-| `hermes`  | Qwen2.5, Qwen3  | `<tool_call>{"name": N, "arguments": A}</tool_call>`    |
-| `mistral` | Mistral         | `[TOOL_CALLS][{"name": N, "arguments": A}, ...]`        |
-| `llama3`  | Llama 3.1 on    | `{"name": N, "parameters": A}`, first in the answer     |
+| Format         | Models              | A call                                               |
+|----------------|---------------------|------------------------------------------------------|
+| `hermes`       | Qwen2.5, Qwen3      | `<tool_call>{"name": N, "arguments": A}</tool_call>` |
+| `mistral`      | Mistral 7B, Nemo    | `[TOOL_CALLS][{"name": N, "arguments": A}, ...]`     |
+| `mistral_args` | Small 3.2, Devstral | `[TOOL_CALLS]N[ARGS]A`, perhaps with `[CALL_ID]`     |
+| `llama3`       | Llama 3.1 on        | `{"name": N, "parameters": A}`, before other text    |
 
 - The result depends on the text alone, and not on how it is divided. So a stream adds up to the
   whole answer, also across a failover.
-- Arguments are passed on as the model wrote them.
+- Thinking is content, whatever it holds: a call in it is only a draft.
+- Arguments are passed on as the model writes them, so only `all_whole` says that they are JSON.
 - What turns out to be no call is content. No text is lost but the calls' own framing.
 """
 
 import re
 from collections.abc import Callable, Container
 from dataclasses import dataclass, field
+from typing import Any
 
 import msgspec
 
-from ringserve.backends.features import CallFormat
+from ringserve.api.constraints import NAME
+from ringserve.backends.features import THINK, THOUGHT, CallFormat
 
 _FRAMES: dict[CallFormat, tuple[str, str]] = {
     "hermes": ("<tool_call>", "</tool_call>"),
     "mistral": ("[TOOL_CALLS]", ""),
+    "mistral_args": ("[TOOL_CALLS]", ""),
     "llama3": ("", ""),
 }
 _SPACE = " \t\r\n"
 _OPENING_LENGTH = 512
 _OPENING = re.compile(r'\{\s*"name"\s*:\s*"([^"\\]+)"\s*,\s*"(?:arguments|parameters)"\s*:\s*')
+_NAMED = re.compile(r"\s*([^[\s]+)\s*(?:\[CALL_ID\][^[]*)?\[ARGS\]\s*")
+
+
+def read_arguments(text: str) -> dict[str, Any] | None:
+    """Return None unless the text is a JSON object."""
+    try:
+        return msgspec.json.decode(text, type=dict[str, Any])
+    except (msgspec.DecodeError, RecursionError):
+        return None
 
 
 @dataclass(slots=True)
@@ -39,13 +53,21 @@ class CallPiece:
 
 
 class CallParser:
-    def __init__(self, call_format: CallFormat, names: Container[str], one_call: bool) -> None:
+    """Divides one answer into content and calls."""
+
+    def __init__(
+        self, call_format: CallFormat, names: Container[str], one_call: bool, thinking: bool = False
+    ) -> None:
+        """`thinking`: the prompt has opened a thinking block."""
         self._opener, self._closer = _FRAMES[call_format]
+        self._name_first = call_format == "mistral_args"
         self._names = names
         self._one_call = one_call
-        self.calls = 0
-        self._read: Callable[[str], None] = self._in_text if self._opener else self._before_call
+        self._arguments: list[list[str]] = []
+        """Of each call so far."""
+        self._read: Callable[[str], None] = self._in_thought if thinking else self._at_start
         """The state, as the method that takes the next character."""
+        self._thought_end = ""
         self._held = ""
         """Text that is content unless it turns out to frame a call."""
         self._object: list[str] = []
@@ -55,6 +77,16 @@ class CallParser:
         self._escaped = False
         self._content: list[str] = []
         self._pieces: list[CallPiece] = []
+
+    @property
+    def calls(self) -> int:
+        return len(self._arguments)
+
+    @property
+    def all_whole(self) -> bool:
+        """Whether the arguments of every call that was released are a JSON object."""
+        released = self._arguments[:1] if self._one_call else self._arguments
+        return all(read_arguments("".join(each)) is not None for each in released)
 
     def feed(self, text: str, last: bool) -> tuple[str, list[CallPiece]]:
         """Take more text, and return the content and the pieces of calls that it releases."""
@@ -73,6 +105,29 @@ class CallParser:
         self._pieces = []
         return content, pieces
 
+    def _at_start(self, character: str) -> None:
+        self._held += character
+        if character in _SPACE and not self._held[-2:].strip(_SPACE):
+            return
+        begun = self._held.lstrip(_SPACE)
+        if begun == THINK or not THINK.startswith(begun):
+            self._read_again(self._in_thought if begun == THINK else self._after_thought)
+
+    def _in_thought(self, character: str) -> None:
+        self._content.append(character)
+        self._thought_end = (self._thought_end + character)[-len(THOUGHT) :]
+        if self._thought_end == THOUGHT:
+            self._read = self._after_thought
+
+    def _after_thought(self, character: str) -> None:
+        self._read = self._in_text if self._opener else self._before_call
+        self._read(character)
+
+    def _read_again(self, state: Callable[[str], None]) -> None:
+        pending, self._held, self._read = self._held, "", state
+        for character in pending:
+            self._read(character)
+
     def _in_text(self, character: str) -> None:
         if not self._opener:
             self._content.append(character)
@@ -81,7 +136,7 @@ class CallParser:
         if character in _SPACE and not self._held[-2:].strip(_SPACE):
             return
         if self._held.endswith(self._opener):
-            self._read = self._before_call
+            self._read = self._in_name if self._name_first else self._before_call
             return
         # The opener's first character occurs only once in it.
         start = self._held.rfind(self._opener[0])
@@ -101,6 +156,19 @@ class CallParser:
             self._give_up()
             self._read(character)
 
+    def _in_name(self, character: str) -> None:
+        match = _NAMED.fullmatch("".join(self._object)) if character == "{" else None
+        if match and self._may_call(match[1]):
+            self._begin(match[1])
+            self._depth = 1  # As if inside the braces that the other formats have.
+            self._read = self._in_arguments
+        elif character == "{" or len(self._object) >= _OPENING_LENGTH:
+            self._give_up()
+        else:
+            self._object.append(character)
+            return
+        self._read(character)
+
     def _in_object(self, character: str) -> None:
         opens = character == "{" and len(self._object) < _OPENING_LENGTH
         match = _OPENING.fullmatch("".join(self._object)) if opens else None
@@ -115,12 +183,19 @@ class CallParser:
             self._take_whole()
 
     def _in_arguments(self, character: str) -> None:
+        self._add_arguments(character)
+        self._nest(character)
+        if self._depth == 1 and self._name_first:
+            self._depth = 0
+            self._read = self._after_call
+        elif self._depth == 1:
+            self._read = self._after_arguments
+
+    def _add_arguments(self, text: str) -> None:
         if not self._pieces:
             self._pieces.append(CallPiece(self.calls - 1, None))
-        self._pieces[-1].arguments.append(character)
-        self._nest(character)
-        if self._depth == 1:
-            self._read = self._after_arguments
+        self._pieces[-1].arguments.append(text)
+        self._arguments[-1].append(text)
 
     def _after_arguments(self, character: str) -> None:
         if not self._in_string and character == self._closer[:1]:
@@ -141,11 +216,8 @@ class CallParser:
         elif self._closer.startswith(self._held + character):
             self._held = "" if self._held + character == self._closer else self._held + character
         else:
-            pending = self._held + character
-            self._held = ""
-            self._read = self._in_text
-            for each in pending:
-                self._read(each)
+            self._held += character
+            self._read_again(self._in_text)
 
     def _nest(self, character: str) -> None:
         if self._escaped:
@@ -169,18 +241,18 @@ class CallParser:
             name = ""
         if name and self._may_call(name):
             self._begin(name)
-            self._pieces[-1].arguments.append(arguments)
+            self._add_arguments(arguments)
             self._read = self._after_call
         else:
             self._give_up()
 
     def _may_call(self, name: str) -> bool:
         """With no marker, only a tool's name tells a call from an answer in JSON."""
-        return bool(self._opener) or name in self._names
+        return name in self._names or bool(self._opener and NAME.fullmatch(name))
 
     def _begin(self, name: str) -> None:
         self._pieces.append(CallPiece(self.calls, name))
-        self.calls += 1
+        self._arguments.append([])
         self._held = ""
         self._object = []
 

@@ -7,8 +7,11 @@ from msgspec import Struct
 
 from ringserve.rows import TokenIds
 
-CallFormat = Literal["hermes", "llama3", "mistral"]
+CallFormat = Literal["hermes", "llama3", "mistral", "mistral_args"]
 """How a model writes a tool call. `api.tool_calls` describes each."""
+
+THINK, THOUGHT = "<think>", "</think>"
+"""What opens and closes a model's thinking, which comes first in its answer."""
 
 Logprob = tuple[bytes, float, str]
 """A token's bytes, its log probability, and its name if it is a special token with no bytes."""
@@ -24,6 +27,12 @@ class Chat(Struct, frozen=True, omit_defaults=True):
     add_generation_prompt: bool = True
     add_special_tokens: bool = False
     may_think: bool = True
+    at_once: bool = False
+    """A grammar leaves no room for thinking, so the prompt must not open any."""
+
+    @staticmethod
+    def of(messages: Sequence[tuple[str, str]]) -> "Chat":
+        return Chat([{"role": role, "content": text} for role, text in messages])
 
 
 class Sampling(Struct, frozen=True, omit_defaults=True):
@@ -42,6 +51,8 @@ class Sampling(Struct, frozen=True, omit_defaults=True):
     """In llguidance's Lark dialect."""
     spell_markers: bool = False
     """The tokens that mark a tool call have their text even if they are special."""
+    spelled_tokens: tuple[int, ...] = ()
+    """Special tokens that have their text too, because a stop string holds it."""
 
 
 class Features(Protocol):
@@ -57,6 +68,9 @@ class Features(Protocol):
 
     def pieces(self, ids: Sequence[int]) -> list[str]:
         """Return each token as the vocabulary spells it."""
+
+    def special_tokens(self, texts: Sequence[bytes]) -> tuple[int, ...]:
+        """Return the special tokens that these texts spell, but for those that end an answer."""
 
     def sampler(self, sampling: Sampling, prompt_tokens: int, min_tokens: int) -> bytes:
         """Return the `Options.sampler` that makes the last stage sample this way."""

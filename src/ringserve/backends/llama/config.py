@@ -67,6 +67,8 @@ class Rotary(Struct, frozen=True, forbid_unknown_fields=True):
     low_freq_factor: Positive = 1
     high_freq_factor: Positive = 4
     attention_factor: Positive | None = None
+    attn_factor: Positive = 1
+    """Scales YaRN's gain, as in its authors' code and in SGLang. `transformers` ignores it."""
     beta_fast: Positive = 32
     beta_slow: Positive = 1
     truncate: bool = True
@@ -163,6 +165,8 @@ def _rotary_settings(path: Path, values: dict[str, Any]) -> dict[str, Any]:
     for key in _REQUIRED.get(kind, ()):
         if key not in rotary:
             raise ModelError(f"{path}: the rotary type {kind} needs {key}")
+    if "attn_factor" in rotary and (kind != "yarn" or "attention_factor" in rotary):
+        raise ModelError(f"{path}: attn_factor needs the type yarn, and no attention_factor")
     trained = "original_max_position_embeddings"
     rotary[trained] = values.get(trained, rotary.get(trained, values["max_position_embeddings"]))
     return rotary
@@ -183,6 +187,7 @@ def rotary_table(config: Config) -> Floats:
         kept = _kept_by_yarn(rotary, config.head_dim)
         rates *= kept + (1 - kept) / rotary.factor
         gain = rotary.attention_factor or 1 + math.log(max(rotary.factor, 1)) / 10
+        gain *= rotary.attn_factor
     # Models are trained with angles rounded to float32.
     angles = np.arange(config.context_tokens, dtype=np.float32)[:, None] * rates.astype(np.float32)
     halves = [gain * function(angles, dtype=np.float64) for function in (np.cos, np.sin)]

@@ -3,7 +3,8 @@
 - A token is allowed exactly when the answer's bytes, with its own, can still become a match. So the
   mask depends on the tokens so far and on nothing else, and an answer that the model would have got
   right by itself does not change.
-- A stage compiles in a thread of its own, so that a large schema holds up no other stream.
+- A stage compiles in a thread of its own, so that a large schema holds up no other stream. Until
+  it is done the session gets no token, and the head runs its last row again.
 """
 
 import functools
@@ -20,8 +21,9 @@ KEPT_GRAMMARS = 64
 COMPILE_WAIT_S: float | None = 0.015
 """The longest that a step waits for the grammars that came with it."""
 
-_LIMITS = LLParserLimits(verbose_errors=False)
-"""llguidance's own bounds on the work of compiling, and of one token's mask."""
+_LIMITS = LLParserLimits(verbose_errors=False, step_lexer_fuel=1_000_000)
+"""Bounds on the work of compiling, and of one token's mask. A choice among a thousand keys, each
+in every spelling, needs more than llguidance's default."""
 _OPTIONS = '%llguidance {"no_forcing": true}\n'
 
 
@@ -38,6 +40,8 @@ def check(grammar: str) -> None:
 
 
 class Grammars:
+    """The compiled grammars of one stage."""
+
     def __init__(self, texts: list[bytes]) -> None:
         self._tokenizer = LLTokenizer(TokenizerWrapper(_Tokens(texts)))
         self._thread = ThreadPoolExecutor(1, "grammar")

@@ -21,7 +21,7 @@ from msgspec import Struct, msgpack
 
 from ringserve.answer import Finish
 from ringserve.attachments import MAX_SAMPLER_BYTES, samplers
-from ringserve.backends.features import Logprob, Sampling
+from ringserve.backends.features import THINK, THOUGHT, Logprob, Sampling
 from ringserve.backends.interface import PromptError, Token
 from ringserve.backends.llama import grammar
 from ringserve.backends.llama.config import Floats
@@ -30,8 +30,8 @@ from ringserve.backends.llama.sampling import GREEDY_BELOW, exact_log, log_total
 from ringserve.backends.llama.vocabulary import Vocabulary
 from ringserve.rows import HAS_SAMPLER, MAY_END, PROBE, Table
 
-MARKERS = ("<tool_call>", "</tool_call>", "[TOOL_CALLS]")
-MAX_GRAMMAR_BYTES = 256 << 10
+MARKERS = ("<tool_call>", "</tool_call>", "[TOOL_CALLS]", "[CALL_ID]", "[ARGS]", THINK, THOUGHT)
+MAX_GRAMMAR_BYTES = 2 << 20
 
 
 class _Row(NamedTuple):
@@ -192,6 +192,8 @@ class Sampler:
         texts = self._spelled if sampling.spell_markers or sampling.grammar else self._texts
         stops = token in sampling.stop_token_ids
         text = b"" if stops or (ends and sampling.grammar) else texts[token]
+        if token in sampling.spelled_tokens and not stops:
+            text = self._names[token].encode()
         if sampling.logprobs is not None:
             text = msgpack.encode((text, self._logprobs(logits, token, sampling.logprobs, texts)))
         if not (ends or stops):

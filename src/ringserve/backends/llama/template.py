@@ -2,6 +2,9 @@
 
 - A template passes over what it has no branch for. So each chat is also rendered with a mark in
   place of each of its parts, and is refused if a mark does not come out.
+- Where probes show that a template cannot take an ordinary chat, the chat is put in a form that it
+  can take, with nothing left out.
+- Some templates open a thinking block whatever they are told. It is closed where none is wanted.
 - A template gets its date from the pin. Otherwise a resend after midnight has another prompt.
 - A template is a stranger's program. It runs in Jinja's sandbox, and draws no random numbers.
 """
@@ -9,7 +12,9 @@
 import datetime
 import json
 import re
+from collections import defaultdict
 from collections.abc import Callable
+from itertools import chain
 from typing import Any, NoReturn
 
 import jinja2
@@ -21,7 +26,7 @@ from jinja2.utils import Namespace
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from ringserve.backends.features import CallFormat, Chat
+from ringserve.backends.features import THINK, THOUGHT, CallFormat, Chat
 from ringserve.backends.interface import ModelError, PromptError
 from ringserve.backends.llama.checkpoint import Checkpoint
 
@@ -33,6 +38,7 @@ _MARKS = re.compile("77310([0-9]{5})01377")
 _CALL_FORMATS: dict[CallFormat, str] = {
     "hermes": r'<tool_call>\s*\{\s*"name":\s*"probe",\s*"arguments"',
     "mistral": r'\[TOOL_CALLS\]\s*\[\s*\{\s*"name":\s*"probe",\s*"arguments"',
+    "mistral_args": r"\[TOOL_CALLS\]probe(\[CALL_ID\]\w+)?\[ARGS\]\{",
     "llama3": r'>\s*\{\s*"name":\s*"probe",\s*"parameters":\s*\{"x"',
 }
 _QUESTION = {"role": "user", "content": "1"}
@@ -52,9 +58,12 @@ _CALLING = Chat(
     add_generation_prompt=False,
 )
 _RESULT = {"role": "tool", "content": "4", "tool_call_id": "123456789"}
+_THINKING_SWITCHES = ("enable_thinking", "thinking")
 
 
 class ChatTemplate:
+    """One model's templates, and what probes have shown of them."""
+
     def __init__(
         self, sources: dict[str, str], special_tokens: dict[str, str], date: str | UnsetType
     ) -> None:
@@ -71,11 +80,23 @@ class ChatTemplate:
         self._plain = environment.from_string(trees["default"])
         self._with_tools = environment.from_string(trees.get("tool_use", trees["default"]))
         self.call_format: CallFormat | None = None
+        self._one_call_a_turn = self._system_needs_user = self._refuses_silence = False
         calling = self._try(_CALLING)
         for name, pattern in _CALL_FORMATS.items():
             if re.search(pattern, calling):
                 self.call_format = name
                 break
+        two_calls = _CALLING.messages[1] | {"tool_calls": [_CALL, _CALL]}
+        twice = self._try(replace(_CALLING, messages=[_QUESTION, two_calls]))
+        self._one_call_a_turn = twice.count("probe") <= calling.count("probe")
+        system = {"role": "system", "content": _MARK.format(0)}
+        asked, answered = (
+            self._try(Chat([system, _QUESTION, *more], add_generation_prompt=False))
+            for more in ([], [{"role": "assistant", "content": "2"}])
+        )
+        self._system_needs_user = bool(_MARKS.search(asked) and not _MARKS.search(answered))
+        silent = {"role": "assistant", "content": ""}
+        self._refuses_silence = not self._try(Chat([_QUESTION, silent, _QUESTION]))
 
     def frames_turns(self) -> Callable[[str], bool]:
         """Return a test for whether the template writes a token around a user's or tool's text."""
@@ -89,12 +110,18 @@ class ChatTemplate:
         return lambda token: token in plain or answered.count(token) > calling.count(token)
 
     def render(self, chat: Chat) -> str:
-        for name in chat.variables:
-            if name not in self._variables:
+        if any(chat.variables.get(name) is False for name in _THINKING_SWITCHES):
+            chat = replace(chat, may_think=False)
+        text = self._render(chat)
+        thinks = chat.add_generation_prompt and text.rstrip().endswith(THINK)
+        for name, value in chat.variables.items():
+            honoured = name in _THINKING_SWITCHES and (value is False or (value is True and thinks))
+            if name not in self._variables and not honoured:
                 known = ", ".join(sorted(self._variables)) or "none"
                 message = f"the model's chat template does not take `{name[:64]}`; it takes {known}"
                 raise PromptError(message, "chat_template_kwargs", unsupported=True)
-        text = self._render(chat)
+        if thinks and (chat.at_once or not chat.may_think):
+            text = f"{text.rstrip()}\n\n{THOUGHT}\n\n"
         marked, parts = _mark_parts(chat)
         # A template that refuses the marks has read them, and so has not passed them over.
         if shown := self._try(marked):
@@ -112,13 +139,18 @@ class ChatTemplate:
             return ""
 
     def _render(self, chat: Chat) -> str:
-        variables = self._given | chat.variables
-        if not chat.may_think:
-            variables.setdefault("enable_thinking", False)
+        switches = {} if chat.may_think else dict.fromkeys(_THINKING_SWITCHES, False)
+        taken = {name: value for name, value in chat.variables.items() if name in self._variables}
+        variables = self._given | switches | taken
+        messages = list(map(self._adapt, chat.messages))
+        if self._one_call_a_turn:
+            messages = _one_call_a_turn(messages)
+        if self._system_needs_user:
+            messages = _system_in_user_turn(messages)
         try:
             return (self._with_tools if chat.tools else self._plain).render(
                 variables,
-                messages=list(map(self._adapt, chat.messages)),
+                messages=messages,
                 tools=chat.tools,
                 add_generation_prompt=chat.add_generation_prompt,
             )
@@ -126,10 +158,12 @@ class ChatTemplate:
             raise PromptError(f"the model's chat template refuses this chat: {error}") from error
 
     def _adapt(self, message: dict[str, Any]) -> dict[str, Any]:
-        """Make the changes that vLLM makes for a template's sake."""
+        silent = not (message["content"] or "tool_calls" in message)
+        if message["role"] == "assistant" and silent and self._refuses_silence:
+            return message | {"content": " "}
         if message["role"] == "developer" and not self._knows_developer:
             return message | {"role": "system"}
-        if self.call_format == "mistral":  # Its templates take only ids of nine characters.
+        if self.call_format in ("mistral", "mistral_args"):  # They take ids of nine characters.
             if "tool_call_id" in message:
                 return message | {"tool_call_id": _nine(message["tool_call_id"])}
             if calls := message.get("tool_calls"):
@@ -184,6 +218,37 @@ def _mark_parts(chat: Chat) -> tuple[Chat, list[tuple[str, str]]]:
             message = message | {"content": content}
         messages.append(message)
     return replace(chat, messages=messages, tools=tools), parts
+
+
+def _one_call_a_turn(messages: list[dict[str, Any]]) -> list[dict[str, Any]]:
+    """Give each call a message of its own, which its result follows."""
+    turns = []
+    pending = messages[::-1]
+    while pending:
+        message = pending.pop()
+        calls = message.get("tool_calls", ())
+        if len(calls) < 2:
+            turns.append(message)
+            continue
+        results = defaultdict(list)
+        while pending and pending[-1]["role"] == "tool":
+            results[pending[-1].get("tool_call_id")].append(pending.pop())
+        for call in calls:
+            turns += message | {"tool_calls": [call]}, *results.pop(call["id"], ())
+            message = {"role": "assistant", "content": ""}
+        turns += chain(*results.values())
+    return turns
+
+
+def _system_in_user_turn(messages: list[dict[str, Any]]) -> list[dict[str, Any]]:
+    """Do for a chat that ends otherwise what the template does when a user's turn is last."""
+    first, *rest = messages
+    users = [index for index, message in enumerate(rest) if message["role"] == "user"]
+    if first["role"] != "system" or not users or users[-1] == len(rest) - 1:
+        return messages
+    last = rest[users[-1]]
+    rest[users[-1]] = last | {"content": f"{first['content']}\n\n{last['content']}"}
+    return rest
 
 
 def _nine(call_id: str) -> str:

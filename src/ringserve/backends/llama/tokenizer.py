@@ -2,10 +2,12 @@
 
 Only the template can write a control token: a special token, or one that frames a turn. Where a
 request spells one, it stays text, so that a message cannot forge another's turn. Nothing else about
-the prompt changes.
+the prompt changes. The exceptions forge nothing: the assistant's own thinking, and results of its
+calls that a client has wrapped in their tags itself.
 """
 
 import functools
+import itertools
 import json
 import re
 import secrets
@@ -15,7 +17,7 @@ from typing import Any
 from msgspec.structs import replace
 from tokenizers import Tokenizer
 
-from ringserve.backends.features import CallFormat, Chat, Features, Sampling
+from ringserve.backends.features import THINK, THOUGHT, CallFormat, Chat, Features, Sampling
 from ringserve.backends.interface import ModelError, PromptError
 from ringserve.backends.llama.checkpoint import Checkpoint
 from ringserve.backends.llama.sampler import MARKERS, pack
@@ -23,6 +25,8 @@ from ringserve.backends.llama.template import load_template
 from ringserve.backends.llama.vocabulary import Vocabulary
 from ringserve.backends.prompts import LONE_SURROGATE, checked_ids
 from ringserve.rows import TokenIds
+
+_RESULT_TAGS = ("<tool_response>", "</tool_response>")
 
 
 class LlamaTokenizer:
@@ -68,12 +72,16 @@ class LlamaTokenizer:
             _ = self._renamed
 
     def chat(self, messages: Sequence[tuple[str, str]]) -> TokenIds:
-        return self.conversation(Chat([{"role": role, "content": text} for role, text in messages]))
+        return self.conversation(Chat.of(messages))
 
     def conversation(self, chat: Chat) -> TokenIds:
         if self.template is None:
             raise PromptError("this model has no chat template; use /v1/completions")
-        messages, tools, variables = self._hide([chat.messages, chat.tools, chat.variables])
+        messages = [
+            self._hide(message, _own_tags(before, message))
+            for before, message in itertools.pairwise([{}, *chat.messages])
+        ]
+        tools, variables = self._hide([chat.tools, chat.variables], ())
         text = self.template.render(
             replace(chat, messages=messages, tools=tools, variables=variables)
         )
@@ -99,6 +107,11 @@ class LlamaTokenizer:
     def pieces(self, ids: Sequence[int]) -> list[str]:
         return [self.vocabulary.tokenizer.id_to_token(token) or "" for token in ids]
 
+    def special_tokens(self, texts: Sequence[bytes]) -> tuple[int, ...]:
+        spelled = (name for text in texts for name in self._spelling.findall(text.decode()))
+        tokens = {self._control[name] for name in spelled} - {*self.vocabulary.end_tokens}
+        return tuple(sorted(token for token in tokens if self.vocabulary.added[token].special))
+
     def sampler(self, sampling: Sampling, prompt_tokens: int, min_tokens: int) -> bytes:
         for param in ("logit_bias", "stop_token_ids"):
             try:
@@ -109,15 +122,16 @@ class LlamaTokenizer:
             sampling = replace(sampling, spell_markers=False)
         return b"" if sampling == Sampling() else pack(sampling, prompt_tokens, min_tokens)
 
-    def _hide(self, value: Any) -> Any:
+    def _hide(self, value: Any, kept: Container[str]) -> Any:
+        def hidden(found: re.Match[str]) -> str:
+            return found[0] if found[0] in kept else f"{self._secret}h{self._control[found[0]]}h"
+
         if isinstance(value, str):
-            return self._spelling.sub(
-                lambda found: f"{self._secret}h{self._control[found[0]]}h", value
-            )
+            return self._spelling.sub(hidden, value)
         if isinstance(value, list):
-            return list(map(self._hide, value))
+            return [self._hide(item, kept) for item in value]
         if isinstance(value, dict):
-            return {self._hide(key): self._hide(item) for key, item in value.items()}
+            return {self._hide(key, kept): self._hide(item, kept) for key, item in value.items()}
         return value
 
     def _secret_name(self, spelling: str) -> str:
@@ -135,6 +149,18 @@ class LlamaTokenizer:
         real_ids = {entry["content"]: entry["id"] for entry in written["added_tokens"]}
         added = copy.get_added_tokens_decoder()
         return copy, {token: real_ids[entry.content] for token, entry in added.items()}
+
+
+def _own_tags(before: dict[str, Any], message: dict[str, Any]) -> tuple[str, ...]:
+    """The control tokens that a message may spell, which templates look for in it."""
+    if message["role"] == "assistant":
+        return THINK, THOUGHT
+    if message["role"] != "user" or before.get("role") != "assistant":
+        return ()
+    text = message["content"].strip()
+    wrapped = text.startswith(_RESULT_TAGS[0]) and text.endswith(_RESULT_TAGS[1])
+    called = "tool_calls" in before or "<tool_call>" in before["content"]
+    return _RESULT_TAGS if wrapped and called else ()
 
 
 def _forget_spellings(

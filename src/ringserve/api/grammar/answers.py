@@ -1,0 +1,87 @@
+"""The grammar of a whole answer: JSON, tool calls, or free text that calls may follow."""
+
+from msgspec.json import encode
+
+from ringserve.api.constraints import Constraint, Function
+from ringserve.api.grammar.rules import Rules
+from ringserve.api.grammar.values import json_rule
+from ringserve.backends.features import THINK, THOUGHT, CallFormat
+
+_NO_ARGUMENTS = {"type": "object", "properties": {}, "additionalProperties": False}
+_CALLS: dict[CallFormat, tuple[str, str, str]] = {
+    "hermes": (
+        '"<tool_call>"',
+        'SPACE? call SPACE? "</tool_call>" {more}',
+        '(SPACE? "<tool_call>" SPACE? call SPACE? "</tool_call>")*',
+    ),
+    "mistral": (
+        '"[TOOL_CALLS]"',
+        'SPACE? "[" SPACE? call {more} SPACE? "]"',
+        '(SPACE? "," SPACE? call)*',
+    ),
+    "mistral_args": ('"[TOOL_CALLS]"', "call {more}", '(SPACE? "[TOOL_CALLS]" call)*'),
+    "llama3": ("", "call", ""),
+}
+"""What opens a model's calls, what follows that, and what `more` is if it may make several."""
+_TERMINALS = {
+    "SPACE": r"/[ \n\t\r]{1,24}/",
+    "BLANK": r"/[ \n\t\r]*/",
+    "TEXT": "/(?s:.*)/",
+    "THOUGHT": f'TEXT "{THOUGHT}" & ~(TEXT "{THOUGHT}" /(?s:.+)/)',
+}
+
+
+def grammar(constraint: Constraint, call_format: CallFormat | None, thinking: bool) -> str:
+    """Return nothing if the model is free. `thinking`: the prompt has opened a thinking block."""
+    if not constraint.has_grammar:
+        return ""
+    rules = Rules()
+    starts = []
+    if constraint.schema is not None:
+        answer = json_rule(rules, constraint.schema, lenient=False)
+        starts += [] if constraint.must_call else [answer]
+    if constraint.functions and call_format:
+        for name, body in _TERMINALS.items():
+            rules.define(name, body)
+        calls = [_call(rules, function, call_format) for function in constraint.functions]
+        rules.define("call", "|".join(calls))
+        opener, rest, more = _CALLS[call_format]
+        rules.define("calls", rest.format(more="" if constraint.one_call else more))
+        if constraint.from_first_token:
+            starts.append(f"{opener} calls")
+        else:
+            starts.append(_text_or_calls(rules, opener, thinking))
+    rules.define("start", "|".join(starts))
+    return rules.text()
+
+
+def _text_or_calls(rules: Rules, opener: str, thinking: bool) -> str:
+    """Thinking is free, whatever it holds. After it, the first opener starts the calls."""
+    if opener:
+        said = f"(TEXT & ~(TEXT {opener} TEXT))"
+        lead = f"(TEXT {opener} & ~(TEXT {opener} /(?s:.+)/))"
+    else:
+        said = r"(BLANK /([^{ \n\t\r](?s:.*))?/)"
+        lead = "BLANK"
+    opened = "" if thinking else f'BLANK "{THINK}" '
+
+    def after_thinking(text: str) -> str:
+        thoughtless = "" if thinking else f"|{text} & ~({opened}TEXT)"
+        return f"{opened}THOUGHT {text}{thoughtless}"
+
+    unfinished = f'{opened}(TEXT & ~(TEXT "{THOUGHT}" TEXT))'
+    free = rules.terminal(f"{after_thinking(said)}|{unfinished}")
+    return f"{free}|{rules.terminal(after_thinking(lead))} calls"
+
+
+def _call(rules: Rules, function: Function, call_format: CallFormat) -> str:
+    schema = {"type": "object"} | function.parameters if function.parameters else _NO_ARGUMENTS
+    # Only a strict tool asks for all of its schema, so only it is refused for an odd keyword.
+    arguments = json_rule(rules, schema, lenient=not function.strict)
+    if call_format == "mistral_args":
+        name = rules.terminal(rf'"{function.name}" /(\[CALL_ID\][0-9A-Za-z]{{1,64}})?\[ARGS\]/')
+        return f"{name} SPACE? {arguments}"
+    key = "parameters" if call_format == "llama3" else "arguments"
+    words = ["{", '"name"', ":", f'"{function.name}"', ",", f'"{key}"', ":"]
+    opening = " SPACE? ".join(encode(word).decode() for word in words)
+    return f'{opening} SPACE? {arguments} SPACE? "}}"'

@@ -1,0 +1,184 @@
+"""Translates a schema's `pattern` into a terminal that matches the same texts, in any spelling.
+
+- A pattern may match anywhere in a text, unless it is anchored. `\\d` and `\\w` are ASCII, as in
+  JavaScript, whose patterns JSON Schema uses.
+- A lookahead becomes an intersection with all that follows it, so it cannot be inside a repeat.
+- What no regular expression of llguidance can say raises `SchemaError`.
+"""
+
+import functools
+import re
+from dataclasses import dataclass
+
+import numpy as np
+import regex
+
+from ringserve.api.grammar.rules import Rules, SchemaError, either, times
+from ringserve.api.grammar.spellings import Ranges, any_text, one_of
+
+_CLASS_STEPS = 500
+"""What a class costs of a grammar's budget, since it is tried on every character there is."""
+_ESCAPE = r"\\(?:[pPxu]\{[^}]*\}|[pP].|x..|u[dD][89abAB]..\\u....|u....|.)"
+_TOKEN = re.compile(
+    rf"\[\^?(?:\[:\^?\w+:\]|{_ESCAPE}|[^]])*+\]|{_ESCAPE}"
+    r"|\(\?(?:P?<\w+>|[a-z]*[:)]|<?.)|(?:[*+?]|\{\d+,?\d*\})\??|.",
+    re.DOTALL,
+)
+_REPEAT = re.compile(r"([*+?]|\{(\d+)(,?)(\d*)\})\??")
+_GROUP = re.compile(r"\((?:\?(?:P?<\w+>|([isu]*):|([=!])))?")
+_FLAGS = re.compile(r"\(\?([isu]+)\)")
+_BOUNDS = {"*": (0, None), "+": (1, None), "?": (0, 1)}
+_ANCHORS = {"^": "^", "\\A": "^", "$": "$", "\\z": "$", "\\Z": "$"}
+_ASCII = {"d": "0-9", "D": r"\0-/:-\U0010ffff", "w": "0-9A-Z_a-z", "W": r"\0-/:-@\[-^`{-\U0010ffff"}
+
+
+@dataclass(frozen=True, slots=True)
+class _Group:
+    options: list[list["_Item"]]
+    look: str = ""
+    """`=` or `!` for a lookahead."""
+
+
+_Item = _Group | str
+"""A group, `^`, `$`, or a finished expression."""
+
+
+def translate(rules: Rules, pattern: str) -> str:
+    try:
+        return _Translation(rules, pattern).terminal()
+    except (ValueError, regex.error) as error:
+        raise SchemaError(f"the pattern {pattern[:100]!r} has {error}") from None
+
+
+def matches(pattern: str, text: str) -> bool:
+    try:
+        return bool(regex.search(pattern, text, regex.ASCII * ("\\p" not in pattern), timeout=0.1))
+    except (regex.error, TimeoutError) as error:
+        raise SchemaError(f"the pattern {pattern[:100]!r} has {error}") from None
+
+
+class _Translation:
+    """Parses one pattern, and writes it out from the outside in."""
+
+    def __init__(self, rules: Rules, pattern: str) -> None:
+        rules.spend(len(pattern))
+        self._rules = rules
+        self._tokens: list[str] = _TOKEN.findall(pattern)[::-1]
+        self._classes: set[str] = set()
+
+    def terminal(self) -> str:
+        whole = _Group(self._options(""))
+        if self._tokens:
+            raise ValueError("a `)` too many")
+        padding = any_text(self._rules)
+        return self._sequence([whole], padding, padding)
+
+    def _options(self, flags: str) -> list[list[_Item]]:
+        options: list[list[_Item]] = [[]]
+        while self._tokens and self._tokens[-1] != ")":
+            token = self._tokens.pop()
+            items = options[-1]
+            if token == "|":
+                options.append([])
+            elif setting := _FLAGS.fullmatch(token):
+                flags += setting[1]
+            elif repeat := _REPEAT.fullmatch(token):
+                if not items:
+                    raise ValueError("nothing to repeat")
+                items.append(self._repeated(items.pop(), repeat))
+            elif token[0] == "(":
+                items.append(self._group(token, flags))
+            else:
+                items.append(_ANCHORS.get(token) or one_of(self._rules, self._set(token, flags)))
+        return options
+
+    def _group(self, token: str, flags: str) -> _Group:
+        opening = _GROUP.fullmatch(token)
+        if not opening:
+            raise ValueError(f"`{token}`")
+        options = self._options(flags + (opening[1] or ""))
+        if not self._tokens:
+            raise ValueError("a `(` too many")
+        self._tokens.pop()
+        return _Group(options, opening[2] or "")
+
+    def _repeated(self, item: _Item, repeat: re.Match[str]) -> _Item:
+        sign, least, comma, most = repeat.groups()
+        most = most if comma else least
+        bounds = _BOUNDS.get(sign) or (int(least), int(most) if most else None)
+        if bounds[1] is not None and bounds[1] < bounds[0]:
+            raise ValueError(f"`{sign}`")
+        if bounds == (0, 1):  # As a choice, it may still hold an anchor.
+            return _Group([[item], []])
+        body = self._sequence([item], None, None)
+        return '""' if bounds[1] == 0 else self._rules.terminal(body + times(*bounds))
+
+    def _set(self, token: str, flags: str) -> Ranges:
+        if len(token) == 1 and token not in ".[\\" and not ("i" in flags and token.isalpha()):
+            return ((ord(token), ord(token)),)
+        if re.fullmatch(r"\\[1-9bBkGKRX]", token):
+            raise ValueError(f"`{token}`")
+        if token not in self._classes:
+            self._classes.add(token)
+            self._rules.spend(_CLASS_STEPS)
+        return _members(token, "".join(sorted(set(flags))))
+
+    def _sequence(self, items: list[_Item], left: str | None, right: str | None) -> str:
+        """Write the items between what may pad them, which is None away from the text's ends."""
+        self._rules.spend()
+        while items and items[-1] == "$" and right is not None:
+            items, right = items[:-1], ""
+        words: list[str] = []
+        for index, item in enumerate(items):
+            at_end = index == len(items) - 1
+            if item == "^" and left is not None:
+                left = ""
+            elif item in ("^", "$"):
+                raise ValueError(f"`{item}` in its middle")
+            elif isinstance(item, str):
+                words += left or "", item
+                left = None
+            elif item.look:
+                start = "" if left == "" else None
+                words += left or "", self._ahead(item, items[index + 1 :], start, right)
+                left = right = None
+                break
+            else:
+                after = right if at_end else None
+                words.append(either([self._sequence(each, left, after) for each in item.options]))
+                left = None
+                right = None if at_end else right
+        return self._rules.terminal(" ".join(filter(None, [*words, left, right])) or '""')
+
+    def _ahead(self, look: _Group, rest: list[_Item], left: str | None, right: str | None) -> str:
+        if right is None:
+            raise ValueError("a lookahead in a group that more follows")
+        seen = self._sequence([_Group(look.options)], left, any_text(self._rules))
+        return f"({self._sequence(rest, left, right)}&{'~' * (look.look == '!')}{seen})"
+
+
+@functools.lru_cache(1024)
+def _members(token: str, flags: str) -> Ranges:
+    """The characters that a class, an escape or a dot matches."""
+    source = re.sub(_ESCAPE, _in_python, token)
+    found = regex.finditer(f"(?V0u{flags})(?:{source})+", _all_characters(), concurrent=True)
+    return tuple((run.start(), run.end() - 1) for run in found)
+
+
+def _in_python(found: re.Match[str]) -> str:
+    part = found[0]
+    if part[1:3] in ("x{", "u{"):
+        return f"\\U{int(part[3:-1], 16):08x}"
+    if part[1] == "u" and len(part) == 12:
+        pair = bytes.fromhex(part.replace("\\u", "")).decode("utf-16-be")
+        return f"\\U{ord(pair):08x}"
+    members = _ASCII.get(part[1:])
+    if members is None:
+        return part
+    # Surrogates are never spelled. As a class, they keep a `-` before this from making a range.
+    return rf"\p{{Cs}}{members}" if found.string[0] == "[" else f"[{members}]"
+
+
+@functools.cache
+def _all_characters() -> str:
+    return np.arange(0x110000, dtype="<u4").tobytes().decode("utf-32-le", "surrogatepass")

@@ -1,0 +1,92 @@
+"""The rules of one grammar, as they are collected."""
+
+from ringserve.backends.interface import PromptError
+
+MAX_STEPS = 400_000
+"""Bounds the work for one grammar, since a small schema can have very many combinations."""
+SPACE = r"[ \n\t\r]{0,24}"
+"""What may stand between two parts of JSON. With no bound, a model can write spaces for ever."""
+
+
+class SchemaError(PromptError):
+    """A part of a schema that no grammar of ours can enforce."""
+
+    def __init__(self, problem: str) -> None:
+        super().__init__(f"the schema cannot be enforced: {problem[:300]}")
+
+
+class Rules:
+    """Names each distinct body once. A terminal is regular, and far cheaper to run than a rule."""
+
+    def __init__(self) -> None:
+        self._lines: list[str] = []
+        self._names: dict[tuple[str, str], str] = {}
+        self._count = 0
+        self._steps = 0
+
+    def text(self) -> str:
+        return "\n".join(self._lines)
+
+    def spend(self, steps: int = 1) -> None:
+        self._steps += steps
+        if self._steps > MAX_STEPS:
+            raise PromptError("the schema is larger or more intricate than can be enforced")
+
+    def reserve(self, prefix: str = "r") -> str:
+        self._count += 1
+        return f"{prefix}{self._count}"
+
+    def define(self, name: str, body: str) -> None:
+        self.spend(1 + len(body) // 16)
+        self._lines.append(f"{name}:{body}")
+
+    def rule(self, body: str) -> str:
+        return self._named("r", body)
+
+    def terminal(self, body: str) -> str:
+        return self._named("T", body)
+
+    def mark(self, character: str, *, before: bool, after: bool) -> str:
+        """A bracket or separator, with the white space on those sides of it."""
+        return self.terminal(f"/{SPACE * before}\\x{ord(character):02x}{SPACE * after}/")
+
+    def _named(self, prefix: str, body: str) -> str:
+        if (prefix, body) not in self._names:
+            self._names[prefix, body] = self.reserve(prefix)
+            self.define(self._names[prefix, body], body)
+        return self._names[prefix, body]
+
+
+def either(options: list[str]) -> str:
+    return options[0] if len(options) == 1 else f"({'|'.join(options)})"
+
+
+def times(least: int, most: int | None) -> str:
+    return f"{{{least},{'' if most is None else most}}}"
+
+
+def numerals(low: int, high: int, width: int, base: int) -> str:
+    """A regular expression for the numbers from `low` to `high`, each written in `width` digits."""
+    if not width:
+        return ""
+    unit = base ** (width - 1)
+    first, last = low // unit, high // unit
+    if first == last:
+        return _digits(first, last) + numerals(low % unit, high % unit, width - 1, base)
+    options = []
+    if low % unit:
+        options.append(numerals(low, (first + 1) * unit - 1, width, base))
+        first += 1
+    if (high + 1) % unit:
+        options.append(numerals(last * unit, high, width, base))
+        last -= 1
+    if first <= last:
+        rest = f"{_digits(0, base - 1)}{{{width - 1}}}" if width > 1 else ""
+        options.append(_digits(first, last) + rest)
+    return either(options)
+
+
+def _digits(first: int, last: int) -> str:
+    digits = "0123456789abcdef"[first : last + 1]
+    digits += "0123456789ABCDEF"[max(first, 10) : last + 1]
+    return digits if len(digits) == 1 else f"[{digits}]"

@@ -1,0 +1,361 @@
+"""A grammar takes every valid value, however JSON writes it, and leads to no other."""
+
+import datetime
+import decimal
+import enum
+import ipaddress
+import json
+import pathlib
+import re
+from random import Random
+from typing import Annotated, Literal
+
+import jsonschema
+import numpy as np
+import pydantic
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+pytest.importorskip("llguidance")
+from llguidance import LLTokenizer
+
+from ringserve.api.constraints import Constraint, Function
+from ringserve.api.grammar.answers import grammar
+from ringserve.api.grammar.formats import FORMATS
+from ringserve.backends.interface import PromptError
+from ringserve.backends.llama.grammar import _compile, allowed_tokens
+
+BYTES = LLTokenizer("byte")
+TEXT = {"type": "string"}
+WHOLE = {"type": "integer"}
+
+
+def compiled(schema=None, call_format=None, thinking=False, **constraint):
+    matcher = _compile(
+        BYTES, grammar(Constraint(schema=schema, **constraint), call_format, thinking)
+    )
+    assert not matcher.is_error(), matcher.get_error()
+    return matcher
+
+
+def takes(matcher, text):
+    matcher, data = matcher.deep_copy(), list(text.encode())
+    return matcher.try_consume_tokens(data) == len(data) and matcher.is_accepting()
+
+
+def spelled(value, random):
+    """Any way to write the value: its keys are shuffled, and each character is escaped or not."""
+    space = random.choice(["", " ", "\n  "])
+    if isinstance(value, dict):
+        members = [
+            f"{spelled(k, random)}{space}:{space}{spelled(v, random)}" for k, v in value.items()
+        ]
+        random.shuffle(members)
+        return "{" + space + f"{space},{space}".join(members) + "}"
+    if isinstance(value, list):
+        return "[" + f",{space}".join(spelled(each, random) for each in value) + space + "]"
+    if not isinstance(value, str):
+        return json.dumps(value)
+    text = ""
+    for character in value:
+        units = re.findall("....", character.encode("utf-16-be").hex())
+        escaped = "".join("\\u" + random.choice([unit, unit.upper()]) for unit in units)
+        plain = json.dumps(character, ensure_ascii=False)[1:-1]
+        text += random.choice([plain, plain.replace("/", "\\/"), escaped])
+    return f'"{text}"'
+
+
+def wandered(matcher, random):
+    """A text made of random allowed bytes. The grammar must never leave it without one."""
+    matcher, data = matcher.deep_copy(), bytearray()
+    while len(data) < 3000:
+        allowed = np.flatnonzero(allowed_tokens(matcher, 256)).tolist()
+        if matcher.is_accepting() and (not allowed or random.random() < 0.3):
+            return data.decode()
+        ends = [byte for byte in b'""",]}@:.aaa' if byte in allowed]
+        data.append(random.choice(ends if ends and random.random() < 0.4 else allowed))
+        matcher.consume_token(data[-1])
+    return None
+
+
+def closed(required=(), **properties):
+    return {
+        "type": "object",
+        "properties": properties,
+        "required": list(required),
+        "additionalProperties": False,
+    }
+
+
+def tagged(tag, **properties):
+    return closed(["tag"], tag={"const": tag}, **properties)
+
+
+TREE = closed(["n"], n=WHOLE, more={"type": "array", "items": {"$ref": "#"}, "maxItems": 2})
+CASES = [
+    ({"type": "object"}, [{}, {"José": ["北京 🙂", "a/b", '"\\\n\x7f', -1.5e-7, None]}, [], 1]),
+    (TEXT | {"minLength": 2, "maxLength": 3}, ["é", "🙂🙂", "\n\t/", "abcd"]),
+    (
+        {"enum": ["Zürich", "Zug", "Z", "", "a/b", 1, 2.5, None]},
+        ["Zürich", "Z", "", "a/b", "Zu", 1, 1.0, 2.5, None, True],
+    ),
+    ({"enum": ["a", "abc", 4, 5], "maxLength": 2, "minimum": 5}, ["a", "abc", 4, 5]),
+    ({"const": {"b": [1, "é"], "a": {}}}, [{"a": {}, "b": [1, "é"]}, {"a": {}, "b": [1]}, {}]),
+    (closed(city=TEXT, unit=TEXT), [{}, {"unit": "C", "city": "Oslo"}, {"city ": "Oslo"}]),
+    (closed("ab", a=WHOLE, b=WHOLE, é=TEXT), [{"a": 1, "b": 2, "é": ""}, {"a": 1, "é": ""}]),
+    (
+        {"type": "object", "properties": {"a": WHOLE, "b": False}},
+        [{"a": 1, "c": []}, {"a": ""}, {"b": 1}],
+    ),
+    (
+        {"type": "object", "required": ["a"], "additionalProperties": WHOLE},
+        [{"a": 1, "b": 2, "c": 3}, {"a": ""}, {"b": 1}],
+    ),
+    (
+        closed("a", a=WHOLE, b=WHOLE, c=WHOLE) | {"minProperties": 2, "maxProperties": 2},
+        [{"a": 1}, {"a": 1, "c": 2}, {"b": 1, "c": 2}, dict.fromkeys("abc", 1)],
+    ),
+    (closed("a", a=WHOLE, b=WHOLE) | {"maxProperties": 1}, [{"a": 1}, {"a": 1, "b": 1}]),
+    ({"type": "object", "maxProperties": 1}, [{}, {"a": 1}, {"a": 1, "b": 2}]),
+    ({"type": "object", "propertyNames": {"enum": ["é", "b"]}}, [{"é": 1, "b": 2}, {"c": 1}]),
+    (
+        closed(xa={"maximum": 5}) | {"patternProperties": {"^x": WHOLE, "y$": {"minimum": 3}}},
+        [{"xa": 5, "xy": 3, "y": ""}, {"xa": 1.5}, {"xy": 2}, {"z": 1}],
+    ),
+    (
+        {
+            "$id": "http://a.example/",
+            "$ref": "b#/$defs/c",
+            "$defs": {
+                "c": TEXT,
+                "b": {"$id": "b", "$defs": {"c": {"$ref": "#n"}, "d": WHOLE | {"$anchor": "n"}}},
+            },
+        },
+        [1, ""],
+    ),
+    (TREE, [{"n": 1, "more": [{"n": 2, "more": []}]}, {"n": 1, "more": [{}]}]),
+    (
+        {
+            "allOf": [
+                {"properties": {"a": WHOLE}, "required": ["a"]},
+                closed(a={"minimum": 2}, b=TEXT),
+            ]
+        },
+        [{"b": "", "a": 2}, {"a": 1}, {"b": ""}],
+    ),
+    (
+        closed(a=WHOLE, b=WHOLE) | {"anyOf": [{"required": ["a"]}, {"required": ["b"]}]},
+        [{}, {"b": 1}, {"a": 1, "b": 1}],
+    ),
+    (
+        {"oneOf": [tagged("a", x=WHOLE), tagged("b", x=TEXT), WHOLE]},
+        [{"x": "", "tag": "b"}, {"x": "", "tag": "a"}, 3],
+    ),
+    (
+        {"anyOf": [WHOLE, {"type": "number", "maximum": 1}, {"type": "null"}]},
+        [15, 0.5, 1.5, 1e-7, None],
+    ),
+    (
+        {
+            "type": "array",
+            "prefixItems": [TEXT, WHOLE],
+            "items": {"type": "null"},
+            "minItems": 1,
+            "maxItems": 4,
+        },
+        [[], [""], ["", 1], ["", 1, None, None], ["", 1, 1], ["", 1, *[None] * 3]],
+    ),
+    ({"type": "array", "prefixItems": [TEXT, False]}, [[], [""], ["", 1]]),
+    ({"type": "array", "items": WHOLE, "minItems": 3}, [[1, 2], [1, 2, 3], [1] * 9]),
+    (
+        WHOLE | {"minimum": -(2**63), "maximum": 2**63 - 1},
+        [0, -(2**63), 2**63 - 1, 2**63, -(2**63) - 1],
+    ),
+    (WHOLE | {"exclusiveMinimum": 7.5, "exclusiveMaximum": 1203}, [7, 8, 99, 100, 1202, 1203]),
+    (WHOLE | {"multipleOf": 5, "minimum": 1}, [0, 5, 12, 1000]),
+    ({"type": "number", "minimum": 0}, [0, 1e-05, 2.5e30, -1e-05, 12.5]),
+    (
+        {"type": "number", "minimum": -2.5e-7, "exclusiveMaximum": 3e20},
+        [-2.5e-7, -2.6e-7, 2.9e20, 3e20, 1e-20],
+    ),
+    ({"type": "number", "minimum": -1.7976931348623157e308}, [0.5, -4, -1e30]),
+    (TEXT | {"pattern": "^[A-ZÀ-ÿ][^/🙂]+$"}, ["Éa", "É/", "É🙂", "É🙃", "e"]),
+    (
+        TEXT | {"pattern": r"a/b|^\d{2,3}(\.x)?$", "maxLength": 5},
+        ["éa/b", "12", "123.x", "1234", "  a/b  "],
+    ),
+    (TEXT | {"pattern": r"^(?!\.)(?!.*\.\.)[a-z.|\[]+@(?:a|b)$"}, ["a.b|[@a", ".a@a", "a..b@b"]),
+    (TEXT | {"pattern": r"^(?!^[-+.]*$)[+-]?\d*\.?\d*$"}, ["-1.50", "1.", ".", "-", ""]),
+    (TEXT | {"pattern": r"^(?=.*\d)(?=.*[A-Z]).{3,}$"}, ["a1B", "a1b", "1B"]),
+    (TEXT | {"pattern": r"^[\d-][^\W\d][^\D][ \t][\w.-]$"}, ["-a1 -", "1_2\ta", "111 a", ".a1 a"]),
+    (TEXT | {"pattern": r"(?i)(^ab$)|(^\u00e9+?)"}, ["AB", "Éx", "xab"]),
+]
+
+
+@pytest.mark.parametrize(("schema", "values"), CASES)
+def test_a_grammar_agrees_with_a_validator_in_both_directions(schema, values):
+    matcher, random = compiled(schema), Random(0)
+    validator = jsonschema.Draft202012Validator(schema)
+    for value in values:
+        for _ in range(12):
+            text = spelled(value, random)
+            assert takes(matcher, text) == validator.is_valid(value), text
+    texts = list(filter(None, (wandered(matcher, random) for _ in range(30))))
+    assert len(texts) > 10
+    for text in texts:
+        validator.validate(json.loads(text))
+
+
+@settings(max_examples=200, deadline=None)
+@given(st.lists(st.characters(codec="utf-8"), min_size=3, max_size=3), st.randoms())
+def test_any_range_of_characters_has_just_its_own_spellings(characters, random):
+    low, high = sorted(map(ord, characters[:2]))
+    matcher = compiled(TEXT | {"pattern": f"^[\\u{{{low:x}}}-\\u{{{high:x}}}]$"})
+    for code in (low - 1, low, high, high + 1, ord(characters[2])):
+        if 0 <= code < 0xD800 or 0xE000 <= code < 0x110000:
+            assert takes(matcher, spelled(chr(code), random)) == (low <= code <= high)
+
+
+@settings(max_examples=200, deadline=None)
+@given(st.lists(st.integers(-(10**22), 10**22), min_size=3, max_size=3))
+def test_any_range_of_whole_numbers_is_exact(numbers):
+    low, high = sorted(numbers[:2])
+    matcher = compiled(WHOLE | {"minimum": low, "maximum": high})
+    for number in (low - 1, low, high, high + 1, numbers[2], (low + high) // 2):
+        assert takes(matcher, str(number)) == (low <= number <= high)
+
+
+def test_a_key_is_never_pushed_into_a_near_miss():
+    matcher = compiled(
+        {"type": "object", "properties": {"a": WHOLE, "b": WHOLE}, "required": ["b"]}
+    )
+    assert takes(matcher, '{"b": 1, "a": 2, "note": 3, "b": 1}')
+    # While a required key is due, a model that would rather close cannot make others up.
+    assert not takes(matcher, '{"a": 1, "a ": 2, "b": 3}')
+    assert not takes(compiled(closed(a=WHOLE)), '{"a": 1, "a": 1}')
+
+
+def test_an_object_may_have_more_keys_than_a_rule_has_bits():
+    names = [f"k{number}" for number in range(150)]
+    matcher = compiled(closed(names[:100], **dict.fromkeys(names, WHOLE)))
+    order = names[:99:-1] + names[50:100] + names[49::-1]
+    assert takes(matcher, json.dumps(dict.fromkeys(order, 1)))
+    for missing in ("k0", "k70", "k99"):
+        assert not takes(matcher, json.dumps({name: 1 for name in order if name != missing}))
+    assert takes(compiled({"type": "object"}), json.dumps(dict.fromkeys(map(str, range(3000)), 1)))
+
+
+class Colour(enum.Enum):
+    RED = "röd"
+
+
+class Cat(pydantic.BaseModel):
+    kind: Literal["cat"]
+
+
+class Dog(pydantic.BaseModel):
+    kind: Literal["dog"]
+    friends: list["Dog"] = []
+
+
+@pytest.mark.parametrize(
+    ("annotation", "right", "wrong"),
+    [
+        (
+            pydantic.UUID4,
+            "3f2b8c1e-9d4a-4b6f-8a2c-1e5d7f9b0c3a",
+            "3f2b8c1e-9d4a-1b6f-8a2c-1e5d7f9b0c3a",
+        ),
+        (pathlib.Path, "/a/é", 1),
+        (bytes, "abc", 1),
+        (pydantic.SecretStr, "abc", None),
+        (dict[Colour, int], {"röd": 1}, {"blå": 1}),
+        (decimal.Decimal, "-1.50", None),
+        (pydantic.AnyUrl, "https://a.example/b?c=%20#d", "a b"),
+        (datetime.datetime, "2024-02-29T23:59:00.5+01:00", "2023-02-29T23:59:00Z"),
+        (datetime.timedelta, "P1DT2.5S", "PT"),
+        (tuple[int, str], [1, ""], [1]),
+        (
+            Annotated[Cat | Dog, pydantic.Field(discriminator="kind")],
+            {"friends": [{"kind": "dog"}], "kind": "dog"},
+            {},
+        ),
+        (Annotated[str, pydantic.Field(pattern=r"^\p{Lu}\p{Han}+$")], "É北京", "é北京"),
+    ],
+)
+def test_the_types_of_pydantic_are_enforced(annotation, right, wrong):
+    matcher, random = compiled(pydantic.TypeAdapter(annotation).json_schema()), Random(0)
+    assert all(takes(matcher, spelled(right, random)) for _ in range(10))
+    assert not takes(matcher, json.dumps(wrong))
+
+
+@pytest.mark.parametrize(
+    ("name", "read", "examples"),
+    [
+        ("date", datetime.date.fromisoformat, ["2000-02-29", "1999-12-31"]),
+        ("ipv4", ipaddress.IPv4Address, ["0.10.199.255"]),
+        ("ipv6", ipaddress.IPv6Address, ["::", "::1", "a::", "1:2:3:4:5:6:7:8", "::ffff:1.2.3.4"]),
+        ("email", re.compile("[^@]+@[^@]+").fullmatch, ["a.b+c@d-e.example"]),
+    ],
+)
+def test_a_format_leads_to_what_its_reader_takes(name, read, examples):
+    matcher, random = compiled(TEXT | {"format": name}), Random(0)
+    assert all(takes(matcher, spelled(each, random)) for each in examples)
+    for _ in range(100):
+        text = json.loads(wandered(matcher, random))
+        assert read(text) and re.search(FORMATS[name], text)
+
+
+@pytest.mark.parametrize(
+    ("odd", "named"),
+    [
+        (TEXT | {"pattern": r"\bcat\b"}, r"\\b"),
+        (TEXT | {"pattern": "(?<=a)b"}, "<="),
+        (TEXT | {"pattern": "[z-a]"}, "range"),
+        ({"uniqueItems": True}, "uniqueItems"),
+        ({"oneOf": [TEXT, {"maxLength": 3}]}, "oneOf"),
+        ({"$ref": "https://a.example/b"}, "a.example"),
+        ({"required": True}, "required"),
+        ({"patternProperties": {r"(a)\1": TEXT}}, r"\\1"),
+    ],
+)
+def test_what_cannot_be_enforced_is_refused_unless_a_tool_is_not_strict(odd, named):
+    schema = closed("ab", a=odd, b=WHOLE)
+    with pytest.raises(PromptError, match=named):
+        compiled(schema)
+    with pytest.raises(PromptError, match=named):
+        compiled(None, "llama3", functions=(Function("f", schema, strict=True),))
+    matcher = compiled(None, "llama3", functions=(Function("f", schema),), must_call=True)
+    assert takes(matcher, '{"name": "f", "parameters": {"b": 1, "a": "x"}}')
+    assert not takes(matcher, '{"name": "f", "parameters": {"b": "", "a": "x"}}')
+
+
+def test_a_small_schema_with_very_many_combinations_is_refused():
+    choices = [{"anyOf": [{"required": [f"a{n}"]}, {"required": [f"b{n}"]}]} for n in range(40)]
+    with pytest.raises(PromptError, match="intricate"):
+        compiled({"allOf": choices})
+
+
+@pytest.mark.parametrize(
+    ("call_format", "frame"),
+    [
+        ("hermes", '<tool_call>{"name": "f", "arguments": %s}</tool_call>'),
+        ("mistral", '[TOOL_CALLS][{"name": "f", "arguments": %s}]'),
+        ("mistral_args", "[TOOL_CALLS]f[CALL_ID]abcdefghi[ARGS]%s"),
+        ("llama3", '{"name": "f", "parameters": %s}'),
+    ],
+)
+@pytest.mark.parametrize("opening", ["", "\n<think>"])
+def test_a_strict_tool_leaves_thinking_free_and_holds_the_call_after_it(
+    call_format, frame, opening
+):
+    functions = (Function("f", closed("a", a=WHOLE), strict=True),)
+    matcher = compiled(None, call_format, thinking=not opening, functions=functions)
+    right, wrong = frame % '{"a": 1}', frame % '{"b": 1}'
+    thought = f"{opening}Perhaps {wrong}? No.</think>\n\n"
+    for text in (thought + right, thought + "Noon.", thought, opening + wrong):
+        assert takes(matcher, text), text
+    assert not takes(matcher, thought + wrong)
+    if opening:
+        assert takes(matcher, right) and takes(matcher, "a <think>") and not takes(matcher, wrong)

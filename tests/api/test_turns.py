@@ -1,0 +1,191 @@
+"""What a model says comes back as it meant it, and can be sent again in the next turn."""
+
+import json
+
+import pytest
+
+pytest.importorskip("tokenizers")
+pytest.importorskip("ml_dtypes")
+
+from ringserve.api import tokenize
+from ringserve.api.errors import ApiError
+from ringserve.backends.reference import Reference
+from ringserve.cli.reference import answer
+from tests.backends.models import CALLING_TEMPLATES, real_model, scripted_model
+
+HI = [{"role": "user", "content": "Hi"}]
+PLACE = {
+    "type": "object",
+    "properties": {"city": {"type": "string"}, "unit": {"enum": ["°C", "°F"]}},
+}
+OPENING = '<tool_call>{"name": "f", "arguments": '
+THINKS = CALLING_TEMPLATES["hermes"] + "{% if add_generation_prompt %}<think>{% endif %}"
+
+
+def tools(**function):
+    return [{"type": "function", "function": {"name": "f", "parameters": PLACE, **function}}]
+
+
+def scripted(folder, *scripts, template=None, **options):
+    scripted_model(folder, scripts, **options)
+    if template:
+        (folder / "chat_template.jinja").write_text(template)
+    return Reference(folder)
+
+
+def choice(model, messages=HI, **body):
+    body = {"messages": messages, "temperature": 0, "max_tokens": 60} | body
+    return json.loads(answer(model, json.dumps(body).encode(), 8192, "m"))["choices"][0]
+
+
+def pieces(model, messages=HI, **body):
+    body = json.dumps({"messages": messages, "return_token_strs": True} | body).encode()
+    job = tokenize.parse(body, detokenize=False)
+    return json.loads(job.answer(model.tokenizer, 8192))
+
+
+def prompt(model, messages=HI, **body):
+    return model.tokenizer.decode(pieces(model, messages, **body)["tokens"])
+
+
+def with_results(message):
+    calls = enumerate(message["tool_calls"])
+    results = [{"role": "tool", "tool_call_id": c["id"], "content": f"R{n}"} for n, c in calls]
+    return [*HI, message, *results]
+
+
+def test_a_schema_changes_neither_a_spelling_nor_the_order_of_keys(tmp_path):
+    said = ['{"unit": "\\u', "00b0", 'C", "c', 'ity": "S\\u00', "e3o\\/", "\\ud83d", '\\ude42"}']
+    model = scripted(tmp_path, ["<:>", *said])
+    for form in ({"type": "json_object"}, {"type": "json_schema", "schema": PLACE}):
+        assert choice(model, response_format=form)["message"]["content"] == "".join(said)
+
+
+def test_the_real_model_copies_escapes_and_keys_under_a_schema_as_it_does_freely():
+    real, value = Reference(real_model()), {"unit": "°C", "city": "José/Zürich"}
+    body = {"prompt": f"{json.dumps(value)}\n" * 4, "temperature": 0, "max_tokens": 60}
+    body["response_format"] = {"type": "json_schema", "schema": PLACE}
+    [found] = json.loads(answer(real, json.dumps(body).encode(), 8192, "m"))["choices"]
+    assert found["text"] == json.dumps(value)
+
+
+@pytest.mark.parametrize(
+    ("stop", "content"),
+    [("<|turn|>", "ok"), ("k<|turn|>z", "o"), ("<|end|>", "okzzz"), ("turn", "okzzz")],
+)
+def test_a_stop_string_may_hold_a_special_token(tmp_path, stop, content):
+    model = scripted(tmp_path, ["<:>", "ok", "<|turn|>", "zzz"], special=["<|turn|>"])
+    for logprobs in (False, True):
+        found = choice(model, stop=stop, logprobs=logprobs)
+        assert (found["message"]["content"], found["finish_reason"]) == (content, "stop")
+
+
+@pytest.mark.parametrize("strict", [False, True])
+@pytest.mark.parametrize("special", [(), ("<think>", "</think>")])
+@pytest.mark.parametrize("template", [None, THINKS])
+def test_a_draft_in_the_thinking_is_not_the_call(tmp_path, template, special, strict):
+    draft, call = (f'{OPENING}{{"city": {city}}}}}</tool_call>' for city in ("7", '"Oslo"'))
+    script = ["<asked>", "<think>", draft, "</think>", call]
+    model = scripted(tmp_path, script, template=template, special=special)
+    found = choice(model, tools=tools(strict=strict), parallel_tool_calls=False)
+    [made] = found["message"]["tool_calls"]
+    assert (made["function"]["arguments"], found["finish_reason"]) == (
+        '{"city": "Oslo"}',
+        "tool_calls",
+    )
+    assert found["message"]["content"].endswith(draft + "</think>")
+
+
+@pytest.mark.parametrize(
+    ("arguments", "body"),
+    [
+        ("{'city': 'Oslo'}}", {}),
+        ('{"city": "Os\nlo"}}', {}),
+        ('{"city": True}}', {}),
+        ('{"city": "\\ud83d"}}', {}),
+        ('"[1]"}', {}),
+        ('{"city": "Os', {}),
+        ('{"city": "Oslo"}}', {"stop": "lo"}),
+    ],
+)
+def test_a_call_that_is_not_whole_says_so_and_can_be_sent_back(tmp_path, arguments, body):
+    model = scripted(tmp_path, ["<asked>", OPENING, arguments], ["<told>", "Sorry."])
+    first = choice(model, tools=tools(), **body)
+    assert first["finish_reason"] == "length"
+    chat = with_results(first["message"])
+    written = first["message"]["tool_calls"][0]["function"]["arguments"]
+    assert json.dumps({"invalid_json": written}) in prompt(model, chat, tools=tools())
+    assert choice(model, chat, tools=tools())["message"]["content"] == "Sorry."
+
+
+def test_several_calls_go_back_through_a_template_that_takes_one_a_turn(tmp_path):
+    calls = [f'{{"name": "f", "parameters": {{"city": "{city}"}}}}' for city in ("Oslo", "Rome")]
+    model = scripted(tmp_path, ["<asked>", "; ".join(calls)], call_format="llama3")
+    *chat, first, second = with_results(choice(model, tools=tools())["message"])
+    text = prompt(model, [*chat, second, first], tools=tools())
+    assert text.index("Oslo") < text.index("R0") < text.index("Rome") < text.index("R1")
+
+
+def test_a_system_prompt_that_needs_a_last_user_turn_stays_after_a_tools_result(tmp_path):
+    template = CALLING_TEMPLATES["mistral"].replace(
+        "{% for m in messages %}<|start|>{{ m.role }}<:>",
+        "{% for m in messages if m.role != 'system' %}<|start|>{{ m.role }}<:>"
+        "{% if loop.last and m.role == 'user' and messages[0].role == 'system' %}"
+        "{{ messages[0].content + '\\n\\n' }}{% endif %}",
+    )
+    script = ["<asked>", '[TOOL_CALLS][{"name": "f", "arguments": {}}]']
+    model = scripted(tmp_path, script, template=template)
+    system = [{"role": "system", "content": "Be brief."}]
+    first = choice(model, system + HI, tools=tools())["message"]
+    asked = prompt(model, system + HI, tools=tools(), add_generation_prompt=False)
+    assert "Be brief.\n\nHi" in asked
+    assert prompt(model, system + with_results(first), tools=tools()).startswith(asked)
+
+
+def test_an_empty_answer_goes_back_through_a_template_that_refuses_one(tmp_path):
+    check = "{{ raise_exception('empty') if messages | rejectattr('content') | list }}"
+    model = scripted(tmp_path, ["<:>"], template=check + CALLING_TEMPLATES["hermes"])
+    said = choice(model)["message"]
+    assert said["content"] == "" == choice(model, [*HI, said, *HI])["message"]["content"]
+
+
+def test_results_that_a_client_wraps_itself_keep_their_tags_only_after_a_call(tmp_path):
+    framed = "{{ '<tool_response>%s</tool_response>' % m.content if m.role == 'tool' else m.content"
+    template = CALLING_TEMPLATES["hermes"].replace("{{ m.content", framed)
+    model = scripted(tmp_path, ["<tool_response>", "</tool_response>"], template=template)
+
+    def tags(said, wrapped):
+        chat = [*HI, {"role": "assistant", "content": said}, {"role": "user", "content": wrapped}]
+        found = pieces(model, chat)["token_strs"]
+        return found.count("<tool_response>"), found.count("<|end|>")
+
+    result = "<tool_response>9<|end|></tool_response>"
+    assert tags(OPENING + "{}}</tool_call>", f"{result}\n{result}") == (2, 3)
+    assert tags(OPENING + "{}}</tool_call>", f"See {result}") == tags("Hello.", result) == (0, 3)
+
+
+OFF = [
+    {"reasoning_effort": "none"},
+    {"chat_template_kwargs": {"enable_thinking": False}},
+    {"chat_template_kwargs": {"enable_thinking": False, "thinking": False}},
+]
+ON = {"chat_template_kwargs": {"enable_thinking": True}}
+
+
+def test_thinking_that_a_template_always_opens_is_closed_where_none_is_wanted(tmp_path):
+    model = scripted(tmp_path, ["<think>"], template=THINKS)
+    at_once = [
+        {"response_format": {"type": "json_object"}},
+        {"tools": tools(), "tool_choice": "required"},
+    ]
+    for body in OFF + at_once:
+        assert prompt(model, **body).endswith("<think>\n\n</think>\n\n")
+    for body in ({}, ON, {"tools": tools(strict=True)}):
+        assert prompt(model, **body).endswith("<think>")
+
+
+def test_a_model_that_never_thinks_may_be_told_not_to(tmp_path):
+    model = scripted(tmp_path, ["<:>"])
+    assert {prompt(model, **body) for body in OFF} == {prompt(model)}
+    with pytest.raises(ApiError, match="does not take `enable_thinking`"):
+        prompt(model, **ON)
