@@ -241,6 +241,19 @@ def test_a_slow_grammar_holds_up_no_other_session(folder, monkeypatch):
     assert token[1] == b"a"
 
 
+def test_a_grammar_is_not_pushed_out_before_its_session_comes_back(monkeypatch):
+    monkeypatch.setattr(grammar, "KEPT_GRAMMARS", 1)
+    monkeypatch.setattr(grammar, "COMPILE_WAIT_S", None)
+    monkeypatch.setattr(grammar, "CLAIM_S", 3600)
+    grammars, first, second = grammar.Grammars([b"a", b"b"]), 'start: "a"', 'start: "b"'
+    grammars.start(first)
+    assert grammars.matcher(second) is None  # By now the first is compiled.
+    grammars.start(second)
+    assert grammars.matcher(second) is None and grammars.matcher(first)
+    grammars.start(second)
+    assert grammars.matcher(second)
+
+
 @pytest.mark.parametrize("call_format", CALLING_TEMPLATES)
 @pytest.mark.parametrize(
     ("tool_choice", "names"),

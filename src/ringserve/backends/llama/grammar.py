@@ -8,6 +8,7 @@
 """
 
 import functools
+import time
 from collections import OrderedDict
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 
@@ -18,6 +19,8 @@ from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
 from ringserve.backends.interface import PromptError
 
 KEPT_GRAMMARS = 64
+CLAIM_S = 5.0
+"""How long a grammar is kept for a session that has asked for it, and not got it yet."""
 COMPILE_WAIT_S: float | None = 0.015
 """The longest that a step waits for the grammars that came with it."""
 
@@ -47,26 +50,35 @@ class Grammars:
         self._thread = ThreadPoolExecutor(1, "grammar")
         self._compiled: OrderedDict[str, Future[LLMatcher]] = OrderedDict()
         self._new: list[Future[LLMatcher]] = []
+        self._claimed_until: dict[str, float] = {}
 
     def start(self, grammar: str) -> None:
         """Begin to compile a grammar, unless it is known or too many are still waiting."""
-        if grammar in self._compiled:
-            self._compiled.move_to_end(grammar)
-            return
-        if len(self._compiled) >= KEPT_GRAMMARS:
-            oldest = next((text for text, job in self._compiled.items() if job.done()), None)
-            if oldest is None:
+        now = time.monotonic()
+        if grammar not in self._compiled:
+            if len(self._compiled) >= KEPT_GRAMMARS and not self._evict(now):
                 return
-            del self._compiled[oldest]
-        self._compiled[grammar] = self._thread.submit(_compile, self._tokenizer, grammar)
-        self._new.append(self._compiled[grammar])
+            self._compiled[grammar] = self._thread.submit(_compile, self._tokenizer, grammar)
+            self._new.append(self._compiled[grammar])
+        self._compiled.move_to_end(grammar)
+        self._claimed_until[grammar] = now + CLAIM_S
 
     def matcher(self, grammar: str) -> LLMatcher | None:
         """Return a matcher at the grammar's start, or None while it is not compiled."""
         wait(self._new, COMPILE_WAIT_S)
         self._new.clear()
         job = self._compiled.get(grammar)
-        return job.result().deep_copy() if job and job.done() else None
+        if not (job and job.done()):
+            return None
+        self._claimed_until[grammar] = 0
+        return job.result().deep_copy()
+
+    def _evict(self, now: float) -> bool:
+        for text, job in self._compiled.items():
+            if job.done() and self._claimed_until[text] < now:
+                del self._compiled[text], self._claimed_until[text]
+                return True
+        return False
 
 
 def allowed_tokens(matcher: LLMatcher, size: int) -> npt.NDArray[np.bool_]:
