@@ -14,8 +14,7 @@ SLOW_START = BRISK | {"load_s": 3}
 
 def plan(cluster, standby="h7", seed=1, stand_in=BRISK, **tables):
     east = ring("east", "h1 h1 h2 h3", 12, standby)
-    limits = {"lost_s": 2}
-    return cluster.plan(east, model=cluster.model(seed), stand_in=stand_in, limits=limits, **tables)
+    return cluster.plan(east, model=cluster.model(seed), stand_in=stand_in, **tables)
 
 
 def hosts(cluster):
@@ -88,16 +87,16 @@ def test_a_host_that_is_lost_during_a_reload_costs_neither_generation_an_answer(
     run.judge()
 
 
-def test_after_a_replace_old_plans_and_rollbacks_need_todays_hosts(cluster):
+def test_after_a_replace_old_plans_need_todays_hosts_and_rollbacks_take_them(cluster):
     old = plan(cluster, standby="")
     new = plan(cluster, standby="", seed=2)
     cluster.up(old, "--spare-hosts", "h7")
     cluster.load(new)
     cluster.kill("h2", whole_host=True)
     assert "not yet confirmed by h2" in cluster.json("replace", "h2", "--with", "h7")["note"]
-    for command in ("load", old), ("rollback",), ("check", old, "--hosts"):
+    for command in ("load", old), ("check", old, "--hosts"):
         assert "which h7 has replaced" in cluster.run(*command, check=False).stderr
     assert cluster.json("load", new, "--keep-hosts")["generation"] == 2
-    assert cluster.json("rollback", "--keep-hosts")["generation"] == 3
+    assert cluster.json("rollback")["generation"] == 3
     assert hosts(cluster) == "h1 h1 h7 h3"
     assert cluster.json("history")["loads"][-1]["model"] == str(old.model)

@@ -12,7 +12,6 @@ import uvloop
 
 from ringserve import credentials
 from ringserve.agent.buffer import Buffer
-from ringserve.agent.children import Children
 from ringserve.agent.data_plane import DataPlane
 from ringserve.agent.link import Links
 from ringserve.cluster import Cluster, Settings
@@ -32,8 +31,7 @@ WAIT_S = 60
 class Host:
     """Runs its own event loop on a thread, and is its data plane's core."""
 
-    def __init__(self, cluster, name, ip="127.0.0.1", spawner=None):
-        self._spawner = spawner
+    def __init__(self, cluster, name, ip="127.0.0.1"):
         self.identity = Identity(cluster, "agent", name)
         self.listener = bind(f"{ip}:0")
         self.address = advertised(self.listener, None)
@@ -51,10 +49,7 @@ class Host:
         self.loop, self._main = asyncio.get_running_loop(), asyncio.current_task()
         with contextlib.suppress(asyncio.CancelledError), self.listener:
             async with asyncio.TaskGroup() as tasks:
-                children = Children(self._spawner) if self._spawner else self
-                if self._spawner:
-                    tasks.create_task(children.run())
-                plane = DataPlane(self.identity, self, self.drain, self.flags, tasks, children)
+                plane = DataPlane(self.identity, self, self.drain, self.flags, tasks, self)
                 self.plane = plane
                 self.pool = plane.open(RING, ROW_BYTES)
                 self._started.set()

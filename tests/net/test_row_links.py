@@ -15,6 +15,7 @@ from ringserve.proof.local import wait_for
 from ringserve.protocol import link
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import ROWS, split_address
+from ringserve.protocol.health import FULL_SIZE_BYTES
 from ringserve.protocol.ring import Lane
 from ringserve.stage.arena import BUFFERS
 from ringserve.stage.flags import Outcome
@@ -103,7 +104,8 @@ def test_rows_are_encrypted_through_a_proxy_that_looks_like_the_same_machine(con
 
 
 def flip(data):
-    return data if len(data) < 10_000 else data[:5000] + bytes([data[5000] ^ 1]) + data[5001:]
+    is_rows = len(data) > 2 * FULL_SIZE_BYTES
+    return data if not is_rows else data[:5000] + bytes([data[5000] ^ 1]) + data[5001:]
 
 
 def test_a_flipped_bit_ends_the_link_and_voids_the_flag_of_its_rows(connect):

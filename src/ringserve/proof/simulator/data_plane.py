@@ -71,9 +71,10 @@ class SimPool:
 class _Wire:
     """Writes records of a size, and at a speed, that are drawn for each connection."""
 
-    def __init__(self, end: End, flags: Flags, sent: Callable[[int], None]) -> None:
+    def __init__(self, end: End, site: Site, flags: Flags, sent: Callable[[int], None]) -> None:
         self.outbox = Outbox(flags)
         self._end = end
+        self._slowness = site.network.slowness
         self._flags = flags
         self._sent = sent
         self._busy = False
@@ -97,7 +98,8 @@ class _Wire:
         if record:
             self._busy = True
             self._end.send(record._replace(body=memoryview(bytes(record.body))))
-            process.after(self._record_s, partial(self._written, record))
+            record_s = self._record_s * self._slowness.get(process.machine, 1)
+            process.after(record_s, partial(self._written, record))
         elif any(map(self.outbox.holds, Lane)):
             if flag := self.outbox.due_flag:
                 self._flags.when_done(flag, lambda outcome: process.after(0, self.write))
@@ -188,7 +190,7 @@ class SimDataPlane:
             return
         self._core.links.closed(host)
         if up and (end := self._dialling[host, purpose][1].link):
-            self._wires[host] = _Wire(end, self._flags, partial(self._sent, host))
+            self._wires[host] = _Wire(end, self._site, self._flags, partial(self._sent, host))
             self._core.links.opened(host)
         self._feed(partial(self._core.row_link_changed, host, True, up))
 

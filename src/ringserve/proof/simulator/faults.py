@@ -55,6 +55,10 @@ class Faults:
             "kill of a loader": self._kill_loader,
             "cut": partial(self._cut, both_ways=True),
             "one-way cut": partial(self._cut, both_ways=False),
+            "cut from the other hosts": self._cut_from_hosts,
+            "large packets dropped": self._drop_large_packets,
+            "bursts of loss": self._lose_bursts,
+            "slow link": self._slow_link,
             "reset": self._reset,
             "delay": self._delay,
             "slow": self._slow,
@@ -193,6 +197,7 @@ class Faults:
         if not self._kill(agent, loses_disk=disk != "same"):
             return None
         if disk != "same":
+            agent.disk.keeper = None
             agent.disk.known = self._old_disks[agent.name] if disk == "old" else None
         return (
             "agent",
@@ -326,6 +331,49 @@ class Faults:
                 self._world.history.append(Fault(began_at, self._world.now, "cut", "loader", ""))
 
         return role, name, undo
+
+    def _paths_to_hosts(self, agent: Agent) -> list[tuple[str, str]]:
+        others = [other for other in self._site.network.listeners if other != agent.machine]
+        out = [(agent.machine, other) for other in others if other not in self._site.loaders]
+        return out + [path[::-1] for path in out]
+
+    def _cut_from_hosts(self) -> Injected:
+        agent = self._agent()
+        self._site.network.cuts.update(paths := self._paths_to_hosts(agent))
+        return "agent", agent.name, partial(self._site.network.heal, paths)
+
+    def _drop_large_packets(self) -> Injected:
+        agent = self._agent()
+        network = self._site.network
+        network.small_only[agent.machine] += 1
+
+        def undo() -> None:
+            network.small_only[agent.machine] -= 1
+            network.heal([])
+
+        return "agent", agent.name, undo
+
+    def _lose_bursts(self) -> Injected:
+        agent = self._agent()
+        network = self._site.network
+        paths = self._paths_to_hosts(agent)
+        over: list[bool] = []
+
+        def burst() -> None:
+            if not over:
+                network.cuts.update(paths)
+                length_s = self._random.uniform(0.1, 1.2)
+                self._world.after(length_s, partial(network.heal, paths))
+                self._world.after(length_s + self._random.uniform(0.3, 1.5), burst)
+
+        burst()
+        return "agent", agent.name, partial(over.append, True)
+
+    def _slow_link(self) -> Injected:
+        agent = self._agent()
+        slowness = self._site.network.slowness
+        slowness[agent.machine] = self._random.choice([5, 500])
+        return "agent", agent.name, lambda: slowness.pop(agent.machine, None)
 
     def _reset(self) -> Injected:
         ends = list(self._site.network.ends)

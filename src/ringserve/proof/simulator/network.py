@@ -4,10 +4,13 @@ from collections import Counter, deque
 from collections.abc import Callable
 from typing import Any
 
+from ringserve.net.records import Record
 from ringserve.proof.simulator.world import Process, World
 from ringserve.protocol.handshake import HANDSHAKE_S
+from ringserve.protocol.health import Pulse
 from ringserve.protocol.link import REDIAL_S
 
+SMALL_BYTES = 1400
 _END, _WELCOME = object(), object()
 Acceptor = Callable[["End", Any], bool]
 """Given a new connection and its greeting, sets the handlers and says whether to keep it."""
@@ -68,12 +71,18 @@ class End:
 
     def read(self) -> None:
         while self._due and self._coming and self.open:
-            if self._network.cuts.get((self.other.process.machine, self.process.machine)):
+            path = self.other.process.machine, self.process.machine
+            if not self._network.passes(*path, large=_is_large(self._coming[0])):
                 return
             self._due -= 1
             message = self._coming.popleft()
             self.heard_at = self.process.clock
             self.drop() if message is _END else self.on_message(message)
+
+
+def _is_large(message: object) -> bool:
+    large_record = isinstance(message, Record) and len(message.body) > SMALL_BYTES
+    return large_record or isinstance(message, Pulse)
 
 
 class Network:
@@ -82,12 +91,20 @@ class Network:
         self.listeners: dict[str, tuple[Process, Acceptor]] = {}
         self.cuts: Counter[tuple[str, str]] = Counter()
         """From one machine to another."""
+        self.small_only: Counter[str] = Counter()
+        """Machines whose switch port drops large packets."""
+        self.slowness: dict[str, float] = {}
+        """How many times as long a machine takes to send rows."""
         self.lag_s: dict[str, float] = {}
         self.ends: dict[End, None] = {}
         self.diallers: dict[Process, list[Dialler]] = {}
 
     def delay_s(self, sender: Process) -> float:
         return (0.0005 + self.lag_s.get(sender.machine, 0)) * (0.2 + self.world.random.random())
+
+    def passes(self, start: str, end: str, *, large: bool = True) -> bool:
+        dropped = large and (self.small_only.get(start) or self.small_only.get(end))
+        return not dropped and not self.cuts.get((start, end))
 
     def heal(self, pairs: list[tuple[str, str]]) -> None:
         self.cuts.subtract(pairs)
