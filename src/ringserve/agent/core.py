@@ -471,6 +471,9 @@ class AgentCore:
         if head.outcomes:
             self.out += map(do.RecordOutcome, head.outcomes)
             head.outcomes.clear()
+        if head.notes:
+            self.out += (do.Log(member.id, note) for note in head.notes)
+            head.notes.clear()
         if head.out:
             self.out += (do.ToGateway(*message) for message in head.out)
             head.out.clear()

@@ -139,8 +139,8 @@ class KvCache:
         same_rows = found["digest"].tobytes() == b"".join([each.key for each in shared])
         return same_rows and found["parent"].tolist() == [each.parent for each in shared]
 
-    def restore(self, stamps: survey.Stamps) -> None:
-        """Make an empty cache's prefixes of what a survey has found."""
+    def restore(self, stamps: survey.Stamps) -> int:
+        """Make an empty cache's prefixes of what a survey has found. Return how many blocks."""
         stamps = stamps[: blocks_for(PROBE_ROWS) + self.whole_size]
         # Safeguard: a new head restores nothing that the old one keeps
         blocks = survey.whole_prefixes(stamps, self.pool.withheld)
@@ -151,6 +151,7 @@ class KvCache:
         keys, parents = found["digest"].tolist(), found["parent"].tolist()
         for block, key, parent in zip(self._idle, keys, parents, strict=True):
             self._add(block, _Shared(key, parent, 0))
+        return len(blocks)
 
     def _take(self) -> int:
         self.held += 1

@@ -105,6 +105,8 @@ class Head:
         """Messages for gateways, by the number of the gateway's link."""
         self.outcomes: list[Outcome] = []
         """Usage that must be recorded before `out` is sent."""
+        self.notes: list[str] = []
+        """For the log."""
         self.epoch: Epoch | None = None
         self.wants_heartbeat = False
         """Progress waits for a heartbeat, so the next tick is too late."""
@@ -200,11 +202,13 @@ class Head:
         fits = blocks_for(PROBE_ROWS) + cache.whole_size <= heartbeat.blocks
         # Safeguard: sessions go on only if the stages still hold their blocks
         if self._residence.costs and fits and cache.is_among(stamps):
+            self.notes.append("the cache is whole, so the sessions go on")
             return
         self._end_residence()
         epoch.work = self._begin_residence(heartbeat)
         epoch.work.avoid(heartbeat.taken)
-        epoch.work.cache.restore(stamps)
+        rows = epoch.work.cache.restore(stamps) * BLOCK_ROWS
+        self.notes.append(f"starting from the {rows:,} cached rows that every stage holds")
 
     def _serve(self, epoch: Epoch, heartbeat: Heartbeat) -> None:
         """Take a heartbeat of a surveyed epoch, which shows no loss."""
