@@ -18,6 +18,7 @@ from ringserve.proof.client import Request
 from ringserve.proof.local import RINGSERVE, wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.trial import Trial
+from ringserve.proof.watch import settle
 from tests.backends.models import real_model, tiny_model
 
 STREAMS = 64
@@ -104,3 +105,27 @@ def test_hosts_with_other_arithmetic_refuse_the_load_and_the_old_one_serves_on(
     assert re.search(r"h[12].*arithmetic .* differs from .*torch .* DEFAULT", error), error
     assert [load["state"] for load in cluster.json("status")["loads"]] == ["serving", "failed"]
     assert httpx.get(f"{cluster.gateways[0]}/health", timeout=120).is_success
+
+
+@pytest.mark.parametrize("engine", ["native", "torch"])
+def test_a_cache_that_outlived_its_processes_gives_the_same_penalties(cluster, monkeypatch, engine):
+    if engine == "torch":
+        pytest.importorskip("torch")
+    monkeypatch.setenv(CHOICE, engine)
+    cluster.up(cluster.plan(ring("r", "h1 h2", 3), model=tiny_model(cluster.root / "tiny")))
+    body = {"model": "m", "prompt": list(range(5, 105)), "max_tokens": 40, "ignore_eos": True}
+    body |= {"seed": 1, "repetition_penalty": 2, "frequency_penalty": 1}
+
+    def ask():
+        return httpx.post(f"{cluster.gateways[0]}/v1/completions", json=body, timeout=120).json()
+
+    first = ask()
+    for stage in cluster.stages():
+        cluster.signal_stage(stage)
+    wait_for(lambda: len(cluster.stages()) == 2, "the stages to start again")
+    settle(cluster)
+    cluster.restart("h2")
+    settle(cluster)
+    again = ask()
+    assert again["usage"]["prompt_tokens_details"]["cached_tokens"] == 96
+    assert again["choices"] == first["choices"]

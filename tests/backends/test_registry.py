@@ -20,16 +20,32 @@ class Outside(StandIn):
     def pin(self, folder, settings):
         return replace(super().pin(folder, settings), backend="outside")
 """
+OWN_MEMORY = """
+from msgspec.structs import replace
+from ringserve.backends.stand_in.backend import StandIn
+
+class Outside:
+    settings_table = "outside"
+    verify, load, tokenizer = StandIn().verify, StandIn().load, StandIn.tokenizer
+
+    def pin(self, folder, settings):
+        return replace(StandIn().pin(folder, settings), backend="outside")
+"""
 
 
-def test_another_package_plugs_in_and_runs_the_conformance_test(tmp_path):
-    (tmp_path / "outside.py").write_text(PLUG_IN)
+def install(tmp_path, plug_in):
+    (tmp_path / "outside.py").write_text(plug_in)
     (info := tmp_path / "outside-1.dist-info").mkdir()
     (info / "METADATA").write_text("Name: outside\nVersion: 1\n")
     (info / "entry_points.txt").write_text("[ringserve.backends]\noutside = outside:Outside\n")
     write_model(tmp_path / "model", 3, 1)
     config = {"model_type": "outside", "num_hidden_layers": 3}
     (tmp_path / "model/config.json").write_text(json.dumps(config))
+
+
+@pytest.mark.parametrize("plug_in", [PLUG_IN, OWN_MEMORY], ids=["given memory", "own memory"])
+def test_another_package_plugs_in_and_runs_the_conformance_test(tmp_path, plug_in):
+    install(tmp_path, plug_in)
     command = [sys.executable, "-m", "ringserve.backends.conformance", "model", "--trials", "2"]
     assert subprocess.check_output(command, cwd=tmp_path).endswith(b"passed\n")
 
@@ -45,6 +61,20 @@ def test_the_conformance_test_finds_one_bit_that_depends_on_the_batch(tmp_path, 
     with pytest.raises(ConformanceError, match="bits depend on its batch"):
         for seed in range(20):
             conformance.trial(Random(seed))
+
+
+def test_the_conformance_test_finds_a_cache_that_would_not_outlive_its_slice(tmp_path, monkeypatch):
+    def with_a_copy(self, *what, cache, **how):
+        return open_slice(self, *what, cache=[plane.copy() for plane in cache], **how)
+
+    write_model(tmp_path, 1, 1)
+    open_slice = backend.StandIn.open_slice
+    monkeypatch.setattr(backend.StandIn, "open_slice", with_a_copy)
+    conformance = Conformance(tmp_path)
+    with pytest.raises(ConformanceError, match="bits depend"):
+        for seed in range(20):
+            conformance.trial(Random(seed))
+    assert conformance.restarts
 
 
 @pytest.mark.parametrize("text", ["v7", "models/v8", "weights/v8", "./owner/name", "a/b/c"])

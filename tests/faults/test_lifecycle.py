@@ -52,7 +52,7 @@ def test_the_stock_client_streams_from_12_stages_and_ctrl_c_leaves_nothing(clust
 
 
 @pytest.mark.parametrize("moment", ["loading", "serving"])
-def test_a_killed_agent_leaves_no_orphan_and_doubles_no_stage(cluster, start, moment):
+def test_a_killed_agent_leaves_nothing_unowned_and_doubles_no_stage(cluster, start, moment):
     run = start(cluster.plan(EAST, stand_in=BRISK))
     run.load_up()
     new = cluster.plan(EAST, model=cluster.model(2), stand_in=BRISK | {"load_s": 3})
@@ -66,7 +66,12 @@ def test_a_killed_agent_leaves_no_orphan_and_doubles_no_stage(cluster, start, mo
         if pause_first:  # Stopped stages cannot notice their agent's death for themselves.
             cluster.pause("h1")
         cluster.restart("h1")
-        wait_for(lambda orphans=orphans: not any(map(alive, orphans)), "the orphans to die")
+
+        def adopted_or_dead(orphans=orphans, pause_first=pause_first):
+            left = {each.pid for each in orphans if alive(each)}
+            return left <= (set() if pause_first else {stage.pid for stage in run.stages(2, "h1")})
+
+        wait_for(adopted_or_dead, "the orphans to be adopted, or to die")
         wait_for(lambda: len(run.stages(2, "h1")) == 2, "the stages to start again")
     loading.result()
     run.answers(generation=2)

@@ -197,7 +197,8 @@ def test_even_a_stopped_stage_dies_with_its_lifeline(slot):
     assert slot.start() == READY
     slot.process.send_signal(signal.SIGSTOP)
     slot.lifeline = slot.lifelines = None
-    assert slot.process.wait(10) == -signal.SIGKILL
+    ended = Descriptor(os.pidfd_open(slot.process.pid))
+    assert select.select([ended.number], [], [], 10)[0]
 
 
 def test_a_child_whose_lifeline_was_dropped_first_exits():

@@ -7,6 +7,9 @@ Tokens alone would be a weak test: most wrong bits change none.
 
 Sessions are also rewound to the start of a block and go on as new sessions, as after a broken link.
 Only the first few slices may then have run the rows that were lost.
+
+A slice runs on read-only weights, and may write only to the blocks of the rows that it is given.
+Now and then it is replaced by a new one, which has nothing but a copy of those bytes.
 """
 
 import argparse
@@ -23,7 +26,8 @@ from msgspec.structs import replace
 from ringserve.answer import Options
 from ringserve.attachments import attachment
 from ringserve.backends.features import Sampling
-from ringserve.backends.interface import ModelError, Pin, PromptError, Slice, Token
+from ringserve.backends.interface import ModelError, Pin, Plane, PromptError, Slice, Token
+from ringserve.backends.memory import aligned_copy, empty_cache
 from ringserve.backends.reference import Reference, sequence_table
 from ringserve.backends.registry import backend_named
 from ringserve.errors import RingserveError
@@ -40,6 +44,7 @@ from ringserve.rows import (
 
 _TEXT = "A ring of hosts passes 16 rows along, and back. Grüße aus 東京 🙂\n"
 LOSS_SHARE = 0.08
+RESTART_SHARE = 0.1
 MAX_REWINDS = 3
 SAMPLINGS = (
     Sampling(),
@@ -72,7 +77,27 @@ class _Session:
         return parent is None or (parent.has_prefix and parent.done >= self.shared_rows)
 
 
+@dataclass
+class _Stage:
+    """A slice, and the memory that outlives it."""
+
+    layers: range
+    cache: list[Plane]
+    slice: Slice
+
+    def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
+        own = np.concatenate([table["slot"] for table, _ in batches]) // BLOCK_ROWS
+        others = [np.delete(plane, own, axis=0) for plane in self.cache]
+        tokens = self.slice.run(batches)
+        for plane, before in zip(self.cache, others, strict=True):
+            unchanged = np.array_equal(np.delete(plane, own, axis=0), before)
+            _require(unchanged, "a row writes outside its own block")
+        return tokens
+
+
 class Conformance:
+    """The checks of one back end, on one small model."""
+
     def __init__(
         self,
         folder: Path,
@@ -81,7 +106,7 @@ class Conformance:
         samplings: Sequence[Sampling] = SAMPLINGS,
     ) -> None:
         self._samplings = samplings
-        self.rewinds = 0
+        self.rewinds = self.restarts = 0
         self._folder = folder
         self._reference = Reference(folder)
         self._pin = self._reference.pin
@@ -116,7 +141,7 @@ class Conformance:
         layers = self._pin.layers
         cuts = random.sample(range(1, layers), random.randint(0, min(4, layers - 1)))
         edges = itertools.pairwise([0, *sorted(cuts), layers])
-        slices = [self._load(self._pin, range(*edge)) for edge in edges]
+        slices = [self._open(range(*edge)) for edge in edges]
         for _ in range(2):
             free = random.sample(range(self._blocks), self._blocks)
             sessions: list[_Session] = []
@@ -126,6 +151,8 @@ class Conformance:
                 chosen = random.sample(ready, random.randint(1, len(ready)))
                 if random.random() < LOSS_SHARE:
                     self._lose(random, slices, chosen[0], sessions)
+                elif random.random() < RESTART_SHARE:
+                    self._restart(random, slices, sessions)
                 else:
                     self._step(random, slices, chosen)
             for session in sessions:
@@ -175,7 +202,7 @@ class Conformance:
         return _Session(table, blocks, rows, tokens, start, parent, start, options.sampler)
 
     def _lose(
-        self, random: Random, slices: list[Slice], session: _Session, sessions: list[_Session]
+        self, random: Random, slices: list[_Stage], session: _Session, sessions: list[_Session]
     ) -> None:
         """Lose a batch on its way round, and rewind its session to the start of a block."""
         if session.rewinds == MAX_REWINDS:
@@ -195,7 +222,17 @@ class Conformance:
         session.rewinds += 1
         self.rewinds += 1
 
-    def _step(self, random: Random, slices: list[Slice], sessions: list[_Session]) -> None:
+    def _restart(self, random: Random, slices: list[_Stage], sessions: list[_Session]) -> None:
+        """Replace a slice, as after its process died. Every session goes on as a new one."""
+        index = random.randrange(len(slices))
+        if old := slices[index].cache:
+            slices[index] = self._open(slices[index].layers, old)
+            for session in sessions:
+                session.table["session"] += self._sessions
+                session.attached = False
+            self.restarts += 1
+
+    def _step(self, random: Random, slices: list[_Stage], sessions: list[_Session]) -> None:
         """Run some rows of each session, grouped into batches."""
         groups: list[list[tuple[_Session, slice]]] = [[]]
         room = MAX_BATCH_ROWS
@@ -213,7 +250,7 @@ class Conformance:
                 and session.table["flags"][session.done - 1]
             ):
                 session.attached = True
-                slices[-1].attach(_attachment(session.table, session.sampler))
+                slices[-1].slice.attach(_attachment(session.table, session.sampler))
         tables = [np.concatenate([s.table[part] for s, part in group]) for group in groups]
         batches = [(t, np.full((len(t), self._pin.row_bytes), 255, np.uint8)) for t in tables]
         for table in tables:
@@ -229,6 +266,21 @@ class Conformance:
             for session, _ in group:
                 own = session.table["session"][0]
                 session.tokens += itertools.compress(tokens, (owner == own for owner in owners))
+
+    def _open(self, layers: range, old: Sequence[Plane] = ()) -> _Stage:
+        what = self._folder, self._pin, layers
+        weights = {}
+        for name, array in self._backend.read_weights(*what):
+            weights[name] = aligned_copy(array, array.dtype)
+            weights[name].flags.writeable = False
+        cache = empty_cache(self._backend.layout(*what).planes, self._blocks)
+        for plane, kept in zip(cache, old, strict=False):
+            plane[:] = kept
+        opened = self._backend.open_slice(
+            *what, weights=weights, cache=cache, blocks=self._blocks, device="", settings={}
+        )
+        _require(all(map(np.array_equal, cache, old)), "opening a slice changes its cache")
+        return _Stage(layers, cache, opened)
 
     def _load(self, pin: Pin, layers: range) -> Slice:
         return self._backend.load(
