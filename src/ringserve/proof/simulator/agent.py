@@ -42,6 +42,8 @@ class Disk:
     """Every model folder holds another model's bytes."""
     keeper: Keeper | None = None
     """What the last agent on this disk has left running."""
+    stuck: list[tuple[RingId, int]] | None = None
+    """While this is a list, stages outlive SIGKILL, and are noted here."""
 
 
 class Agent(Process):
@@ -137,7 +139,9 @@ class Agent(Process):
             self._feed(self.core.current, message.asked_at, self.clock)
         else:
             error = "the weights are not the pinned ones" * self.disk.other_weights
-            self._loader.send(control.Verified(message.question, error))
+            passes = partial(self._site.network.passes, self.machine)
+            speeds = {h: control.LinkSpeed(1e9) for h in message.time if passes(message.dial[h])}
+            self._loader.send(control.Verified(message.question, error, speeds=speeds))
 
     def _store(self) -> None:
         self.disk.known = known = self._unstored.popleft()
@@ -296,6 +300,8 @@ class Agent(Process):
                 self._data_plane.close(order.ring)
             case do.StartStage():
                 self._start_stage(order)
+            case do.KillStage() if self.disk.stuck is not None:
+                self.disk.stuck.append((order.ring, order.index))
             case do.KillStage():
                 self.end_stage((order.ring, order.index))
             case do.Log():
