@@ -68,6 +68,14 @@ def test_an_earlier_refusal_is_the_assistants_text():
     assert said == read(messages=[{"role": "assistant", "content": None, "refusal": "No."}])
 
 
+def test_a_resend_across_a_change_of_the_rules_for_schemas_is_another_request(monkeypatch):
+    bodies = {}, {"top_k": 3}, {"tools": TOOLS}, {"response_format": {"type": "json_object"}}
+    before = [read(messages=HELLO, **body).input_hash("t") for body in bodies]
+    monkeypatch.setattr("ringserve.api.request.RULES", b"next")
+    after = [read(messages=HELLO, **body).input_hash("t") for body in bodies]
+    assert [a == b for a, b in zip(before, after, strict=True)] == [True, True, False, False]
+
+
 def test_the_hash_covers_what_shapes_the_answer_and_nothing_else():
     base = read(messages=HELLO).input_hash("t")
     changes = {"max_tokens": 3, "min_tokens": 2, "ignore_eos": True, "stop": "x", "seed": 0}

@@ -61,6 +61,9 @@ class Extras(Struct, frozen=True, omit_defaults=True):
 
 
 PLAIN = Extras()
+RULES = b"2"
+"""The version of the rules for schemas, tools and templates. Raise it when their answers change, so
+that a resend across the upgrade is refused, and never answered differently."""
 
 
 class Ask(Struct, frozen=True):
@@ -215,9 +218,14 @@ def _ask(body: _Body, is_chat: bool) -> Ask:
         continuous_usage=bool(usage.continuous_usage_stats),
         cache_salt=digest(msgspec.json.encode(salts)) if any(salts) else b"",
         extras=PLAIN if plain else extras,
-        extras_hash=b"" if plain else digest(msgspec.json.encode(extras)),
+        extras_hash=b"" if plain else _hash_of(extras),
         chat_size=len(msgspec.json.encode(chat)) if chat else 0,
     )
+
+
+def _hash_of(extras: Extras) -> bytes:
+    ruled = extras.chat or extras.constraint != Constraint()
+    return digest(msgspec.json.encode(extras) + (RULES if ruled else b""))
 
 
 def _chat(body: _Body) -> tuple[tuple[tuple[str, str], ...], Chat | None]:
