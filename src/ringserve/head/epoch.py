@@ -26,7 +26,7 @@ TIMING_PROBES = (
     (Lane.PREFILL, PROBE_ROWS),
     (Lane.DECODE, PROBE_ROWS),
 )
-"""For new stages. They go one at a time, try both lanes, and let each time two sizes twice."""
+"""For new stages. They try both lanes, and let each stage time two sizes twice."""
 QUICK_PROBES = TIMING_PROBES[:1]
 
 NewBatch = tuple[Batch, bytes]
@@ -87,6 +87,12 @@ class Epoch:
         """Those with rows in flight, each once."""
         flights = (flight for lane in self.flights.values() for flight in lane)
         return list({session: None for flight in flights for session, _, _ in flight.spans})
+
+    @property
+    def has_probe_due(self) -> bool:
+        """The first goes alone, since a batch that overtook it would find no epoch open."""
+        away = self.flights[Lane.DECODE]
+        return bool(self.probes) and not (away and away[0].number == 0)
 
     def send_probe(self, now: float) -> list[NewBatch]:
         lane, rows = self.probes.popleft()

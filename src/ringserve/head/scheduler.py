@@ -39,7 +39,7 @@ class Scheduler:
     def next_step(self, heads: Sequence[Head], now: float) -> list[NewBatch]:
         """Take one step's batches from one of `heads`, whose first stages can all run now."""
         for head in heads:
-            if head.epoch and head.epoch.probes and not head.epoch.in_flight:
+            if head.epoch and head.epoch.has_probe_due:
                 return head.epoch.send_probe(now)
         epochs = _carrying_sessions(heads)
         for epoch in epochs:

@@ -18,7 +18,7 @@ from ringserve.head.cache import KvCache
 from ringserve.head.session import Session
 from ringserve.protocol.mirror import MAX_ORDER_BLOCKS, PLACED, Copy
 
-STANDBY_SHARE = 0.85
+STANDBY_SHARE = 0.92
 """The most of the standby's link that copies fill."""
 HOST_SHARE = 0.6
 """Copies stop where they and the ring's rows would fill more of a host's link than this."""
