@@ -1,0 +1,73 @@
+# A lost host's cache: a partial mirror, or split replay
+
+## The problem
+
+With the weights staged, a takeover is 2.4 s of noticing, copying and probing, and then a replay. At 3,000 tokens/s
+about 330,000 rows are live, and one device runs 25,000 a second however they are scheduled. The target for the
+slowest streams is 10 s. So either more devices rebuild the lost layers, or fewer rows need it.
+
+## Split replay
+
+Each host keeps the rows that it has sent. The lost host's predecessor, the standby and the successor take 5, 6 and 5
+of its 16 layers. [`split_replay.py`](experiments/split_replay.py) is its data path, on real processes, shaped hosts and
+the product's encrypted links, with the rebuilt rows checked. Four seeds, 265,000 to 298,000 live rows, on a 32-core
+machine under a load of 4 to 20. Times leave out the 2.4 s.
+
+| Links, Gbit/s | The standby alone: median; p99 | Split: median; p99 |
+|---|---|---|
+| 2.5 | 3.6 to 4.3 s; 14.3 to 16.2 s | 3.5 to 4.3 s; 14.4 to 16.1 s |
+| 10 | 3.1 to 3.7 s; 12.5 to 14.0 s | 1.4 to 1.8 s; 4.9 to 6.3 s |
+| 100 | 3.1 to 3.7 s; 12.5 to 14.0 s | 1.3 to 1.6 s; 4.9 to 5.8 s |
+
+So partial recomputing does pay once it is spread, by 2.2 times, and at 2.5 Gbit/s not at all, since the rows must cross
+the link again. Keeping a row costs 1.8 µs in a used page and 14 to 20 µs in a new one, and 4.5 GB on every host.
+
+It was not built into the product. The rebuilt cache stays on the neighbours' devices, so the ring must go on serving
+with 11 layers on some devices, a quarter slower, beside a second placement for new conversations. Plans, the journal,
+device slots, the planner and usage all take a ring's slices as fixed. The prototype has none of that, so its times are
+floors. It also cannot help when the head's host is lost, unless the block tables are kept elsewhere.
+
+## A mirror
+
+A row's cache is 384 KB over all layers, and the standby does not know which host it will replace. At 10 Gbit/s it can
+hear 2,800 of the 9,300 new rows of each second. The first estimate was that this covers that share of the live rows,
+which gives 15 s. But a copy is worth the time for which it stays live, and answers' lengths differ widely.
+[`mirror_choice.py`](experiments/mirror_choice.py) gives the rows left to replay, of 329,000:
+
+| Choice | 2.5 Gbit/s | 10 | 25 | 100 |
+|---|---|---|---|---|
+| Oldest rows first | 300,000 | 228,000 | 102,000 | 3,000 |
+| At random | 294,000 | 227,000 | 98,000 | 3,000 |
+| Newest rows first | 292,000 | 221,000 | 83,000 | 3,000 |
+| **Most tokens left** | 266,000 | **158,000** | 37,000 | 3,000 |
+
+**That gain needs to know an answer's length.** The benchmark gives `max_tokens` and `ignore_eos`. Where answers may end
+at any token, the choice falls back to the newest first, which by this table is about 3 s slower at 10 Gbit/s.
+
+Two other mirrors were only worked out. A full copy on the neighbours is five times the ring's traffic, and must then
+be fetched or run in place. Having the predecessor compute some layers and send their cache reaches 33,000 rows/s.
+
+With [the survey](survey.md), a mirror is only a prefix cache that survives. It needs no acknowledgement, no partial
+run and no change to usage, and it has the block tables, so the head's host is no special case.
+
+## Measured
+
+`ringserve bench fault --fault lose-host`, one 8-core machine a run, as the changes came. Longest gap in seconds.
+
+| | Median | p99 |
+|---|---|---|
+| Staged weights and quick detection, `mirror_rows = 0` | 7.7 | 16.3 |
+| The mirror, at 85% of the link (three runs) | 4.4 to 5.0 | 9.9 to 10.5 |
+| At 92%, and timing probes together, which alone is 0.25 s (four runs) | 4.1 to 4.6 | 8.4 to 10.1 |
+| 4,000 tokens/s, at 85% | 5.4 | 13.0 |
+| 2.5 Gbit/s, at 85%, where the ring's rows leave the mirror almost nothing | 6.7 | 20.0 |
+| 100 Gbit/s, where this machine's cores limit the links | 4.3 | 9.6 |
+
+At 10 Gbit/s, split replay's floor with the 2.4 s is 7.3 to 8.7 s for a sixth fewer rows, so the two are within about a
+second of each other. The mirror is the default because it leaves the ring's shape alone.
+
+Its price is the standby's whole link, 15% of each other host's, a quarter of a core on each host and 1.5 cores on
+the standby. Shaped hosts limit only what a host sends, so nothing there would stop six hosts from sending the standby
+six links' worth. The head keeps to one link all the same, since a real switch port would.
+
+On a machine with a load of 96, the senders, which run at the lowest priority, fell behind and the p99 was 13.8 s.
