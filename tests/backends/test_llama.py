@@ -61,9 +61,11 @@ def engine(request, monkeypatch):
 def test_each_family_conforms(tmp_path, engine, variant):
     conformance = Conformance(tiny_model(tmp_path, **VARIANTS[variant]))
     conformance.refusals()
-    for seed in range(6 if engine == "native" else 1):
+    for seed in range(20):
         conformance.trial(Random(f"{variant} {seed}"))
-    assert conformance.rewinds
+        if conformance.rewinds and conformance.restarts and (engine == "torch" or seed >= 5):
+            break
+    assert conformance.rewinds and conformance.restarts
 
 
 def test_the_real_model_conforms(engine):

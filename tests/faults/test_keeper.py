@@ -242,16 +242,17 @@ def test_a_standby_takes_over_from_staged_weights_even_after_its_agent_restarted
     run = start(cluster.plan(ring("east", "h1 h2 h2 h3", 12, standby="h7"), stand_in=BRISK))
     run.load_up(12, STREAMS)
     wait_for(lambda: len(kept(cluster, "h7", "ringserve-weights")) == 4, "the standby to stage")
-    weights = cluster.model() / "model.safetensors"
-    hidden = weights.rename(weights.with_suffix(".hidden"))
+    staged = kept(cluster, "h7", "ringserve-weights")
     cluster.restart("h7")
+    settle(cluster)
     wait_for(lambda: len(titled(cluster, "h7", "parked")) == 2, "the standby to park processes")
     parked = {each.pid for each in titled(cluster, "h7", "parked")}
     cluster.kill("h2", whole_host=True)
     wait_for(lambda: len(run.stages(host="h7")) == 2, "the standby to take over")
     assert run.ask(completion()).outcome == "complete"
     assert set(pids(run, "h7").values()) == parked
-    hidden.rename(weights)
+    for stage in titled(cluster, "h7", "stage"):
+        assert {file.stat().st_ino for file in memory_files(stage, "ringserve-weights")} < staged
     cluster.restart("h2")
     run.judge()
 

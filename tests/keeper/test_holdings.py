@@ -93,6 +93,9 @@ def test_slices_are_read_two_at_a_time_and_a_failure_is_reported_and_tried_later
 
 
 def test_a_process_is_parked_for_each_device_that_may_need_one():
-    assert to_park("h1", [("east", 0), ("east", 0), ("east", 1)], []) == 2
+    slots = [("east", 0), ("east", 1), ("east", 2)]
+    assert to_park("h1", slots[:1] * 2, []) == 1
+    assert to_park("h1", slots, []) == 2
+    assert to_park("h1", slots, [STAGING]) == 3
     assert to_park("h2", [("east", 3)], [STAGING]) == 1
     assert to_park("spare", [], [STAGING]) == 3

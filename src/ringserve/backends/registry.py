@@ -24,7 +24,7 @@ _BUILT_IN = {
 
 def preload() -> None:
     """Import the back ends that start no thread, so that forked stages share their code."""
-    backend_named("stand-in")
+    backend_named("stand-in").charges({})  # This compiles the reader of its settings.
 
 
 @functools.cache

@@ -2,8 +2,8 @@
 
 - The host holds exactly the slices that its assignment stages, and reads `READERS` at a time.
 - A read that fails is reported, and tried again after `RETRY_S`.
-- A parked process has started and waits for a job. There is one for each of the host's device
-  slots, and for each that it would take over from a lost host.
+- A parked process has started and waits for a job. There is one for each stage that a swap or a
+  takeover would start. Against crashes there is one for each device slot, up to `CRASHES_AT_ONCE`.
 """
 
 from collections import Counter
@@ -20,6 +20,8 @@ from ringserve.stage.messages import Failed
 
 READERS = 2
 RETRY_S = 10.0
+CRASHES_AT_ONCE = 2
+"""A parked process costs 1.5 MB or more, and is replaced as soon as it is used."""
 
 
 class WeightsNote(Struct, frozen=True, tag=True):
@@ -113,10 +115,10 @@ class Shelf(Generic[Memory]):
 
 def to_park(host: str, slots: Collection[tuple[str, int]], staging: Sequence[Staging]) -> int:
     """`slots` are the ring's name and the index of each stage that the host runs."""
-    own = set(slots)
-    lost = 0
+    swapped = lost = 0
     for ring in (ring for each in staging for ring in each.rings):
-        own |= {(ring.name, index) for index, stage in enumerate(ring.stages) if stage.host == host}
-        if host not in ring.hosts:
-            lost = max(lost, *Counter(stage.host for stage in ring.stages).values())
-    return len(own) + lost
+        stages = Counter(stage.host for stage in ring.stages)
+        swapped += stages[host]
+        if host not in stages:
+            lost = max(lost, *stages.values())
+    return max(min(len(set(slots)), CRASHES_AT_ONCE), swapped + lost)

@@ -62,7 +62,8 @@ class Blocks:
 
     def verify(self) -> int:
         """Clear the seal of every block that cannot be trusted, and return how many were read."""
-        used = self.seals.used
+        if not (used := self.seals.used):
+            return 0
         # With no planes, the blocks' bytes are the back end's own, and nothing can vouch for them.
         sealed = np.flatnonzero(self._checksums[: used if self.planes else 0])
         sound = np.zeros(used, bool)

@@ -27,6 +27,9 @@ class _Index(msgspec.Struct, array_like=True):
     """Each one's name, type, shape and offset."""
 
 
+_INDEX = msgspec.msgpack.Decoder(_Index)
+
+
 def pack(layout: Layout, arrays: Iterable[tuple[str, Array]]) -> Iterator[bytes | memoryview]:
     checksum = xxh3_64()
     for piece in _pieces(layout, arrays):
@@ -55,7 +58,7 @@ def unpack(memory: memoryview) -> tuple[Layout, dict[str, Array]]:
         raise DamagedError("the weights were damaged in memory, and will be read again")
     end = len(memory) - 2 * _WORD
     start = end - int.from_bytes(memory[end:-_WORD], "little")
-    index = msgspec.msgpack.decode(memory[start:end], type=_Index)
+    index = _INDEX.decode(memory[start:end])
     return index.layout, {
         name: np.ndarray(shape, np.dtype(kind), memory, offset)
         for name, kind, shape, offset in index.arrays
