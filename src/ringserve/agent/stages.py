@@ -1,8 +1,9 @@
 """Carries out the core's instructions about stage processes, and the records of their usage."""
 
 import asyncio
+import logging
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from ringserve import clock
@@ -24,6 +25,14 @@ from ringserve.stage.messages import Failed, Launch, Ready, Source, StageMessage
 from ringserve.stage.seals import Seals, seals_bytes
 from ringserve.usage.reporter import Reporter
 
+_HOW = {
+    Source.DISK: "it read its weights",
+    Source.STAGED: "its weights were staged",
+    Source.KEPT: "its memory was kept",
+    Source.ORPHAN: "it was adopted",
+}
+log = logging.getLogger(__name__)
+
 
 @dataclass
 class _Started:
@@ -33,6 +42,7 @@ class _Started:
     source: Source
     memory: Memory
     process: Child
+    at: float = field(default_factory=clock.now)
     record: Path | None = None
     """Until it has one, it has no job."""
     blocks: Blocks | None = None
@@ -181,6 +191,10 @@ class Stages:
                 message = Failed(f"cannot start the stage: {error}")
             else:
                 self._keeping.ready(stage, started.memory, started.process, layout)
+                ring = stage.ring
+                fields = {"generation": ring.generation, "ring": ring.ring, "stage": stage.index}
+                took = clock.now() - started.at, _HOW[started.source]
+                log.info("a stage is ready after %.2f s: %s", *took, extra=fields)
         self._core.stage_said(stage.ring, stage.index, message, clock.now())
         self._drain()
 
