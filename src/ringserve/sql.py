@@ -21,10 +21,15 @@ CONNECT_S = 2
 STALLED_MS = 2000
 """PostgreSQL ends a session that idles this long in a transaction, as a paused loader's does."""
 DEAD_SERVER_MS = 5000
+VALUES_AT_ONCE = 500
 CHECKPOINT_PAGES = 256
 MAX_IDLE_WAL_BYTES = 2 << 20
 """SQLite would otherwise keep a write-ahead log at the size of its largest transaction."""
 NO_FSYNC = "fsync is off, so a power cut would lose or damage what was committed; set fsync = on"
+TORN_PAGES = (
+    "full_page_writes is off, so a power cut could damage the tables, unless the file system "
+    "never tears a page; set full_page_writes = on"
+)
 NOT_SYNCHRONOUS = (
     "synchronous_standby_names is empty, so a commit waits for no replica, and a failover could "
     "lose it; name the replica there"
@@ -71,6 +76,17 @@ class Database:
         cursor = self._connection.execute(self._spell(sql), parameters)
         return cursor.fetchall() if cursor.description else []
 
+    def among(
+        self, sql: str, values: Iterable[Any], before: Sequence[Any] = ()
+    ) -> list[tuple[Any, ...]]:
+        """Run `sql IN (values)`, for any number of values. `before` are its own parameters."""
+        wanted = sorted(set(values))
+        rows = []
+        for at in range(0, len(wanted), VALUES_AT_ONCE):
+            some = wanted[at : at + VALUES_AT_ONCE]
+            rows += self.execute(f"{sql} IN ({','.join('?' * len(some))})", [*before, *some])
+        return rows
+
     def change(self, sql: str, parameters: Sequence[Any]) -> int:
         """Run one statement, and count the rows that it changed. RETURNING needs SQLite 3.35."""
         return int(self._connection.execute(self._spell(sql), parameters).rowcount)
@@ -87,12 +103,15 @@ class Database:
         """Inside `transaction`: why a commit is less safe than the set-up suggests, if it is."""
         if self.path:
             return ""
-        [(fsync, synchronous, replicas)] = self.execute(
-            "SELECT current_setting('fsync'), current_setting('synchronous_standby_names'),"
+        [(fsync, whole_pages, synchronous, replicas)] = self.execute(
+            "SELECT current_setting('fsync'), current_setting('full_page_writes'),"
+            " current_setting('synchronous_standby_names'),"
             " (SELECT COUNT(*) FROM pg_stat_replication)"
         )
         if fsync == "off":
             return NO_FSYNC
+        if whole_pages == "off":
+            return TORN_PAGES
         if (replicas or self.fails_over) and not synchronous.strip():
             return NOT_SYNCHRONOUS
         return ""

@@ -161,7 +161,7 @@ def test_rows_that_a_lost_disk_had_passed_on_are_still_counted(cluster, start, h
     run.judge()
     run.assert_exact_usage()
     gaps = cluster.json("usage")["gap_details"]
-    assert all(host in gap["cause"] and gap["rows"] for gap in gaps)
+    assert all(host in gap["cause"] for gap in gaps)
     assert gaps, "it cannot know that it has every repeat"
 
 
@@ -210,7 +210,7 @@ def test_a_late_report_is_booked_to_its_retired_generation(cluster, start):
     newer = reload(cluster, 2, ring("east", "h1 h9", 12))
     run.load_up(30, COUNTABLE)
     run.answers(generation=newer)
-    assert usage(cluster).complete, "every request that h2 ran is known whole from the others"
+    assert not usage(cluster).complete, "h2 has not reported"
     cluster.restart("h2")
     run.judge()
     report = run.assert_exact_usage(1)

@@ -11,7 +11,7 @@ from ringserve.gateway.routing import HOLD_S
 from ringserve.protocol.control import Assignment, Bind, Bound, Join, Leave
 from ringserve.protocol.fence import Refused, Tombstones
 from ringserve.protocol.sessions import Cancel, Confirm, Ended, RingReport
-from ringserve.protocol.usage import Outcome
+from ringserve.protocol.usage import Delivery
 from tests.gateway.rig import DRAINING, LIMITS, PLACING, SERVING, WAITING, Rig, load, ring_id
 from tests.safeguards.rig import retirement
 
@@ -213,8 +213,8 @@ def test_a_hang_up_cancels_and_is_accounted():
     rig = Rig(load(1, a=SERVING))
     client, opened = begun(rig)
     rig.call("hung_up", client.number)
-    [outcome] = rig.sent[Outcome]
-    assert rig.sent[Cancel] == [Cancel(opened.ring, opened.session, outcome)]
+    [outcome] = rig.sent[Delivery]
+    assert rig.sent[Cancel] == [Cancel(opened.ring, opened.session)]
     assert (outcome.request, outcome.result) == (opened.request, "cancelled")
     assert not rig.core.answers.requests
 

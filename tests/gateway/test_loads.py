@@ -10,7 +10,7 @@ from ringserve.backends.stand_in.tokens import StandInTokenizer
 from ringserve.gateway.trials import ANSWER_TOKENS, RETRY_S, trial_prompt
 from ringserve.protocol.control import Bind, Bound, Unreachable
 from ringserve.protocol.sessions import Ended
-from ringserve.protocol.usage import Outcome
+from ringserve.protocol.usage import Delivery
 from tests.gateway.rig import PLACING, SERVING, Rig, load, ring_id
 
 
@@ -29,7 +29,7 @@ def test_a_trial_passes_once_with_the_same_digest_from_every_gateway():
         assert not rig.status.trials and rig.opens[0].purpose == "trial"
         answer(rig, rig.opens[0])
         rig.wait(2 * RETRY_S)
-        assert len(rig.opens) == 1 and not rig.sent[Outcome]
+        assert len(rig.opens) == 1 and not rig.sent[Delivery]
         assert not rig.core.tally.generation_tokens
     [trial] = rigs[0].status.trials
     assert trial.answer and rigs[1].status.trials == (trial,)

@@ -14,7 +14,7 @@ from ringserve.protocol.control import Assignment, Bind, Bound, Current, Unreach
 from ringserve.protocol.fence import Move, Tombstones
 from ringserve.protocol.sessions import Cancel, Ended, Progress, RingReport, Tokens
 from ringserve.protocol.signing import refusal
-from ringserve.protocol.usage import Outcome
+from ringserve.protocol.usage import Delivered, Delivery
 from tests.gateway.rig import DRAINING, LIMITS, PLACING, SERVING, Rig, load, ring_id
 from tests.gateway.test_answers import END, begun
 
@@ -281,43 +281,36 @@ def test_an_outgoing_placement_finishes_its_streams_and_takes_nothing_new():
     assert rig.core.healthy and list(rig.core.rings.views) == [new]
 
 
-def test_every_session_and_every_draft_leaves_an_outcome():
+def test_every_draft_leaves_a_delivery_here_and_with_its_head():
     rig = Rig(load(1, a=SERVING))
     _, first = begun(rig, stream=False)
     rig.hear(Ended(first.ring, first.session, "lost"))
     rig.wait(0.5)
     rig.assign(load(2, a=SERVING), retired=[1])
     rig.give(rig.opens[-1], 0, finish=Finish.LENGTH)
-    outcomes = rig.sent[Outcome]
-    assert [
-        (o.generation, o.result, o.completion_tokens, o.attempts, o.final) for o in outcomes
-    ] == [
-        (1, "unknown", 2, 1, False),
-        (1, "unknown", 2, 2, False),
-        (1, "unknown", 2, 2, True),
-        (2, "completed", 1, 3, True),
-    ]
-    assert {each.exchange for each in outcomes} == {first.outcome.exchange}
-    assert rig.sent[Cancel][-1].outcome == outcomes[2]
+    billed = [(each.generation, each.result, each.completion_tokens) for each in rig.sent[Delivery]]
+    assert billed == [(1, "unknown", 0), (2, "completed", 1)]
+    assert [each.delivery for each in rig.sent[Delivered]] == rig.sent[Delivery]
 
 
 @pytest.mark.parametrize("same_input", [True, False])
 def test_a_keyed_request_is_held_from_the_bill_until_its_key_is_bound(same_input):
     rig = Rig(load(1, a=SERVING))
-    _, opened = begun(rig, key="k")
+    begun(rig, key="k")
+    assert [each.completion_tokens for each in rig.core.answers.deliveries()] == [0]
     [bind] = rig.sent[Bind]
     rig.call("from_loader", Bound(bind.question, bind.input_hash if same_input else b"other", 1))
-    [outcome] = rig.sent[Outcome]
-    assert opened.outcome.held and not outcome.held
-    assert outcome.result == ("unknown" if same_input else "refused")
-    assert rig.sent[Cancel] == [Cancel(opened.ring, 0 if same_input else opened.session, outcome)]
+    [billed] = rig.sent[Delivery] + rig.core.answers.deliveries()
+    assert (billed.result, billed.completion_tokens) == (
+        ("unknown", 2) if same_input else ("refused", 0)
+    )
 
 
 def test_a_request_that_every_head_refused_leaves_no_outcome():
     rig = Rig(load(1, a=SERVING))
     client = rig.ask()
     rig.hear(Ended(rig.opens[0].ring, rig.opens[0].session, "overloaded", 2))
-    assert client.code == "overloaded" and not rig.sent[Outcome]
+    assert client.code == "overloaded" and not rig.sent[Delivery]
 
 
 def test_a_prompt_in_prefill_is_not_counted_as_waiting():

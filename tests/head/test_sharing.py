@@ -4,10 +4,9 @@ import itertools
 
 import pytest
 
-from ringserve.protocol.sessions import Cancel, Share
-from ringserve.protocol.usage import Outcome
+from ringserve.protocol.sessions import Share
 from ringserve.rows import BLOCK_ROWS
-from tests.head.ring import RING, Pipeline
+from tests.head.ring import Pipeline
 
 FIXED = {"ignore_eos": True}
 
@@ -255,21 +254,3 @@ def test_gateways_hear_of_each_conversation_once_and_a_new_gateway_of_all():
     assert ring.head.greet(True, 0).conversations == ((7, 48),)
     ring.head.close()
     assert not ring.head.greet(True, 0).conversations
-
-
-@pytest.mark.parametrize("ending", ["completed", "cancelled", "failed"])
-def test_an_answers_beginning_and_end_are_recorded_once_across_a_rewind(ending):
-    ring = small()
-    outcome = Outcome(bytes(16), 1, "t", 0, "unknown", 40, 0, 0, streamed=True)
-    request = ring.ask(40, 30, outcome=outcome)
-    ring.run(0.3)
-    ring.break_link()
-    ring.run(0.5)
-    if ending == "cancelled":
-        last = outcome.advanced(ending, 0, len(request.tokens))
-        ring.head.cancel(Cancel(RING, request.session, last))
-    elif ending == "failed":
-        ring.head.close()
-    ring.run(5)
-    recorded = [(each.result, each.completion_tokens) for each in ring.head.outcomes]
-    assert recorded == [("unknown", 1), (ending, len(request.tokens))]

@@ -245,16 +245,10 @@ def judge_gaps(report, blackout):
     """Each gap needs a loss of its own kind. At the end every host is up, and must report."""
     seen = Counter((event["node"], event["what"]) for event in events)
     for gap in report["gaps"]:
-        if host := re.match(r"host (\S+) lost power or its disk", gap):
+        if host := re.match(r"(?:host|gateway) (\S+) lost power or its disk", gap):
             # Only one that lost power or was replaced starts again with no record of an exit.
             lost = blackout or seen[host[1], "start"] > seen[host[1], "exit"] + 1
             lost = lost or seen[host[1], "lost folder"]
-        elif gap.startswith("a gateway's log is missing"):
-            nodes = {node for node, _ in seen if node.startswith("g")}
-            lost = blackout or any(
-                seen[node, "start"] > seen[node, "exit"] + 1 or seen[node, "lost folder"]
-                for node in nodes
-            )
         elif "before nodes kept logs" in gap:
             lost = any(what == "upgraded" for _, what in seen)
         elif load := re.match(r"neither the journal nor the ledger knows generation (\d+)", gap):
@@ -273,7 +267,7 @@ def judge_bills(usage):
     report = usage["requests"]
     billed = {(line["generation"], line["id"]): line for line in report["requests"]}
     sends = Counter(seen["id"] for seen in answered)
-    unbounded = [gap for gap in report["gap_details"] if gap["rows"] is None]
+    unbounded = [gap for gap in report["gap_details"] if not gap["cause"].startswith("host")]
     for seen in answered:
         began = first_sent.get(seen["key"] or seen["id"], seen["sent"])
         if any((gap["since"] or 0) <= seen["end"] and began <= gap["until"] for gap in unbounded):

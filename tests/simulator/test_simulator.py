@@ -39,6 +39,9 @@ MUST_BE_REACHED = [
     "replaced while cut off",
     "usage complete",
     "usage incomplete",
+    "usage gap accepted",
+    "closed period read again",
+    "ledger lost",
     "other weights refused",
     "unload unloaded",
     "amend saved",
@@ -90,6 +93,11 @@ ONCE_BROKEN = {
     "silent hosts after a lost journal": 774235330382,
     "a clock that seemed to run back": 558515502544,
     "a preempted prompt that found more of itself cached": 154607005912,
+    "a complete report with 271 of 642 rows": 989914555638,
+    "a complete report that lacked rows, 1": 337846676595,
+    "a complete report that lacked rows, 2": 326857008150,
+    "a complete report that lacked rows, 3": 78642107065,
+    "a stage on two hosts": 844101770200,
 }
 
 

@@ -1,5 +1,6 @@
 """Promise 5, row by row, and random histories to judge the accounting with."""
 
+import time
 from collections import Counter
 from typing import NamedTuple
 
@@ -9,8 +10,8 @@ from hypothesis import strategies as st
 from ringserve import rows
 from ringserve.plan.schema import Plan
 from ringserve.proof.plans import ring
-from ringserve.protocol.control import AssignedLoad, Load, RingState
-from ringserve.protocol.fence import RingId
+from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
+from ringserve.protocol.fence import RingId, Tombstones
 from ringserve.protocol.usage import RANGE, Part
 
 RINGS = {
@@ -80,35 +81,37 @@ def counted(lines):
     )
 
 
-def ring_id(name, generation=1):
-    return RingId(generation, 100 + generation, name)
+def ring_id(name, generation=1, placement=0):
+    return RingId(generation, 100 + generation, name, placement)
 
 
-def journaled(generation=1, state=RingState.SERVING, rings=tuple(RINGS), served=None, saved_at=0):
+def assignment(generation=1, rings=tuple(RINGS)):
     plan = Plan("m", "/m", tuple(RINGS[name] for name in rings))
-    load = Load(generation, 100 + generation, plan, None, saved_at=saved_at)
-    return AssignedLoad(load, dict.fromkeys(rings, state)), rings if served is None else served
+    load = Load(generation, 100 + generation, plan, None)
+    assigned = AssignedLoad(load, dict.fromkeys(rings, RingState.SERVING))
+    return Assignment(1, 1, generation, (assigned,), Tombstones(), {})
 
 
 def request_id(number):
     return number.to_bytes(16, "little")
 
 
-def part(name, index, *ranges, generation=1, tenant="acme"):
+def part(name, index, *ranges, generation=1, placement=0, tenant="acme"):
     """Each range is request, session, start, end and when it began."""
     entries = [
         (request_id(request), session, rows.tenant_id(tenant), began, start, end)
         for request, session, start, end, began in ranges
     ]
     layer = RINGS[name].stages[index].last_layer
-    return Part(ring_id(name, generation), layer, np.array(entries, RANGE).tobytes())
+    return Part(ring_id(name, generation, placement), layer, np.array(entries, RANGE).tobytes())
 
 
-def batch(*sessions, flags=0):
+def batch(*sessions, flags=0, began=None):
     """Each is session, seat, start and end. A session's number is also its request's."""
     entries = [(s, seat, at) for s, seat, start, end in sessions for at in range(start, end)]
     table = np.zeros(len(entries), rows.ENTRY)
     table["session"], table["seat"], table["position"] = zip(*entries, strict=True)
     table["request"][:, 0] = table["session"]
     table["tenant"], table["flags"] = rows.tenant_id("acme"), flags
+    table["began"] = began or time.time()
     return table

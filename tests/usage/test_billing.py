@@ -6,6 +6,7 @@ import shutil
 import signal
 import time
 from collections import Counter
+from contextlib import contextmanager, suppress
 
 import httpx
 import pytest
@@ -79,6 +80,9 @@ def test_a_gateway_that_ends_with_the_loader_and_never_returns_loses_nothing(clu
         cluster.kill("loader")
         (cluster.kill if how == "killed" else cluster.wipe)("gw1")
     cluster.restart("loader")
+    (gap,) = assert_billed(cluster, got, complete=False)["gap_details"]
+    assert "gateway gw1" in gap["cause"]
+    cluster.run("usage", "--accept", gap["id"])
     assert_billed(cluster, got)
 
 
@@ -102,7 +106,8 @@ def test_the_heads_disk_may_be_lost_with_all_that_it_had_not_reported(cluster):
     for node in "h1", "loader":
         cluster.restart(node)
     wait_for(lambda: serves(cluster), "the ring")
-    assert_billed(cluster, got)
+    (gap,) = assert_billed(cluster, got, complete=False)["gaps"]
+    assert "h1 lost power or its disk" in gap
 
 
 @pytest.mark.parametrize("store", ["lost", "backup"])
@@ -133,6 +138,7 @@ def test_a_month_can_be_closed_after_a_busy_host_is_lost(cluster):
     cluster.up(cluster.plan(RING, stand_in={"batch_ms": 3}))
     before = ask(cluster, 5)
     lost_from = time.time()
+    assert_billed(cluster, before)
     body = {"model": "m", "prompt": "go", "max_tokens": 60, "ignore_eos": True, "stream": True}
     body["stream_options"] = {"include_usage": True}
     url = f"{cluster.gateways[0]}/v1/completions"
@@ -147,13 +153,85 @@ def test_a_month_can_be_closed_after_a_busy_host_is_lost(cluster):
     got = before + Counter({name: used.get(name, 0) for name in COLUMNS} | {"completed": 1})
     report = assert_billed(cluster, got, complete=False)
     (gap,) = report["gap_details"]
-    assert "h3" in gap["cause"] and gap["requests"] == 1 and gap["since"] >= lost_from
+    assert "h3" in gap["cause"] and gap["since"] >= lost_from
     assert cluster.json("usage", "--until", lost_from)["complete"]
     closing = "usage", "--by", "day,tenant", "--csv", "--require-complete"
     assert gap["id"] in cluster.run(*closing, check=False).stderr
     cluster.run("usage", "--accept", gap["id"], "--reason", "the disk is gone")
     header, *_ = cluster.run(*closing).stdout.splitlines()
     assert header.startswith("day,tenant,rows,")
-    assert cluster.json("usage")["accepted_gaps"] == report["gaps"]
+    assert [each["id"] for each in cluster.json("usage")["gap_details"]] == [gap["id"]]
     history = cluster.run("history").stdout
     assert gap["id"] in history and "the disk is gone" in history
+
+
+@contextmanager
+def stream(cluster, tokens, **headers):
+    body = {"model": "m", "prompt": "word " * 32, "max_tokens": tokens, "ignore_eos": True}
+    body |= {
+        "stream": True,
+        "stream_options": {"include_usage": True, "continuous_usage_stats": True},
+    }
+    url = f"{cluster.gateways[0]}/v1/completions"
+    with httpx.stream(
+        "POST", url, json=body, headers=headers, timeout=120, trust_env=False
+    ) as reply:
+        events = (json.loads(line[5:]) for line in reply.iter_lines() if '"usage":{' in line)
+        yield (event["usage"]["completion_tokens"] for event in events)
+
+
+def export(cluster, *period):
+    return cluster.run("usage", "--by", "tenant", "--json", "--require-complete", *period).stdout
+
+
+def test_a_resend_after_an_export_is_billed_in_the_next_period_and_changes_no_byte(cluster):
+    cluster.up(cluster.plan(RING, stand_in={"batch_ms": 10}))
+    with stream(cluster, 200, **{"Idempotency-Key": "k"}) as counts:
+        next(counts)
+    wait_for(lambda: cluster.json("usage", "--by", "tenant")["tenants"][0]["cancelled"], "its end")
+    end = time.time()
+    first = export(cluster, "--until", end)
+    with stream(cluster, 200, **{"Idempotency-Key": "k"}) as counts:
+        assert max(counts) == 200
+    lines = [json.loads(each)["tenants"][0] for each in (first, export(cluster, "--since", end))]
+    assert lines[0]["completion_tokens"] + lines[1]["completion_tokens"] == 200
+    assert [line["cached_tokens"] for line in lines] == [0, 0]
+    assert [line["completed"] for line in lines] == [0, 1]
+    assert export(cluster, "--until", end) == first
+    cluster.wipe("loader")
+    cluster.run("recover", "--state-dir", cluster.node("loader").state_dir)
+    cluster.restart("loader")
+    assert export(cluster, "--until", end) == first
+
+
+def test_a_stream_is_billed_no_more_than_its_gateway_passed_on(cluster):
+    """The head goes on for a gateway that has fallen silent."""
+    cluster.up(cluster.plan(RING, stand_in={"batch_ms": 10}))
+    got = [0]
+    with suppress(httpx.TransportError), stream(cluster, 150) as counts:
+        for count in counts:
+            got.append(count)
+            if len(got) == 40:
+                cluster.pause("gw1")
+                time.sleep(5)
+                cluster.kill("gw1")
+    cluster.restart("gw1")
+    (line,) = json.loads(export(cluster))["tenants"]
+    assert 0 < line["completion_tokens"] <= got[-1] + 1, "one may have been on its way out"
+    assert (line["failed"], line["completed"]) == (1, 0)
+
+
+def test_a_failover_names_each_host_and_a_lost_disk_is_a_gap_that_ends(cluster):
+    cluster.up(cluster.plan(RING), "--spare-hosts", "h9")
+    ask(cluster, 5)
+    before = cluster.json("usage")["stages"][1]["rows"]
+    cluster.wipe("h2")
+    cluster.replace("h2", "h9")
+    wait_for(lambda: cluster.json("usage", "--since", time.time())["complete"], "the gap to end")
+    moved_at = time.time()
+    ask(cluster, 3)
+    report = cluster.json("usage")
+    rows = {stage["host"]: stage["rows"] for stage in report["stages"]}
+    assert rows["h2"] == before and rows["h9"] == rows["h1"] - before > 0
+    (gap,) = report["gap_details"]
+    assert "h2" in gap["cause"] and gap["until"] < moved_at

@@ -32,12 +32,12 @@ def reap(reader, ends, *, running_too=True, confirm=True):
     for window in reader.windows():
         if taken := reader.unlogged(window, math.inf if running_too else 0):
             for request, session, _, _, start, end in np.frombuffer(
-                taken.part.ranges, RANGE
+                taken.parts[0].ranges, RANGE
             ).tolist():
                 assert (request, start) == (request_id(session), session % 7)
                 assert end > start
                 ends[session] = max(ends.get(session, 0), end)
-            dropped |= taken.part.dropped
+            dropped |= taken.parts[0].dropped
             if confirm:
                 reader.confirm(taken)
     return dropped

@@ -5,30 +5,55 @@ import errno
 import gc
 import os
 import shutil
+import threading
 import time
 from contextlib import asynccontextmanager
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
-from ringserve import credentials
+from ringserve import clock, credentials
 from ringserve.cli.backup import _fetch
 from ringserve.cli.usage import ask
 from ringserve.cluster import Cluster, Settings
+from ringserve.loader.state import State
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind, serve
-from ringserve.protocol.usage import Outcome, Query
+from ringserve.protocol.usage import Query, Run
 from ringserve.sql import Database
 from ringserve.usage import log, service
 from ringserve.usage import reporter as reporting
 from ringserve.usage.record import Record
 from ringserve.usage.reporter import Reporter
-from tests.usage.model import RINGS, batch, journaled, request_id, ring_id
+from tests.usage.books import ended
+from tests.usage.model import RINGS, assignment, batch, ring_id
+
+
+class Journal:
+    """As much of the loader's core as the ledger uses."""
+
+    def __init__(self):
+        self.state = State()
+        self._ahead_s = time.time() - clock.now()
+
+    @property
+    def runs_known_at(self):
+        return self.unix_time(clock.now())
+
+    def unix_time(self, now):
+        return now + self._ahead_s
+
+    def has_heard(self, role, name):
+        return True
+
+    def note_runs(self, news, dropped):
+        self.state.runs |= {run.number: run for run in news}
 
 
 class World:
     def __init__(self, folder):
-        self.folder, self.loads = folder, [journaled(rings=("solo",))]
+        self.folder, self.journal, self.disk = folder, Journal(), log.Disk()
         self.listener = bind("127.0.0.1:0")
         credentials.issue(folder)
         Settings("c", (advertised(self.listener, None),)).write(folder)
@@ -47,24 +72,25 @@ class World:
                 assert isinstance(ending, asyncio.CancelledError), ending
 
     @asynccontextmanager
-    async def loader(self, gateways=(), has_a_past=False):
-        ledger = service.LedgerService(
-            Database(self.folder / "store", "ledger"),
-            lambda: self.loads,
-            lambda: gateways,
-            has_a_past=has_a_past,
-        )
+    async def loader(self, has_a_past=False):
+        self.journal.state.lost = has_a_past
+        ledger = service.LedgerService(Database(self.folder / "store", "ledger"), self.journal)
         links = serve(Identity(self.cluster, "loader", "l"), self.listener, ledger.converse)
         async with self.running(ledger.run(), links):
-            yield
+            yield ledger
         ledger._worker._thread.join()
 
     @asynccontextmanager
     async def agent(self, state="h6", role="agent", name="h6"):
         """Leaving this is a crash."""
-        reporter = Reporter(Identity(self.cluster, role, name), self.folder / state)
+        identity = Identity(self.cluster, role, name)
+        self.journal.note_runs([Run(identity.incarnation, role, name, time.time())], ())
+        reporter = Reporter(identity, self.folder / state, self.disk)
+        reporter.assigned(assignment(rings=("solo",)))
         async with self.running(reporter.run()):
             yield reporter
+        reporter._writer.close()
+        reporter._writer._thread.join()
 
     def gateway(self):
         return self.agent("g", "gateway", "g")
@@ -72,6 +98,9 @@ class World:
     async def usage(self, column="rows", **fields):
         lines, answer = await ask(Identity(self.cluster, "operator", "o"), Query(**fields))
         return sum(each[column] for each in lines), " ".join(gap.cause for gap in answer.gaps)
+
+    def completed(self):
+        return self.usage("completed", by=("tenant",))
 
     def lose_ledger(self):
         for path in self.folder.glob("store/*"):
@@ -81,8 +110,9 @@ class World:
         return list(self.folder.glob("h6/usage/*.record"))
 
 
-def run_stage(reporter, *batches, generation=1):
-    path = reporter.open(ring_id("solo", generation), RINGS["solo"], 0)
+async def run_stage(reporter, *batches, generation=1):
+    reporter.assigned(assignment(generation, ("solo",)))
+    path = await reporter.new_record(ring_id("solo", generation), RINGS["solo"], 0)
     record = Record(path)
     for each in batches:
         record.add(batch(*each))
@@ -90,19 +120,34 @@ def run_stage(reporter, *batches, generation=1):
 
 
 def answered(number):
-    return Outcome(
-        request_id(number), 1, "acme", time.time(), "completed", 2, 0, 1, exchange=number
-    )
+    return ended(number, "completed", began=time.time())
 
 
 def full(*_):
     raise OSError(errno.ENOSPC, "No space left on device")
 
 
+def fill_disk(patch):
+    """Blocks that a file has already can still be written."""
+    pwrite = os.pwrite
+
+    def in_place(file, data, offset):
+        room = os.fstat(file).st_size - offset
+        return pwrite(file, data[:room], offset) if room > 0 else full()
+
+    patch.setattr(os, "posix_fallocate", full)
+    patch.setattr(os, "pwrite", in_place)
+
+
+async def until(condition):
+    async with asyncio.timeout(60):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
 @pytest.fixture
 def story(tmp_path, monkeypatch):
     monkeypatch.setattr(service, "COLLECT_S", 60)
-    monkeypatch.setattr(service, "DIAL_S", 0)
     monkeypatch.setattr(reporting, "FLUSH_S", 60)
     world = World(tmp_path)
     yield lambda tell: asyncio.run(tell(world))
@@ -113,24 +158,24 @@ def test_a_backlog_outlives_its_agent_and_a_loader_outage(story):
     async def tell(world):
         async with world.agent() as reporter:
             sessions = [[(n * 100 + s + 1, s, 0, 2) for s in range(100)] for n in range(200)]
-            run_stage(reporter, *sessions)
-            reporter.close(run_stage(reporter))
-            assert len(world.records()) == 1
+            await run_stage(reporter, *sessions)
+            reporter.close(await run_stage(reporter))
+            await until(lambda: len(world.records()) == 1)
         async with world.agent(), world.loader():
             assert await world.usage() == (40_000, "")
             assert await world.usage(by=("request",)) == (40_000, "")
-            assert not world.records()
+            await until(lambda: not world.records())
 
     story(tell)
 
 
-def test_the_outcomes_of_100_000_requests_wait_for_the_loader(story):
+def test_the_deliveries_of_100_000_requests_wait_for_the_loader(story):
     async def tell(world):
         async with world.agent() as reporter:
             for number in range(1, 100_001):
                 reporter.add(answered(number))
         async with world.agent(), world.loader():
-            assert await world.usage("completed", by=("tenant",)) == (100_000, "")
+            assert await world.completed() == (100_000, "")
 
     story(tell)
 
@@ -140,9 +185,9 @@ def test_the_outcomes_of_100_000_requests_wait_for_the_loader(story):
 )
 def test_only_a_loss_of_records_leaves_a_gap(story, monkeypatch, tmp_path, event):
     async def tell(world):
-        async with world.loader(gateways=["g"]):
+        async with world.loader():
             async with world.gateway(), world.agent() as reporter:
-                path = run_stage(reporter, [(1, 0, 0, 5)])
+                path = await run_stage(reporter, [(1, 0, 0, 5)])
                 assert await world.usage() == (5, "")
                 if event == "clean reboot":
                     reporter.close(path)
@@ -158,7 +203,7 @@ def test_only_a_loss_of_records_leaves_a_gap(story, monkeypatch, tmp_path, event
                     shutil.copytree(tmp_path / "old", tmp_path / "h6")
             async with world.gateway(), world.agent():
                 rows, gaps = await world.usage()
-        assert rows == 5 and ("lost power" in gaps) == (event not in ("crash", "clean reboot"))
+        assert rows == 5 and ("h6 lost power" in gaps) == (event not in ("crash", "clean reboot"))
 
     story(tell)
 
@@ -167,7 +212,7 @@ def test_a_run_is_not_closed_while_one_of_its_stages_lives(story):
     async def tell(world):
         async with world.loader():
             async with world.agent() as reporter:
-                dying = Record(reporter.open(ring_id("solo"), RINGS["solo"], 0))
+                dying = Record(await reporter.new_record(ring_id("solo"), RINGS["solo"], 0))
                 dying.add(batch((1, 0, 0, 5)))
                 assert await world.usage() == (5, "")
             async with world.agent():
@@ -181,33 +226,33 @@ def test_a_run_is_not_closed_while_one_of_its_stages_lives(story):
 
 @pytest.mark.parametrize("copy", ["empty", "old", "backup"])
 def test_a_ledger_that_comes_back_with_less_catches_up(story, tmp_path, monkeypatch, copy):
-    monkeypatch.setattr(log, "SEGMENT_BYTES", 1)
 
     async def tell(world):
+        world.disk = log.Disk(segment_bytes=1)
         (tmp_path / "copy").mkdir()
-        async with world.agent() as reporter, world.loader():
-            run_stage(reporter, [(1, 0, 0, 5)])
+        async with world.gateway(), world.agent() as reporter, world.loader():
+            await run_stage(reporter, [(1, 0, 0, 5)])
             assert await world.usage() == (5, "")
             if copy == "backup":
                 await _fetch(Identity(world.cluster, "operator", "o"), tmp_path / "copy")
         if copy == "old":
             shutil.copytree(tmp_path / "store", tmp_path / "copy", dirs_exist_ok=True)
-        async with world.agent() as reporter, world.loader():
-            run_stage(reporter, [(2, 0, 0, 7)], generation=2)  # No journal ever has it.
+        async with world.gateway(), world.agent() as reporter, world.loader():
+            await run_stage(reporter, [(2, 0, 0, 7)], generation=2)
             reporter.add(answered(1))
             assert await world.usage() == (12, "")
         world.lose_ledger()
         shutil.copytree(tmp_path / "copy", tmp_path / "store", dirs_exist_ok=True)
-        async with world.agent(), world.gateway(), world.loader(["g"], has_a_past=True):
+        async with world.agent(), world.gateway(), world.loader(has_a_past=True):
             assert await world.usage() == (12, "")
             assert await world.usage(generation=2) == (7, "")
-            assert await world.usage("completed", by=("tenant",)) == (1, "")
+            assert await world.completed() == (1, "")
 
     story(tell)
 
 
-def test_a_restored_backup_is_incomplete_until_every_gateway_has_reported(
-    story, tmp_path, monkeypatch
+def test_a_restored_backup_is_incomplete_until_a_gateway_has_said_which_runs_there_are(
+    story, tmp_path
 ):
     async def tell(world):
         (tmp_path / "copy").mkdir()
@@ -215,41 +260,42 @@ def test_a_restored_backup_is_incomplete_until_every_gateway_has_reported(
             async with world.loader():
                 await world.usage()
                 await _fetch(Identity(world.cluster, "operator", "o"), tmp_path / "copy")
+            async with world.gateway() as gateway:
+                await gateway.flush()
             world.lose_ledger()
             shutil.copytree(tmp_path / "copy", tmp_path / "store", dirs_exist_ok=True)
-            async with world.loader(gateways=["g"]):
-                with monkeypatch.context() as patch:
-                    patch.setattr(service, "COLLECT_S", 0.2)
-                    assert "restored backup" in (await world.usage())[1]
+            forgotten = dict([world.journal.state.runs.popitem()])
+            async with world.loader():
+                assert "restored backup" in (await world.usage())[1]
+                world.journal.state.runs |= forgotten
                 async with world.gateway():
                     assert await world.usage() == (0, "")
 
     story(tell)
 
 
-def test_a_lost_ledger_is_noticed_with_no_older_log_and_taints_no_later_load(story):
+def test_a_lost_ledger_is_noticed_with_no_older_memory_and_taints_no_later_time(story):
     async def tell(world):
-        async with world.loader(["g"], has_a_past=True), world.agent(), world.gateway():
+        async with world.loader(has_a_past=True), world.agent(), world.gateway():
             assert "ledger was lost" in (await world.usage())[1]
-            world.loads.append(journaled(2, rings=("solo",), saved_at=time.time() + 2))
-            assert await world.usage(generation=2) == (0, "")
+            assert await world.usage(since=time.time()) == (0, "")
 
     story(tell)
 
 
 @pytest.mark.parametrize("limit", ["DAYS", "GIB"])
 def test_a_log_levels_off_and_a_lost_ledger_says_what_is_gone(story, monkeypatch, limit):
-    monkeypatch.setattr(log, "SEGMENT_BYTES", 1)
     monkeypatch.setenv(f"RINGSERVE_USAGE_LOG_{limit}", "1e-9")
 
     async def tell(world):
+        world.disk = log.Disk(segment_bytes=1)
         async with world.agent() as reporter:
             async with world.loader():
                 for session in range(1, 11):
                     await world.usage()
-                    reporter.close(run_stage(reporter, [(session, 0, 0, 5)]))
+                    reporter.close(await run_stage(reporter, [(session, 0, 0, 5)]))
                     assert await world.usage() == (5 * session, "")
-            assert len(list(world.folder.glob("h6/usage/log/*/*"))) <= 3
+            assert len(list(world.folder.glob("h6/usage/log/*/*.segment"))) <= 3
             world.lose_ledger()
             async with world.loader(has_a_past=True):
                 assert "no longer has" in (await world.usage())[1]
@@ -258,13 +304,13 @@ def test_a_log_levels_off_and_a_lost_ledger_says_what_is_gone(story, monkeypatch
 
 
 def test_age_deletes_nothing_that_the_ledger_lacks(story, monkeypatch):
-    monkeypatch.setattr(log, "SEGMENT_BYTES", 1)
     monkeypatch.setenv("RINGSERVE_USAGE_LOG_DAYS", "1e-9")
 
     async def tell(world):
+        world.disk = log.Disk(segment_bytes=1)
         async with world.agent() as reporter:
             for session in range(1, 6):
-                reporter.close(run_stage(reporter, [(session, 0, 0, 5)]))
+                reporter.close(await run_stage(reporter, [(session, 0, 0, 5)]))
                 await reporter._round()
             async with world.loader():
                 assert await world.usage() == (25, "")
@@ -278,18 +324,19 @@ def test_stages_start_and_count_on_a_full_disk(story, monkeypatch):
             await world.usage()
             files = {path.stat().st_ino for path in world.folder.glob("h6/usage/*.spare")}
             with monkeypatch.context() as patch:
-                patch.setattr(os, "posix_fallocate", full)
-                patch.setattr(os, "pwrite", full)
+                fill_disk(patch)
                 for start in range(2 * len(files)):
-                    reporter.close(run_stage(reporter))
+                    reporter.close(await run_stage(reporter))
                     seats = range(1000 >> start)
-                    path = run_stage(reporter, [(start * 1000 + n + 1, n, 0, 2) for n in seats])
+                    path = await run_stage(
+                        reporter, [(start * 1000 + n + 1, n, 0, 2) for n in seats]
+                    )
                     assert path.stat().st_ino in files
                     reporter.close(path)
                     reporter.add(answered(start * 1000 + 1))
                     await world.usage()
-                    await world.usage()
-                assert await world.usage("completed", by=("tenant",)) == (8, "")
+                    await reporter._round()
+                assert await world.completed() == (8, "")
             await world.usage()
         world.lose_ledger()
         async with world.loader(), world.agent():
@@ -298,15 +345,79 @@ def test_stages_start_and_count_on_a_full_disk(story, monkeypatch):
     story(tell)
 
 
-def test_a_range_that_no_disk_has_taken_stays_in_its_record(story, monkeypatch):
+def test_a_range_that_no_disk_has_taken_stays_in_its_record(story):
     async def tell(world):
-        with monkeypatch.context() as patch:
-            patch.setattr(os, "pwrite", full)
-            async with world.agent() as reporter:
-                reporter.close(run_stage(reporter, [(1, 0, 0, 5)]))
-                await reporter._round()
+        world.disk = log.Disk(fsync=full)
+        async with world.agent() as reporter:
+            reporter.close(await run_stage(reporter, [(1, 0, 0, 5)]))
+            await reporter._round()
+            await reporter._round()
+        for segment in world.folder.glob("h6/usage/log/*/*.segment"):
+            segment.write_bytes(b"")
+        world.disk = log.Disk()
         async with world.loader(), world.agent():
-            assert await world.usage() == (5, "")
+            assert (await world.usage())[0] == 5
+
+    story(tell)
+
+
+@pytest.mark.parametrize("reserve", ["is enough", "runs out"])
+def test_a_full_disk_is_named_and_a_restored_ledger_has_its_answers_or_a_gap(
+    story, monkeypatch, reserve
+):
+    async def tell(world):
+        world.disk = log.Disk(segment_bytes=50_000 if reserve == "is enough" else 300)
+        async with world.loader() as ledger, world.gateway() as gateway:
+            await world.usage()
+            with monkeypatch.context() as patch:
+                fill_disk(patch)
+                for number in range(240):
+                    gateway.add(answered(number))
+                    await gateway._writer.call(int)
+                assert await world.completed() == (240, "")
+                await until(ledger.problems)
+                assert [(each.kind, each.subject) for each in ledger.problems()] == [
+                    ("disk_full", "g")
+                ]
+                gateway._scribe.log.close()
+        world.lose_ledger()
+        async with world.loader(has_a_past=True), world.gateway():
+            count, gaps = await world.completed()
+        assert (count, gaps) == (240, "") if reserve == "is enough" else "could not write" in gaps
+
+    story(tell)
+
+
+def test_a_stalled_disk_holds_up_no_event_loop_and_is_named(story, monkeypatch):
+    monkeypatch.setattr(reporting, "STALLED_S", 0.2)
+    monkeypatch.setattr(reporting, "MAX_WAITING", 100)
+    moving, pwrite = threading.Event(), os.pwrite
+
+    async def tell(world):
+        async with world.loader() as ledger, world.gateway() as gateway:
+            await world.usage()
+            monkeypatch.setattr(os, "pwrite", lambda *words: moving.wait(60) and pwrite(*words))
+            gateway.add(answered(0))
+            await until(lambda: "does not answer" in str(ledger.problems()))
+            for number in range(1, 151):
+                gateway.add(answered(number))
+            moving.set()
+            await until(lambda: not ledger.problems())
+            count, gaps = await world.completed()
+            assert count in (100, 101) and "no longer has" in gaps
+
+    story(tell)
+
+
+def test_the_streams_of_a_killed_gateway_are_billed_as_last_noted(story):
+    async def tell(world):
+        async with world.gateway() as gateway:
+            asked = []
+            gateway.running = lambda: asked.append(0) or [replace(answered(1), result="unknown")]
+            await until(lambda: len(asked) > 3)
+        async with world.loader(), world.gateway():
+            assert await world.usage("completion_tokens", by=("tenant",)) == (3, "")
+            assert await world.usage("failed", by=("tenant",)) == (1, "")
 
     story(tell)
 
@@ -314,9 +425,11 @@ def test_a_range_that_no_disk_has_taken_stays_in_its_record(story, monkeypatch):
 def test_a_log_that_ends_in_a_torn_entry_is_read_up_to_it(story):
     async def tell(world):
         async with world.agent() as reporter:
-            reporter.close(run_stage(reporter, [(1, 0, 0, 5)]))
+            reporter.close(await run_stage(reporter, [(1, 0, 0, 5)]))
             await reporter._round()
-        with max(world.folder.glob("h6/usage/log/*/*")).open("ab") as segment:
+        with max(world.folder.glob("h6/usage/log/*/*.segment")).open("r+b") as segment:
+            segment.truncate(reporter._scribe.log.end)
+            segment.seek(0, os.SEEK_END)
             segment.write(log.LENGTH.pack(900) + b"half")
         async with world.loader(), world.agent():
             assert await world.usage() == (5, "")
@@ -327,11 +440,9 @@ def test_a_log_that_ends_in_a_torn_entry_is_read_up_to_it(story):
 def test_two_machines_of_one_name_are_both_heard(story):
     async def tell(world):
         async with world.loader(), world.agent() as first, world.agent("other") as second:
-            run_stage(first, [(1, 0, 0, 5)])
-            run_stage(second, [(2, 0, 0, 7)])
-            while not (first._link and second._link):
-                await asyncio.sleep(0.01)
-            await world.usage()
+            await run_stage(first, [(1, 0, 0, 5)])
+            await run_stage(second, [(2, 0, 0, 7)])
+            await until(lambda: first._ahead_s and second._ahead_s)
             assert await world.usage() == (12, "")
 
     story(tell)
@@ -340,8 +451,9 @@ def test_two_machines_of_one_name_are_both_heard(story):
 def test_an_ended_record_is_unmapped_at_once(story, request):
     async def tell(world):
         async with world.loader(), world.agent() as reporter:
-            reporter.close(run_stage(reporter, [(1, 0, 0, 5)]))
+            reporter.close(await run_stage(reporter, [(1, 0, 0, 5)]))
             assert await world.usage() == (5, "")
+            await reporter._round()
             mapped = [each.path for each in psutil.Process().memory_maps()]
             assert [path for path in mapped if path.startswith(f"{world.folder}/h6")] == []
 
@@ -350,22 +462,16 @@ def test_an_ended_record_is_unmapped_at_once(story, request):
     story(tell)
 
 
-def test_a_record_that_is_used_again_during_a_round_counts_for_its_new_stage(story):
+def test_a_second_process_on_one_folder_closes_nothing_of_the_first(story):
     async def tell(world):
-        def append_and_reuse(taken):
-            del reporter._append
-            reporter._append(taken)
-            reporter._spares._wanted += 1  # As on a full disk.
-            reporter.close(unused)
-            run_stage(reporter, [(9999, 0, 0, 5)], generation=2)
-
-        async with world.loader(), world.agent() as reporter:
+        async with world.loader(), world.agent() as first:
+            await run_stage(first, [(1, 0, 0, 5)])
+            async with world.agent() as second:
+                await until(lambda: second._ahead_s)
+                await second.flush()
+            await run_stage(first, [(2, 0, 0, 7)])
+            await until(lambda: first._ahead_s)
             await world.usage()
-            sessions = [[(n * 100 + s + 1, s, 0, 2) for s in range(100)] for n in range(50)]
-            run_stage(reporter, *sessions)
-            unused = run_stage(reporter)
-            reporter._append = append_and_reuse
-            assert await world.usage(generation=1) == (10_000, "")
-            assert await world.usage(generation=2) == (5, "")
+            assert await world.usage() == (12, "")
 
     story(tell)

@@ -468,9 +468,6 @@ class AgentCore:
         if tables := head.take_returned_tables():
             # Safeguard: returned rows are recorded at the head
             self.out.append(do.RecordReturned(member.id.unplaced, member.ring, tables))
-        if head.outcomes:
-            self.out += map(do.RecordOutcome, head.outcomes)
-            head.outcomes.clear()
         if head.notes:
             self.out += (do.Log(member.id, note) for note in head.notes)
             head.notes.clear()

@@ -114,9 +114,6 @@ class DataPlane:
         for key in wanted - self._dialling.keys():
             self._dialling[key] = self._tasks.create_task(self._stay_linked(*key))
 
-    def incarnations(self) -> dict[str, int]:
-        return {host: link.peer.incarnation for host, link in self._outgoing.items()}
-
     async def _stay_linked(self, host: str, address: str, purpose: Purpose) -> None:
         use: Callable[[Link, Callable[[], None]], Awaitable[None]]
         use = self._send_rows if purpose == "rows" else self._send_messages

@@ -16,7 +16,6 @@ from ringserve.protocol.control import AgentStatus, Assignment, Load
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import PeerMessage
 from ringserve.protocol.sessions import HeadToGateway
-from ringserve.protocol.usage import Outcome
 from ringserve.stage.messages import Run
 
 
@@ -131,10 +130,6 @@ class RecordReturned(Struct):
     tables: Sequence[bytes]
 
 
-class RecordOutcome(Struct):
-    outcome: Outcome
-
-
 class WakeAt(Struct):
     """Call `wake` at this time."""
 
@@ -163,7 +158,6 @@ Instruction = (
     | RunStep
     | VoidFlag
     | RecordReturned
-    | RecordOutcome
     | WakeAt
     | Log
     | LinkOrder

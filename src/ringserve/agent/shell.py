@@ -121,7 +121,6 @@ class Shell:
         self._flags = ReadyFlags(memory_file("ringserve-flags"))
         self.data_plane = DataPlane(identity, core, self._drain, self._flags, tasks, children)
         self._reporter = reporter
-        reporter.peers = self.data_plane.incarnations
         self._children = children
         self._keeping = Keeping(identity.name, children, model_root, inherited, self._send_status)
         self.stages = Stages(
@@ -240,8 +239,6 @@ class Shell:
                 self._gateways[order.gateway].send(order.message)
             case do.RecordReturned():
                 self._reporter.returned(order.ring, order.placement, order.tables)
-            case do.RecordOutcome():
-                self._reporter.add(order.outcome)
             case do.ToPeer():
                 self.data_plane.send(order.host, order.message)
             case do.WakeAt():

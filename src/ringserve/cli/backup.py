@@ -25,8 +25,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> None:
     folder = args.folder.expanduser().resolve()
-    if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
+    if folder.exists() and not folder.is_mount() and (not folder.is_dir() or any(folder.iterdir())):
         raise RingserveError(f"{folder} is not empty; name a new folder for each backup")
+    if folder.is_mount():  # The finished copy is renamed into place.
+        raise RingserveError(f"{folder} is a mount point; name a new folder inside it")
     identity = Identity(Cluster(args.cluster), "operator", whoami())
     make_folder(folder.parent)
     # The folder gets its name last, so that a backup which was cut short never passes for one.

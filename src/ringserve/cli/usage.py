@@ -60,10 +60,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--since",
         metavar="TIME",
-        help="only requests that began at or after this: 2027-01-31, 2027-01-31T09:00Z, a Unix "
+        help="only usage that is dated at or after this: 2027-01-31, 2027-01-31T09:00Z, a Unix "
         "time, or 30s, 15m, 12h or 7d ago. With no zone, a time is local",
     )
-    parser.add_argument("--until", metavar="TIME", help="only requests that began before this")
+    parser.add_argument("--until", metavar="TIME", help="only usage that is dated before this")
     parser.add_argument(
         "--require-complete", action="store_true", help="fail if the report has a gap"
     )
@@ -154,11 +154,7 @@ def _report(args: argparse.Namespace, query: Query, lines: list[Line], answer: A
 
 def _described(gap: Gap) -> str:
     times = f"from {utc(gap.since)} to" if gap.since else "up to"
-    which = "any request" if gap.requests is None else f"{gap.requests:,} of the requests"
-    text = f"{gap.cause} (gap {gap.id}: {which} begun {times} {utc(gap.until)}"
-    if gap.rows is not None:
-        text += f"; at most {gap.rows:,} rows a stage are missing, and tokens and results are whole"
-    return f"{text})"
+    return f"{gap.cause} (gap {gap.id}: {times} {utc(gap.until)})"
 
 
 def _columns(by: tuple[Grouping, ...]) -> tuple[str, ...]:

@@ -96,7 +96,6 @@ class Answers:
             fixed=earlier.generation if earlier else arrival.generation,
             origin=Origin(earlier.load_id) if earlier else None,
             token_at=now,
-            exchange=self._random.getrandbits(63),
         )
         # Safeguard: a completion id's input
         if earlier and earlier.input_hash != input_hash:
@@ -218,7 +217,6 @@ class Answers:
         # Safeguard: the store's generation wins
         # Safeguard: the store's load wins
         if message.generation == load.generation and request.origin.matches(load):
-            self._note_bound(request, request.draft)
             self._release(now, request, request.draft)
         else:
             self._conclude(request, "unknown")
@@ -448,7 +446,6 @@ class Answers:
             resumed=request.resumed,
             waited_s=max(0, now - request.token_at),
             began=request.began + (now - request.arrived_at),
-            outcome=request.outcome(draft, "unknown", final=False),
         )
         self._out.append(ToHead(ring.head, message))
 
@@ -462,23 +459,21 @@ class Answers:
     def _interrupt(self, request: Request, *, cancel: bool) -> None:
         """End the request's session, if it has one. Its draft will go on in another."""
         if request.ring and request.draft:
-            self._out.append(request.outcome(request.draft, "unknown", final=False))
             if cancel:
                 ring = request.ring
                 self._out.append(ToHead(ring.head, Cancel(ring.id, request.session)))
             self._detach(request)
 
     def _conclude(self, request: Request, result: Result) -> None:
-        """End the request's draft and its session. The head writes the outcome down as well."""
+        """End the request's draft and its session. The head's host keeps a copy of its usage."""
         draft = request.draft
         if draft and request.attempts:
-            outcome = request.outcome(draft, result, final=True)
             delivery = request.delivery(draft, result)
-            self._out += outcome, delivery, ToHead(draft.last_ring.head, Delivered(delivery))
+            self._out += delivery, ToHead(draft.last_ring.head, Delivered(delivery))
             if result != "completed":
                 ring = draft.last_ring
                 # Safeguard: a client that hangs up is cancelled
-                self._out.append(ToHead(ring.head, Cancel(ring.id, request.session, outcome)))
+                self._out.append(ToHead(ring.head, Cancel(ring.id, request.session)))
         self._detach(request)
 
     def _detach(self, request: Request) -> None:
@@ -505,12 +500,6 @@ class Answers:
         )
         self._out.append(ToLoader(bind))
 
-    def _note_bound(self, request: Request, draft: Draft) -> None:
-        """Only from now may a head's word bill the request. Session 0 cancels nothing."""
-        outcome = request.outcome(draft, "unknown", final=False)
-        ring = draft.last_ring
-        self._out += outcome, ToHead(ring.head, Cancel(ring.id, 0, outcome))
-
     def _release(self, now: float, request: Request, draft: Draft) -> None:
         # Safeguard: nothing leaves until the key is bound
         if request.must_bind:
@@ -519,8 +508,6 @@ class Answers:
                 request.asked_at = now
                 self._questions[request.question] = request
                 self._ask(request, draft)
-            if draft.finish:  # Otherwise only its head, which may be lost, would have a record.
-                self._out.append(request.outcome(draft, "unknown", final=False))
             return
         client = request.arrival.client
         load = draft.generation.load

@@ -162,6 +162,11 @@ class Gateway:
             self.answers.bound(now, message)
             self._note_drains(now)
         else:
+            if message.unix_time:
+                self.answers.loader_clock = (
+                    message.unix_time - now,
+                    message.unix_time - message.asked_at,
+                )
             self._current_at = max(self._current_at, message.asked_at)
             for ring in message.recovering:
                 if generation := self.rings.generations.get(ring.generation):

@@ -13,7 +13,7 @@ from ringserve.api.response import Heading
 from ringserve.backends.interface import Tokenizer
 from ringserve.protocol.control import GatewayToLoader, Load
 from ringserve.protocol.sessions import GatewayToHead
-from ringserve.protocol.usage import Delivered, Delivery, Outcome
+from ringserve.protocol.usage import Delivered, Delivery
 
 
 class Announce(Struct, frozen=True):
@@ -82,15 +82,5 @@ class Tokenize(Struct, frozen=True):
 
 
 Instruction = (
-    Announce
-    | Begin
-    | Text
-    | Fail
-    | ToHead
-    | ToLoader
-    | Dial
-    | LoadTokenizer
-    | Tokenize
-    | Outcome
-    | Delivery
+    Announce | Begin | Text | Fail | ToHead | ToLoader | Dial | LoadTokenizer | Tokenize | Delivery
 )

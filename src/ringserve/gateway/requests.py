@@ -14,7 +14,7 @@ from ringserve.gateway.rings import Generation, RingView
 from ringserve.protocol.control import Load
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.sessions import Share
-from ringserve.protocol.usage import Delivery, Outcome, Result
+from ringserve.protocol.usage import Delivery, Result
 
 
 class Arrival(Struct, frozen=True):
@@ -81,8 +81,6 @@ class Request:
     """Set once the client may have an answer from elsewhere, which this one must equal."""
     token_at: float
     """When it last got a token, or else began to wait for one."""
-    exchange: int
-    """Random. Usage tells a resend from another attempt by it."""
     began: float = 0
     """When it arrived, on the loader's clock. It is set with the first session."""
     progress_at: float = 0
@@ -130,25 +128,6 @@ class Request:
             return Delivery(*known, completion_id=str(self.completion_id(draft.generation.load)))
         tokens = len(draft.prompt.tokens), draft.cached_tokens, len(draft.tokens)
         return Delivery(*known, *tokens, draft.completion_id)
-
-    def outcome(self, draft: Draft, result: Result, *, final: bool) -> Outcome:
-        return Outcome(
-            self.id,
-            draft.generation.number,
-            self.arrival.tenant,
-            self.arrival.unix_time,
-            result,
-            len(draft.prompt.tokens),
-            draft.cached_tokens,
-            len(draft.tokens),
-            str(self.completion_id(draft.generation.load)),
-            streamed=self.arrival.ask.stream,
-            exchange=self.exchange,
-            attempts=self.attempts,
-            final=final,
-            held=self.must_bind and not final,
-            max_tokens=draft.prompt.options.max_tokens,
-        )
 
     @property
     def made(self) -> int:

@@ -115,11 +115,8 @@ class Shell:
         if connections < MAX_CONNECTIONS:
             log.warning("the file limit of %d allows only %d connections", files, connections)
         self._site = Site(self._core, self._act, settings.access, connections)
-        self._outcomes = Reporter(identity, settings.state_dir)
-        self._outcomes.running = self._core.answers.deliveries
-        self._outcomes.peers = lambda: {
-            host: link.peer.incarnation for host, link in self._heads.items()
-        }
+        self._reporter = Reporter(identity, settings.state_dir)
+        self._reporter.running = self._core.answers.deliveries
         self._keeper = KeyKeeper(settings.key_log)
         self._loader: Link | None = None
         self._heads: dict[str, Link] = {}
@@ -149,7 +146,7 @@ class Shell:
         log.info("listening on %s", settings.address)
         self._start(stay_with_loader(self._identity, "control", self._talk_to_loader))
         self._start(self._keeper.run(self._from_loader))
-        self._start(self._outcomes.run())
+        self._start(self._reporter.run())
         self._start(self._site.parse_pool.run())
         self._start(self._keep_time())
         self._start(settings.state.run(_stored))
@@ -193,7 +190,7 @@ class Shell:
         self._core.leave()
         self._act()
         self._loader = None
-        await self._outcomes.flush()
+        await self._reporter.flush()
         with suppress(TimeoutError):
             async with asyncio.timeout(FLUSH_S):
                 await asyncio.sleep(TICK_S / 5)
@@ -262,7 +259,7 @@ class Shell:
             case Tokenize():
                 self._site.tokenize(instruction)
             case _:
-                self._outcomes.add(instruction)
+                self._reporter.add(instruction)
 
     async def _talk_to_loader(self, link: Link) -> None:
         if self._core.left:

@@ -49,7 +49,6 @@ from ringserve.protocol.sessions import (
     RingReport,
     Tokens,
 )
-from ringserve.protocol.usage import Outcome
 from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, blocks_for, cache_blocks
 from ringserve.schedule.capacity import Use, use
 from ringserve.schedule.costs import RingCosts
@@ -103,8 +102,6 @@ class Head:
         self.limits = limits
         self.out: list[tuple[int, HeadToGateway]] = []
         """Messages for gateways, by the number of the gateway's link."""
-        self.outcomes: list[Outcome] = []
-        """Usage that must be recorded before `out` is sent."""
         self.notes: list[str] = []
         """For the log."""
         self.epoch: Epoch | None = None
@@ -281,7 +278,6 @@ class Head:
         self._await_heartbeat()
 
     def _send_back(self, session: Session) -> None:
-        self._record_failure(session)
         # Safeguard: a lost cache's sessions are told
         self.out.append((session.gateway, Ended(self.id, session.id, "lost")))
 
@@ -399,10 +395,6 @@ class Head:
     def cancel(self, request: Cancel) -> None:
         work = self.work
         session = work.sessions.get(request.session) if work else None
-        if request.outcome:
-            self.outcomes.append(request.outcome)
-        elif session:
-            self._record_failure(session)
         if work and session:
             if session.made:
                 work.forecast.learn(session, cut_short=False)
@@ -412,13 +404,8 @@ class Head:
     def gateway_left(self, gateway: int) -> None:
         if work := self.work:
             for session in [each for each in work.sessions.values() if each.gateway == gateway]:
-                self._record_failure(session)
                 work.close(session)
             self._make_room(work)
-
-    def _record_failure(self, session: Session) -> None:
-        if session.attempt:
-            self.outcomes += session.outcome("failed")
 
     def _note_conversation(self, session: Session) -> None:
         key = session.request.conversation
@@ -519,7 +506,6 @@ class Head:
             elif end < work.cache.whole_size * BLOCK_ROWS:
                 work.continue_with(session, token, now)
             else:
-                self._record_failure(session)
                 work.close(session)
                 outgrown.append(session)
         if flight.spans:
@@ -538,15 +524,10 @@ class Head:
             message.cached[session.id] = session.cached
             session.first_token_at = now
             session.first_token_late = now > session.token_due
-            if not finish and session.request.outcome and session.request.outcome.streamed:
-                self.outcomes += session.outcome("unknown")
         session.token_due = now
 
     def _finish(self, work: Work, session: Session, finish: Finish, now: float) -> None:
-        if finish == Finish.FAILED:
-            self._record_failure(session)
-        else:
-            self.outcomes += session.outcome("completed")
+        if finish != Finish.FAILED:
             work.forecast.learn(session, cut_short=finish == Finish.LENGTH)
             allowed_s = (session.made - 1) * self.limits.token_gap_ms / 1000
             slow = now - session.first_token_at > allowed_s

@@ -20,7 +20,6 @@ from ringserve.answer import Ending
 from ringserve.attachments import attachment
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open, Share
-from ringserve.protocol.usage import Outcome, Result
 from ringserve.rows import BLOCK_ROWS, HAS_SAMPLER, PROBE, SAMPLE, tenant_id
 
 _CONSTANT = struct.Struct("<16sQQdQQffI")
@@ -227,11 +226,6 @@ class Session:
         self.seat = NO_SEAT
         self.preempted = False
         self.attachment = _attachment(self)
-
-    def outcome(self, result: Result) -> list[Outcome]:
-        """The request's usage as of now, if its gateway asked for that to be recorded."""
-        known = self.request.outcome
-        return [known.advanced(result, self.cached, self.made)] if known else []
 
 
 def _attachment(session: Session) -> bytes:

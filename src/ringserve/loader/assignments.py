@@ -140,9 +140,3 @@ def slot_host(ring: LiveRing, name: str, index: int) -> str | None:
 
 def differs(old: Assignment | None, new: Assignment) -> bool:
     return old is None or replace(old, sequence=new.sequence) != new
-
-
-def for_ledger(live: LiveLoad) -> tuple[AssignedLoad, list[str]]:
-    """A load with every ring that it ever had, and the names of those that have served."""
-    rings = list(live.rings.values())
-    return _assigned(live, rings, frozenset()), [ring.id.ring for ring in rings if ring.served]

@@ -106,6 +106,7 @@ class Loader:
         self.state = state
         """For reading only. Between a review and `committed`, it is ahead of the store."""
         self.ledger_problem = ""
+        self.usage_problems: list[operator.Problem] = []
         self.runs_known_at = 0.0
         """Every run that began before this Unix time is in `state`. It is 0 while listening."""
         self._name = name
@@ -215,7 +216,8 @@ class Loader:
         self._news |= bool(self._journal.unsaved)
 
     def status(self) -> operator.Status:
-        return summary.status(self._review, self._name, self._outlooks, self.ledger_problem)
+        status = summary.status(self._review, self._name, self._outlooks, self.ledger_problem)
+        return msgspec.structs.replace(status, problems=(*status.problems, *self.usage_problems))
 
     def check_invariants(self) -> None:
         self.state.check_invariants()

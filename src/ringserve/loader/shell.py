@@ -16,7 +16,6 @@ import msgspec
 from ringserve import clock, credentials
 from ringserve.errors import RingserveError
 from ringserve.loader import records
-from ringserve.loader.assignments import for_ledger
 from ringserve.loader.core import TICK_S, Close, Commit, Loader, Send
 from ringserve.loader.election import POLL_S, Standby
 from ringserve.loader.keys import KeyService
@@ -28,7 +27,6 @@ from ringserve.protocol.link import Link, serve
 from ringserve.protocol.operator import OperatorToLoader, Status
 from ringserve.sql import Database, StoreError
 from ringserve.sql_worker import Worker
-from ringserve.usage.ledger import JournaledLoad
 from ringserve.usage.service import LedgerService
 
 RESIGN_S = 1.0
@@ -51,16 +49,7 @@ class Leadership:
         self.core = core
         self.term = term
         self._keys = KeyService(location, lambda: core.state.gateways, lost=core.state.lost)
-        self._ledger = LedgerService(
-            Database(location, "ledger"),
-            lambda: self._loads.values(),
-            lambda: core.state.gateways,
-            has_a_past=core.state.lost or core.state.highest_generation > 0,
-            journal=core,
-        )
-        self._loads: dict[int, JournaledLoad] = {}
-        self._live: list[int] = []
-        self._publish_loads()
+        self._ledger = LedgerService(Database(location, "ledger"), core)
         self._links: dict[int, Link] = {}
         self._numbers = itertools.count()
         self._commits: asyncio.Queue[Commit] = asyncio.Queue()
@@ -103,6 +92,7 @@ class Leadership:
     async def _tick(self) -> NoReturn:
         while True:
             self.core.ledger_problem = self._ledger.problem
+            self.core.usage_problems = self._ledger.problems()
             self.core.tick(clock.now())
             self._obey()
             await asyncio.sleep(TICK_S)
@@ -117,8 +107,6 @@ class Leadership:
             # Safeguard: the core hears of a commit after the store
             await worker.call(partial(store.commit, commit))
             self.term = commit.term
-            if commit.entries:
-                self._publish_loads()
             self.core.committed(clock.now())
             self._obey()
             for entry in commit.entries:
@@ -129,14 +117,6 @@ class Leadership:
         if weakness and weakness != self.core.fleet.store_weakness:
             log.warning("PostgreSQL: %s", weakness)
         self.core.fleet.store_weakness = weakness
-
-    def _publish_loads(self) -> None:
-        """Show the ledger the loads while the state is durable. Ended ones change no more."""
-        state = self.core.state
-        settled = {g: load for g, load in self._loads.items() if g not in self._live}
-        loads = (state.recent | state.live).items()
-        self._loads = {g: settled.get(g) or for_ledger(kept) for g, kept in loads}
-        self._live = list(state.live)
 
     def _obey(self) -> None:
         orders = self.core.out

@@ -12,7 +12,6 @@ from msgspec import Meta, Struct
 
 from ringserve.answer import Options
 from ringserve.protocol.fence import Refused, RingId
-from ringserve.protocol.usage import Outcome
 
 
 class Share(Struct, frozen=True, array_like=True):
@@ -53,8 +52,6 @@ class Open(Struct, frozen=True, tag=True):
     """How much of the time to the first token has gone already."""
     began: float = 0
     """Now, on the loader's clock."""
-    outcome: Outcome | None = None
-    """The request's usage so far, which the head records again as the answer begins and ends."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
@@ -64,8 +61,6 @@ class Open(Struct, frozen=True, tag=True):
 class Cancel(Struct, frozen=True, tag=True):
     ring: RingId
     session: int
-    outcome: Outcome | None = None
-    """How the request ended, for the head to record as a second witness."""
 
 
 class Confirm(Struct, frozen=True, tag=True):

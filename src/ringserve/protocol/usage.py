@@ -20,7 +20,7 @@ RANGE = np.dtype(
         ("request", "V16"),
         ("session", "<u8"),
         ("tenant", "<u8"),
-        ("began", "<f8"),  # Unix time of the first row.
+        ("began", "<f8"),  # When the attempt began, on the loader's clock.
         ("start", "<u4"),
         ("end", "<u4"),  # One past the last position.
     ]
@@ -33,12 +33,22 @@ Count = Annotated[int, Meta(ge=0, lt=2**32)]
 Time = Annotated[float, Meta(ge=-1e12, le=1e12)]
 RequestId = Annotated[bytes, Meta(min_length=16, max_length=16)]
 Name = Annotated[str, Meta(pattern=r"\A[^\x00]*\Z")]
-Result = Literal["refused", "unknown", "failed", "cancelled", "completed"]
+Result = Literal["unknown", "refused", "failed", "cancelled", "completed"]
 """From worst to best. `unknown`: it is still running, or has started over on another generation."""
 
 
 NEVER = 1e12
 """Later than any time. Infinity would not survive JSON."""
+
+
+class Gap(Struct, frozen=True):
+    """One reason why a report may lack something that is dated between these Unix times."""
+
+    id: str
+    cause: str
+    since: float
+    until: float
+    accepted: bool = False
 
 
 class Cut(Struct, frozen=True, array_like=True):
@@ -47,7 +57,7 @@ class Cut(Struct, frozen=True, array_like=True):
     position: Number
     resumed_at: Time = NEVER
     """When more of the log came. None of that is booked any earlier."""
-    accepted: bool = False
+    accepted: Gap | None = None
     """An operator has written the rest off."""
 
 
@@ -104,50 +114,11 @@ class Delivered(Struct, frozen=True, tag=True):
     delivery: Delivery
 
 
-class Outcome(Struct, frozen=True, array_like=True):
-    """How far a request has come in one generation, as its gateway or a head saw it.
-
-    Both write it down, so that the loss of either loses no token and no result.
-    """
-
-    request: RequestId
-    generation: Number
-    tenant: str
-    began: Time
-    """Unix time of its arrival."""
-    result: Result
-    prompt_tokens: Count = 0
-    cached_tokens: Count = 0
-    completion_tokens: Count = 0
-    completion_id: str = ""
-    streamed: bool = False
-    exchange: Number = 0
-    """Random. It is the same for every attempt, and new for a resend."""
-    attempts: Count = 1
-    """How many sessions have been opened for this exchange, less those that a head refused."""
-    final: bool = False
-    """The gateway's last word on this exchange in this generation."""
-    held: bool = False
-    """Its tokens wait for its key to be bound. It counts only once some outcome says otherwise."""
-    max_tokens: Count = 0
-    """A head that is cut off may run this far, whatever the gateway has seen."""
-
-    def advanced(self, result: Result, cached_tokens: int, new_tokens: int) -> "Outcome":
-        """A head's account of the session that was opened with this outcome."""
-        if self.completion_tokens or not new_tokens:
-            cached_tokens = self.cached_tokens  # The client is told only of the first token's.
-        return replace(
-            self,
-            result=result,
-            cached_tokens=min(cached_tokens, self.prompt_tokens),
-            completion_tokens=self.completion_tokens + new_tokens,
-        )
-
-
 class Part(Struct, frozen=True, array_like=True):
     """What one stage has run."""
 
     ring: RingId
+    """With the placement under which it ran."""
     layer: Count
     """The stage's last layer. A second record of results counts as the last stage's."""
     ranges: bytes
@@ -171,20 +142,27 @@ class Closed(Struct, frozen=True, array_like=True):
     """Of its log, as found on the disk."""
     whole: bool
     """All that it recorded has reached a log."""
+    dead: bool = False
+    """Its own disk was found by a later run, so it is not still running from a copy."""
 
 
-class Entry(Struct, frozen=True, array_like=True, omit_defaults=True):
+Rings = tuple[tuple[RingId, Ring], ...]
+
+
+class Entry(Struct, frozen=True, omit_defaults=True):
     at: Time
-    outcome: Outcome | None = None
+    """On the loader's clock, or 0 before the node has heard from one."""
+    deliveries: tuple[Delivery, ...] = ()
     parts: tuple[Part, ...] = ()
-    rings: tuple[tuple[RingId, Ring], ...] = ()
-    """For a ledger whose journal has forgotten them."""
+    rings: Rings = ()
+    """The hosts and layers of each placement, before any of its parts."""
     through: Time = 0
-    """All that this run did before this time is in this entry or an earlier one."""
-    has_stages: bool = False
-    peers: tuple[tuple[Name, Number], ...] = ()
-    """The host and run of each agent that it has a link to, or with no `through`, has just lost."""
+    """A checkpoint. All that this run did before this time is in this entry or an earlier one."""
     closed: tuple[Closed, ...] = ()
+    left_by: Number = 0
+    """The earlier run on this disk that had not logged these facts when it was killed."""
+    follows_a_loss: bool = False
+    """The node has had no room for some deliveries."""
 
 
 class Offer(Struct, frozen=True, tag=True):
@@ -204,10 +182,8 @@ class Report(Struct, frozen=True, tag=True):
     end: Number
     entries: list[bytes]
     """Each is an `Entry` in MessagePack, compressed with zlib."""
-    clock: Time
-    """The node's Unix time, by which the ledger corrects its entries' times."""
-    collected: int = 0
-    """The newest `Collect` whose whole answer is in this report or an earlier one."""
+    collected: float = 0
+    """The newest `Collect.through` whose whole answer is in this report or an earlier one."""
     more: bool = False
     """The node has a backlog, and the next report follows at once."""
 
@@ -220,7 +196,16 @@ class Booked(Struct, frozen=True, tag=True):
 class Collect(Struct, frozen=True, tag=True):
     """Log and report everything now, running sessions too. Repeated as a sign of life."""
 
-    question: int
+    through: float
+    now: float
+    """The loader's Unix time. A node uses no other."""
+
+
+class Trouble(Struct, frozen=True, tag=True):
+    """What is wrong with the node's disk, if anything. Repeated as a sign of life."""
+
+    kind: Literal["", "full", "failing", "stalled"] = ""
+    text: str = ""
 
 
 Grouping = Literal["day", "tenant", "generation", "stage", "request"]
@@ -235,7 +220,7 @@ class Query(Struct, frozen=True, tag=True):
     request: RequestId | None = None
     since: Time | None = None
     until: Time | None = None
-    """Unix times. A request counts whole at the time when it began."""
+    """Unix times, on the loader's clock."""
     after: Cursor | None = None
     """`Answer.more` of the page before."""
 
@@ -247,7 +232,7 @@ class Keep(Struct, frozen=True, tag=True):
 
 
 class Accept(Struct, frozen=True, tag=True):
-    """Stop holding a gap against reports, as far as it reaches now. Answered like `Keep`."""
+    """Stop holding a gap against reports. Answered like `Keep`."""
 
     gap: Name
 
@@ -259,21 +244,6 @@ class Backup(Struct, frozen=True, tag=True):
 class Piece(Struct, frozen=True, tag=True):
     file: Annotated[str, Meta(pattern=r"\A\w+\.sqlite\Z")]
     data: bytes
-
-
-class Gap(Struct, frozen=True):
-    """One reason why a report may lack something."""
-
-    id: str
-    cause: str
-    since: float
-    until: float
-    """It touches only requests that began between these Unix times."""
-    requests: int | None = None
-    rows: int | None = None
-    """If the other nodes' logs bound the loss: how many of the report's requests it touches, and
-    the most rows that any stage lacks. Tokens and results are then whole."""
-    accepted: bool = False
 
 
 class Lines(Struct, frozen=True, tag=True):
@@ -294,7 +264,7 @@ class Unanswerable(Struct, frozen=True, tag=True):
     reason: str
 
 
-NodeToLedger = Offer | Report
+NodeToLedger = Offer | Report | Trouble
 OperatorToLedger = Query | Keep | Accept | Backup
 LedgerToNode = Booked | Collect
 LedgerToOperator = Lines | Answer | Piece | Unanswerable

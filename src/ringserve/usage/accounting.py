@@ -1,42 +1,38 @@
-"""Turns ranges of positions into counts. It is pure: the ledger stores what this decides.
+"""Turns dated facts into counts. It is pure: the ledger stores what this decides.
 
 A row is (generation, request, position), and an attempt runs its rows in order, through its ring's
 layers in order. A stage records a row before passing it on. So "layer `l` has run this attempt up
-to position `end`" also holds for every earlier layer, and all that is known about an attempt is a
-staircase of such steps. That is how the rows of a host that lost its records are counted: not by a
-guess, but because a later layer could not have seen them otherwise.
+to position `end`" also holds for every earlier layer, and that counts the rows of a host which lost
+its records. Each position is credited to the attempt that took it through the most layers, and at
+a tie to the one that began first. Every other run of it is a repeat.
 
-Each position is credited to the attempt that took it through the most layers, and at a tie to the
-one that began first. Every other run of it is a repeat.
+Of all the sendings of a request, it is billed the most tokens that a client was sent, the least
+cached count and the best result.
 
-Tokens and results come from outcomes, which a gateway and a head both log. The gateway's last word
-holds, and without it the head's furthest. A resent request counts the exchange that got most.
-
-What a request contributes is a function of the set of facts known about it, whatever their order
-and however often they came. Totals are kept right by adding the change in that contribution.
+A request's count at any time is a function of the facts dated before then, whatever their order and
+however often they came. A period has the count at its end less the count at its start. So only a
+fact that is dated before a period's end can change it.
 """
 
 import math
-from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from typing import get_args
 
 from msgspec import Struct
-from msgspec.structs import replace
 
-from ringserve.protocol.usage import Outcome, Result
+from ringserve.protocol.usage import Result
 
 ROWS = "rows"
 REPEATED = "repeated_rows"
 RESULTS = ("completed", "cancelled", "failed")
-MAX_CLAIMS = 8
-"""A client may resend one request without end, so only its best exchanges are kept."""
 TOKENS = ("prompt_tokens", "cached_tokens", "completion_tokens")
-_RANKS = {result: rank for rank, result in enumerate(get_args(Result))}
+RANKED: tuple[Result, ...] = get_args(Result)
 
 Measure = tuple[str, int, str]
-"""A ring, a layer and `ROWS` or `REPEATED`: the rows that got that far and no further. Outcomes
-have no ring and layer 0."""
+"""A placement of a ring, a layer and `ROWS` or `REPEATED`: the rows that got that far and no
+further. Tokens and results have no ring and layer 0."""
+Claim = tuple[float, int, int, int, int]
+"""A date, a result's place in `RANKED`, and `TOKENS`."""
 _PROMPT, _CACHED, _COMPLETION = (("", 0, name) for name in TOKENS)
 
 
@@ -45,26 +41,28 @@ class Attempt(Struct, array_like=True, gc=False):
     ring: str
     start: int
     began: float
-    steps: list[tuple[int, int]]
-    """Layer and end, with layers rising and ends falling."""
+    steps: list[tuple[int, int, float]]
+    """Layer, end and date, highest layer first. None follows from another."""
 
-    def learn(self, layer: int, end: int, began: float) -> None:
-        self.began = min(self.began, began)
-        if layer >= self.steps[-1][0] and end >= self.steps[0][1]:
-            self.steps = [(layer, end)]
-            return
-        steps: list[tuple[int, int]] = []
-        for step in sorted([*self.steps, (layer, end)], reverse=True):
-            if not steps or step[1] > steps[-1][1]:
+    def learn(self, layer: int, end: int, at: float) -> None:
+        steps = [(layer, end, at)]
+        for step in self.steps:
+            if step[0] >= layer and step[1] >= end and step[2] <= at:
+                return
+            if step[0] > layer or step[1] > end or step[2] < at:
                 steps.append(step)
-        self.steps = steps[::-1]
+        steps.sort(reverse=True)
+        self.steps = steps
 
-    def stretches(self) -> Iterator[tuple[int, int, int]]:
-        """Layer, start and end of each run of positions that got exactly that far."""
+    def stretches(self, before: float) -> list[tuple[int, int, int]]:
+        """Layer, start and end of each run of positions that had got exactly that far."""
+        stretches = []
         start = self.start
-        for layer, end in reversed(self.steps):
-            yield layer, start, end
-            start = end
+        for layer, end, at in self.steps:
+            if end > start and at < before:
+                stretches.append((layer, start, end))
+                start = end
+        return stretches
 
 
 class Request(Struct, array_like=True, gc=False):
@@ -72,22 +70,15 @@ class Request(Struct, array_like=True, gc=False):
 
     tenant: int
     first: float
-    """When its first row ran, or with none, when it was logged. All of it is booked to then."""
     latest: float
-    """When its newest attempt began, as first reported, or when a long one was last reported."""
+    """The dates of its first and last facts."""
     attempts: list[Attempt] = []
-    settled: Outcome | None = None
-    """The outcome in details of format 1, which counts as it stands."""
-    shed: list[tuple[str, int, int]] = []
-    """Ring, layer and rows of the attempts that `shed_repeats` has removed."""
-    claims: list[Outcome] = []
-    """The best outcome of each exchange, best first."""
-    last_layer: int = -1
-    """The model's, once it is known."""
-    arrived: float = math.inf
-    """When a gateway first had it, which may be before any row that is known."""
-    unsure_at: float = 0
-    """When the last news of it was logged."""
+    claims: list[Claim] = []
+    """None follows from another."""
+    completion_id: str = ""
+    has_shed: bool = False
+    cached_as_told: bool = False
+    """For details of an older format, whose totals have the cached count that the client got."""
 
     def attempt(self, session: int) -> Attempt | None:
         for attempt in self.attempts:
@@ -97,171 +88,98 @@ class Request(Struct, array_like=True, gc=False):
         return None
 
     def learn(
-        self, session: int, ring: str, layer: int, start: int, end: int, began: float
+        self, session: int, ring: str, start: int, began: float, layer: int, end: int, at: float
     ) -> None:
-        self.first = min(self.first, began) if self.attempts or self.settled else began
         if attempt := self.attempt(session):
-            attempt.learn(layer, end, began)
+            attempt.began = min(attempt.began, began)
+            attempt.learn(layer, end, at)
         else:
-            self.latest = max(self.latest, began)
-            self.attempts.append(Attempt(session, ring, start, began, [(layer, end)]))
+            self.attempts.append(Attempt(session, ring, start, began, [(layer, end, at)]))
 
-    def learn_outcome(self, outcome: Outcome, at: float) -> None:
-        if not self.attempts:
-            self.first = min(self.first, at)
-        self.latest = max(self.latest, at)
-        known = self.claims or ([self.settled] if self.settled else [])
-        same = [claim for claim in known if claim.exchange == outcome.exchange]
-        others = [claim for claim in known if claim.exchange != outcome.exchange]
-        # Safeguard: an exchange has one outcome
-        latest = max([outcome, *same], key=_authority)
-        held = outcome.held and all(claim.held for claim in same) and not latest.final
-        others.append(latest if held == latest.held else replace(latest, held=held))
-        self.claims = sorted(others, key=_merit, reverse=True)[:MAX_CLAIMS]
+    def claim(self, new: Claim) -> None:
+        kept = [new]
+        for old in self.claims:
+            if _implies(old, new):
+                return
+            if not _implies(new, old):
+                kept.append(old)
+        self.claims = kept
 
-    @property
-    def outcome(self) -> Outcome | None:
-        """The result, with the tokens that are billed for it."""
-        if not self.claims:
-            return self.settled
-        if len(self.claims) == 1:
-            return self._billed(self.claims[0])
-        return max(map(self._billed, self.claims), key=_merit)
+    def result(self, before: float) -> Result | None:
+        ranks = [claim[1] for claim in self.claims if claim[0] < before]
+        return RANKED[max(ranks)] if ranks else None
 
-    def _billed(self, claim: Outcome) -> Outcome:
-        # Safeguard: a request that got no token has none
-        if not _delivered(claim):
-            result = "unknown" if claim.held else claim.result
-            return replace(
-                claim, result=result, prompt_tokens=0, cached_tokens=0, completion_tokens=0
-            )
-        if claim.result == "unknown":  # Heads log only a stream's first and last tokens.
-            made = max(map(self._end_of, self.attempts), default=0) - claim.prompt_tokens + 1
-            return replace(claim, completion_tokens=max(claim.completion_tokens, made))
-        return claim
-
-    def _end_of(self, attempt: Attempt) -> int:
-        """How far the attempt is known to have come through the whole model."""
-        layer, end = attempt.steps[-1]
-        return end if layer == self.last_layer else attempt.start
-
-    @property
-    def first_row_between(self) -> tuple[float, float]:
-        """When its first row may have run, if some of its rows are not known."""
-        return min(self.first, self.arrived), self.first if self.attempts else self.unsure_at
-
-    @property
-    def stranded_rows(self) -> int:
-        """Rows that are known to have entered the model, but not to have left it."""
-        return sum(each.steps[0][1] - self._end_of(each) for each in self.attempts)
-
-    @property
-    def unknown_attempts(self) -> int:
-        """Sessions that were opened for it, of which no row is known."""
-        return max(0, sum(claim.attempts for claim in self.claims) - len(self.attempts))
-
-    @property
-    def is_whole(self) -> bool:
-        """Each sending was answered in one attempt whose every row is known, so no lost log can
-        hold more."""
-        if not 0 < len(self.claims) == len(self.attempts) < MAX_CLAIMS:
-            return False
-        for claim in self.claims:
-            if claim.result != "completed" or claim.attempts != 1 or claim.held:
-                return False
-        needed = sorted(claim.prompt_tokens + claim.completion_tokens - 1 for claim in self.claims)
-        return sorted(map(self._end_of, self.attempts)) == needed
-
-    @property
-    def most_unknown_rows(self) -> int:
-        """Were every session to have run as far as the request allows."""
-        ends = [each.steps[0][1] for each in self.attempts]
-        ends += (
-            claim.prompt_tokens + max(claim.completion_tokens, claim.max_tokens)
-            for claim in self.claims
-        )
-        end = max(ends, default=0) + 1
-        return end * self.unknown_attempts + sum(end - self._end_of(each) for each in self.attempts)
-
-    def counts(self) -> list[tuple[Measure, int]]:
-        """What it adds to the totals. A measure may come more than once."""
+    def counts(self, before: float = math.inf) -> list[tuple[Measure, int]]:
+        """What it had added to the totals by then. A measure may come more than once."""
         counts: list[tuple[Measure, int]] = []
+        cached = -1
         if len(self.attempts) == 1:  # Nearly all do, and a report waits for each running one.
-            (only,) = self.attempts
+            only = self.attempts[0]
             start = only.start
-            for layer, end in reversed(only.steps):
-                counts.append(((only.ring, layer, ROWS), end - start))
-                start = end
-        else:
-            for attempt, layer, credited, repeated in _credit(self.attempts):
+            for layer, end, at in only.steps:
+                if end > start and at < before:
+                    counts.append(((only.ring, layer, ROWS), end - start))
+                    start = end
+                    cached = only.start
+        elif credits := _credit([(each, each.stretches(before)) for each in self.attempts]):
+            for attempt, layer, credited, repeated in credits:
                 counts.append(((attempt.ring, layer, ROWS), credited))
                 counts.append(((attempt.ring, layer, REPEATED), repeated))
-        for ring, layer, rows in self.shed:
-            counts.append(((ring, layer, REPEATED), rows))
-        if outcome := self.outcome:
-            counts += (
-                (("", 0, outcome.result), 1),
-                (_PROMPT, outcome.prompt_tokens),
-                (_CACHED, outcome.cached_tokens),
-                (_COMPLETION, outcome.completion_tokens),
-            )
+            # A later attempt may find the first one's rows in the cache.
+            # Safeguard: a replay makes no prompt cached
+            cached = min((each[0] for each in credits), key=_order).start
+        if self.cached_as_told:
+            cached = -1
+        rank = -1
+        prompt = completion = 0
+        for at, its_rank, its_prompt, its_cached, its_completion in self.claims:
+            if at < before:
+                rank = max(rank, its_rank)
+                # Safeguard: the sending that got most is billed
+                if its_completion > completion:
+                    prompt, completion = its_prompt, its_completion
+                # Safeguard: the least cached count is billed
+                if its_completion and not 0 <= cached <= its_cached:
+                    cached = its_cached
+        if rank >= 0:
+            counts.append((("", 0, RANKED[rank]), 1))
+        if completion:
+            counts += (_PROMPT, prompt), (_CACHED, cached), (_COMPLETION, completion)
         return counts
 
-    def lacks_rows(self) -> bool:
-        """Whether its gateway got more tokens than the known rows could have given."""
-        outcome = self.outcome
-        if not (outcome and outcome.completion_tokens):
-            return False
-        needed = outcome.prompt_tokens - outcome.cached_tokens + outcome.completion_tokens - 1
-        return sum(credited for _, _, credited, _ in _credit(self.attempts)) < needed
-
     def shed_repeats(self) -> list[Attempt]:
-        """Remove the attempts that hold no credit, and keep only their sum.
+        """Remove the attempts that earlier ones had wholly covered before they were dated.
 
-        A client may resend one request without end, and that must not make each report dearer.
-        Others' progress never gives such an attempt credit, so only news of its own needs `recall`.
+        A client may resend one request without end, and that must not make each booking dearer.
+        Such an attempt changes no other's count at any time, until there is news of its own.
         """
-        credited = {attempt.session for attempt, _, rows, _ in _credit(self.attempts) if rows}
-        repeats = [attempt for attempt in self.attempts if attempt.session not in credited]
-        self.attempts = [attempt for attempt in self.attempts if attempt.session in credited]
-        self._add_shed(repeats, 1)
+        kept: list[Attempt] = []
+        repeats: list[Attempt] = []
+        for attempt in sorted(self.attempts, key=_order):
+            dated = math.nextafter(min(step[2] for step in attempt.steps), math.inf)
+            known = [(each, each.stretches(dated)) for each in kept]
+            credits = _credit([*known, (attempt, attempt.stretches(math.inf))])
+            has_credit = any(rows for each, _, rows, _ in credits if each is attempt)
+            (kept if has_credit else repeats).append(attempt)
+        self.attempts = kept
+        self.has_shed |= bool(repeats)
         return repeats
 
-    def recall(self, attempt: Attempt) -> None:
-        self.attempts.append(attempt)
-        self._add_shed([attempt], -1)
 
-    def _add_shed(self, attempts: Iterable[Attempt], sign: int) -> None:
-        sums = defaultdict(int, {(ring, layer): rows for ring, layer, rows in self.shed})
-        for attempt in attempts:
-            for layer, start, end in attempt.stretches():
-                sums[attempt.ring, layer] += sign * (end - start)
-        self.shed = [(ring, layer, rows) for (ring, layer), rows in sums.items() if rows]
+def _implies(one: Claim, other: Claim) -> bool:
+    no_more_cached = one[3] <= other[3] or not other[4]
+    return one[0] <= other[0] and one[1] >= other[1] and one[4] >= other[4] and no_more_cached
 
 
-def _authority(outcome: Outcome) -> tuple[int, ...]:
-    """Of two outcomes of one exchange, the higher is the later news."""
-    progress = outcome.attempts, outcome.completion_tokens, _RANKS[outcome.result]
-    return outcome.final, outcome.result == "completed", *progress
+def _order(attempt: Attempt) -> tuple[float, int]:
+    return attempt.began, attempt.session
 
 
-def _delivered(outcome: Outcome) -> int:
-    """The answer's tokens that the client got, or would have, had it not left."""
-    is_running = outcome.result == "unknown" and not outcome.final
-    was_sent = outcome.streamed and (is_running or outcome.result == "failed")
-    counts = was_sent or outcome.result in ("completed", "cancelled")
-    # Safeguard: tokens that wait for a key are not billed
-    return outcome.completion_tokens if counts and not outcome.held else 0
-
-
-def _merit(outcome: Outcome) -> tuple[int, int, float, int]:
-    # Safeguard: the exchange that got most is billed
-    return _delivered(outcome), _RANKS[outcome.result], -outcome.began, outcome.exchange
-
-
-def _credit(attempts: list[Attempt]) -> list[tuple[Attempt, int, int, int]]:
+def _credit(
+    attempts: list[tuple[Attempt, list[tuple[int, int, int]]]],
+) -> list[tuple[Attempt, int, int, int]]:
     """For each stretch of each attempt: its layer, the rows credited and the rows repeated."""
-    stretches = [(attempt, *stretch) for attempt in attempts for stretch in attempt.stretches()]
+    stretches = [(attempt, *stretch) for attempt, own in attempts for stretch in own]
     # Safeguard: the furthest attempt has the credit
     stretches.sort(key=lambda each: (-each[1], each[0].began, each[0].session))
     credits = []

@@ -27,7 +27,7 @@ DECODER = msgspec.msgpack.Decoder(Backup)
 async def send_backup(link: Link, ledger: Path | None) -> None:
     if ledger is None:
         raise StoreError("it is in PostgreSQL, so copy it with pg_dump or the server's own backups")
-    for path in sorted(ledger.parent.glob("*.sqlite")):
+    for path in await asyncio.to_thread(sorted, ledger.parent.glob("*.sqlite")):
         try:
             with await asyncio.to_thread(_copy, path) as copy:
                 while data := await asyncio.to_thread(copy.read, PIECE_BYTES):

@@ -1,49 +1,63 @@
 """Books stretches of logs in one transaction, together with the positions that they reach.
 
 - A position moves in the same commit as the counts, so no entry is skipped, whatever fails.
+- A fact is dated when its request arrived, or at its run's last checkpoint if that is later. Both
+  are in the log, so a ledger that reads the logs again gives every fact the same date.
 - A request's details are read back and its old count taken back, so a repeat changes nothing.
-- Without its details a repeat cannot be told from news, so such a range makes a gap and no count.
+- Without its details a repeat cannot be told from news, so such a fact makes a gap and no count.
 """
 
 import math
 import zlib
 from collections import defaultdict
 from dataclasses import dataclass
-from typing import Any
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.usage import RANGE, Booked, Closed, Entry, Outcome, Part, Report
+from ringserve.protocol.usage import (
+    NEVER,
+    RANGE,
+    Booked,
+    Closed,
+    Delivery,
+    Entry,
+    Part,
+    Report,
+    Run,
+)
 from ringserve.rows import tenant_id
 from ringserve.sql import Database
-from ringserve.usage.accounting import Attempt, Measure, Request
+from ringserve.usage import older
+from ringserve.usage.accounting import RANKED, Claim, Measure, Request
 from ringserve.usage.gaps import NO_OUTCOMES
-from ringserve.usage.runs import Run, read_runs, write_runs
+from ringserve.usage.log import LENGTH
+from ringserve.usage.runs import Account, read_accounts, write_accounts
 from ringserve.usage.tables import (
     HOUR_S,
     LARGEST,
+    LONG_S,
     add_gap,
     decode_request,
     encode,
     find_ring,
     put_ring,
+    read_repeats,
 )
 
-SKEW_S = 60
-"""A node's clock that is further off than this is corrected."""
-MARGIN_S = 3 * SKEW_S
-"""How far two hosts' times for one attempt may differ: by both clocks, and by the trip."""
-KEYS_AT_ONCE = 500
+AHEAD_S = 60
+"""A date that is further ahead of the loader's clock than this is replaced by that clock's."""
 MAX_ATTEMPTS = 8
 """Past this, a request's attempts that hold no credit are stored apart from it."""
 MAX_ENTRY_BYTES = 4 << 20
+_FIRST_ARRAY_BYTE = 0x90
+"""An entry of format 1 is an array in MessagePack, and a later one a map."""
+_RANKS = {result: rank for rank, result in enumerate(RANKED)}
 
 Key = tuple[bytes, int]
 """Request and generation."""
-_Range = tuple[int, str, int, int, int, float]
-"""As `Request.learn` takes it."""
 _decode_entry = msgspec.msgpack.Decoder(Entry).decode
 
 
@@ -55,26 +69,17 @@ class Arrival:
     """The loader's Unix time."""
     report: Report
 
-    def exact(self, time: float) -> float:
-        """A time from the node's clock on the loader's, to compare with other nodes' times."""
-        return min(time + self.at - self.report.clock, self.at)
-
-    @property
-    def skew_s(self) -> float:
-        """What to add to times that are booked. It is 0 as a rule, so that they are repeatable."""
-        skew_s = self.at - self.report.clock
-        return skew_s if abs(skew_s) > SKEW_S else 0
-
 
 class _News(msgspec.Struct, gc=False):
-    tenant: int = 0
-    began: float = math.inf
-    at: float = 0
-    ranges: list[_Range] = []
-    outcomes: list[tuple[Outcome, float]] = []
-    arrived: float = math.inf
-    last_layer: int = -1
-    has_outcomes: bool = True
+    tenant: int
+    first: float
+    latest: float
+    began: float
+    """When the earliest of these attempts and sendings began."""
+    ranges: list[tuple[int, str, int, float, int, int, float]] = []
+    """As `Request.learn` takes them."""
+    claims: list[Claim] = []
+    completion_id: str = ""
 
 
 class Booking:
@@ -82,11 +87,14 @@ class Booking:
 
     def __init__(self, db: Database, horizon: float) -> None:
         self._db = db
-        self._oldest = horizon + MARGIN_S if horizon else -math.inf
-        self._runs: dict[int, Run] = {}
-        self._parts: defaultdict[RingId, list[tuple[Arrival, float, Part]]] = defaultdict(list)
-        self._news: defaultdict[Key, _News] = defaultdict(_News)
-        self._tenants: dict[str, int] = {}
+        self._horizon = horizon or -math.inf
+        ((self._closed,),) = db.execute("SELECT closed FROM usage_ledger")
+        self._accounts: dict[int, Account] = {}
+        self._parts: defaultdict[RingId, list[tuple[Part, float, float]]] = defaultdict(list)
+        """With the earliest and the latest date that each part's facts may have."""
+        self._news: dict[Key, _News] = {}
+        self._unwitnessed: set[Key] = set()
+        self._tenants: dict[str, tuple[int, float]] = {}
         self._totals: defaultdict[tuple[int, int, int], defaultdict[Measure, int]] = defaultdict(
             lambda: defaultdict(int)
         )
@@ -94,240 +102,229 @@ class Booking:
 
     def take(self, arrival: Arrival) -> Booked:
         report = arrival.report
-        run = self._run(report.run, arrival.role, arrival.node, math.inf)
+        account = self._account(arrival, report.run)
         # Safeguard: a ledger that went back is sent the rest again
-        if report.after <= run.position < report.end:
+        if report.after <= account.position < report.end:
             # Safeguard: a hole in a log is a gap
-            has_hole = report.start > run.position
+            has_hole = report.start > account.position
+            position = report.start
             for packed in report.entries:
-                try:
-                    entry = _decode_entry(zlib.decompressobj().decompress(packed, MAX_ENTRY_BYTES))
-                except (zlib.error, msgspec.DecodeError):
-                    has_hole = True
-                    continue
-                if has_hole:
-                    self._note_hole(run, arrival.exact(entry.at))
-                    has_hole = False
-                self._take_entry(arrival, run, entry)
+                if position >= account.position:
+                    has_hole = self._take_packed(arrival, account, packed, position, has_hole)
+                position += LENGTH.size + len(packed)
             if has_hole:
-                self._note_hole(run, arrival.at)
-            run.position = report.end
-        return Booked({report.run: run.position})
+                self._note_hole(account, arrival.at)
+            account.position = report.end
+        return Booked({report.run: account.position})
 
-    def _run(self, number: int, role: str, host: str, seen_at: float) -> Run:
-        if number not in self._runs:
-            stored = read_runs(self._db, number)
-            self._runs[number] = stored.get(number) or Run(role, host, math.inf, 0)
-        run = self._runs[number]
-        if seen_at < math.inf:
-            run.since = min(run.since, seen_at)
-            run.seen = max(run.seen, seen_at)
-        return run
+    def _account(self, arrival: Arrival, number: int) -> Account:
+        """The journal may have lost or dropped a run, and then its beginning is not known."""
+        if number not in self._accounts:
+            stored = read_accounts(self._db, [number]).get(number)
+            self._accounts[number] = stored or Account(Run(number, arrival.role, arrival.node, 0))
+        return self._accounts[number]
 
-    def _note_hole(self, run: Run, until: float) -> None:
-        if run.role == "agent":
-            cause = f"host {run.host} no longer has a part of its log that the ledger lacks"
-            add_gap(self._db, run.host, cause, None, max(0, run.through - HOUR_S), until)
+    def _note_hole(self, account: Account, until: float) -> None:
+        cause = f"{account.node} no longer has a part of its log that the ledger lacks"
+        since = max(account.earliest_date(account.position, until), self._closed)
+        add_gap(self._db, account.run.name, cause, None, since, max(since, until))
 
-    def _take_entry(self, arrival: Arrival, run: Run, entry: Entry) -> None:
-        at = arrival.exact(entry.at)
-        self._run(arrival.report.run, run.role, run.host, at)
-        if entry.outcome:
-            self._take_outcome(arrival, entry.outcome, entry.at)
+    def _take_packed(
+        self, arrival: Arrival, account: Account, packed: bytes, position: int, has_hole: bool
+    ) -> bool:
+        """Return whether a hole remains to be noted."""
+        try:
+            data = zlib.decompressobj().decompress(packed, MAX_ENTRY_BYTES)
+            is_old = data[0] >= _FIRST_ARRAY_BYTE
+            entry = older.entry(data) if is_old else _decode_entry(data)
+        except (zlib.error, msgspec.DecodeError, IndexError):
+            return True
+        now = arrival.at
+        if has_hole or entry.follows_a_loss:
+            self._note_hole(account, min(entry.at or now, now))
+        earliest = account.earliest_date(position, now)
+        if entry.left_by and not (earlier := self._account(arrival, entry.left_by)).whole:
+            earliest = earlier.earliest_date(earlier.position, now)
+        # Safeguard: nothing is booked into a closed period
+        earliest = max(0 if is_old and not account.run.cuts else earliest, self._closed)
         for ring_id, ring in entry.rings:
-            put_ring(self._db, ring_id, ring, 0, at)
+            put_ring(self._db, ring_id, ring)
+        for delivery in entry.deliveries:
+            self._take_delivery(delivery, earliest, now)
         for part in entry.parts:
-            self._parts[part.ring].append((arrival, at, part))
+            self._parts[part.ring].append((part, earliest, now))
+            generation = part.ring.generation
             if not part.has_outcomes:
-                for request in np.frombuffer(part.ranges, RANGE)["request"].tolist():
-                    self._news[request, part.ring.generation].has_outcomes = False
+                requests = np.frombuffer(part.ranges, RANGE)["request"].tolist()
+                self._unwitnessed.update((request, generation) for request in requests)
             # Safeguard: dropped sessions make a gap
             if part.dropped:
-                cause = f"host {run.host} had no room to record some sessions"
-                add_gap(self._db, run.host, cause, part.ring.generation, run.through - HOUR_S, at)
-        if at > run.closed_at + SKEW_S:  # A second process on its folder took it for dead.
-            run.closed_at = math.inf
-            run.whole = run.log_is_booked = False
-        if entry.through:
-            run.through = max(run.through, arrival.exact(entry.through))
-            run.has_stages = entry.has_stages
-            if entry.has_stages:
-                run.had_stages_at = min(run.had_stages_at, at)
-        for host, number in entry.peers:
-            # Safeguard: a run is known from those who gave it work
-            peer = self._run(number, "agent", host, at)
-            if entry.through:
-                peer.linked_at = max(peer.linked_at, at)
+                cause = f"{account.node} had no room to record some sessions"
+                until = max(earliest, min(entry.at or now, now))
+                add_gap(self._db, account.run.name, cause, generation, earliest, until)
+        account.through = max(account.through, min(entry.through, now))
+        account.whole = False  # A second process on its folder may have taken it for dead.
         for closed in entry.closed:
-            self._close(run, closed, at)
+            self._close(arrival, closed, min(entry.at or now, now))
+        return False
 
-    def _close(self, by: Run, closed: Closed, at: float) -> None:
-        run = self._run(closed.run, by.role, by.host, math.inf)
-        run.closed_at = min(run.closed_at, at)
-        if run is by:
-            run.whole = True
-        elif run.position < closed.length:
-            self._note_hole(run, at)
-            run.position = closed.length
-            run.whole = True
-        else:
-            # Safeguard: an old disk is noticed
-            run.log_is_booked |= closed.whole and run.position == closed.length
-            # A gateway that was killed has not logged the requests that it held.
-            run.whole |= run.log_is_booked and run.role == "agent"
+    def _close(self, arrival: Arrival, closed: Closed, at: float) -> None:
+        is_known = closed.run in self._accounts or read_accounts(self._db, [closed.run])
+        if not (closed.length or is_known):
+            return  # It never reached a loader.
+        account = self._account(arrival, closed.run)
+        if closed.run == arrival.report.run:
+            account.whole = True
+        elif account.position < closed.length:
+            self._note_hole(account, at)
+            account.position = closed.length
+            account.whole = True
+        # Safeguard: a log that is shorter than the ledger's copy is not whole
+        elif closed.whole and account.position == closed.length and not account.ailing:
+            account.whole = True
+        if account.whole or closed.dead:
+            account.run = replace(account.run, ended_at=min(account.run.ended_at, at))
 
-    def _take_outcome(self, arrival: Arrival, outcome: Outcome, logged_at: float) -> None:
-        if outcome.tenant not in self._tenants:
-            self._tenants[outcome.tenant] = tenant_id(outcome.tenant)
-        at = _possible(logged_at + arrival.skew_s, arrival.at)
-        news = self._news[outcome.request, outcome.generation]
-        news.tenant = self._tenants[outcome.tenant]
-        news.began = min(news.began, at)
-        news.at = max(news.at, arrival.exact(logged_at))
-        if arrival.role == "gateway":
-            news.arrived = min(news.arrived, arrival.exact(outcome.began))
-        news.outcomes.append((msgspec.structs.replace(outcome, tenant=""), at))
+    def _take_delivery(self, delivery: Delivery, earliest: float, now: float) -> None:
+        began = delivery.began if 0 < delivery.began < now + AHEAD_S else now
+        at = began if began > earliest else earliest
+        tenant, named_at = self._tenants.get(delivery.tenant) or (tenant_id(delivery.tenant), NEVER)
+        if at < named_at:
+            self._tenants[delivery.tenant] = tenant, at
+        news = self._about((delivery.request, delivery.generation), tenant, began, at)
+        tokens = delivery.prompt_tokens, delivery.cached_tokens, delivery.completion_tokens
+        news.claims.append((at, _RANKS[delivery.result], *tokens))
+        news.completion_id = delivery.completion_id
 
-    def _take_ranges(self, ring_id: RingId, parts: list[tuple[Arrival, float, Part]]) -> None:
-        """Most ranges are implied by a later layer's, and those are dropped in bulk."""
-        name, ring = find_ring(self._db, ring_id)
-        last_layer = ring.stages[-1].last_layer if ring else -1
-        parts.sort(key=lambda each: -each[2].layer)
-        ranges = np.frombuffer(b"".join(part.ranges for _, _, part in parts), RANGE)
-        sizes = [len(part.ranges) // RANGE.itemsize for _, _, part in parts]
-        facts = [(part.layer, arrival.skew_s, arrival.at, at) for arrival, at, part in parts]
-        layers, skews, received, logged = np.repeat(np.array(facts), sizes, axis=0).T
-        began = ranges["began"] + skews
-        began = np.where((began > 0) & (began < received + SKEW_S), began, received)
-        ends = ranges["end"].astype(np.int64)
-        order = np.argsort(ranges["session"], kind="stable")
-        sessions = ranges["session"][order]
-        requests = ranges.view("<u8")[:: RANGE.itemsize // 8][order]  # Their first halves.
-        is_first = np.ones(len(order), bool)
-        is_first[1:] = (sessions[1:] != sessions[:-1]) | (requests[1:] != requests[:-1])
-        attempt = np.cumsum(is_first) - 1
-        furthest = np.maximum.accumulate(attempt << 32 | ends[order])
-        is_step = np.diff(furthest, prepend=-1) > 0
-        firsts = np.flatnonzero(is_first)
-        kept = order[is_step]
-        for (request, session, tenant, _, start, end), layer, first_at, last_at in zip(
+    def _about(self, key: Key, tenant: int, began: float, at: float) -> _News:
+        news = self._news.get(key)
+        if news is None:
+            news = self._news[key] = _News(tenant, at, at, began)
+        elif at != news.first or began != news.began:
+            news.first, news.latest = min(news.first, at), max(news.latest, at)
+            news.began = min(news.began, began)
+        return news
+
+    def _take_ranges(self, ring_id: RingId, parts: list[tuple[Part, float, float]]) -> None:
+        """Most ranges are implied by a later layer's of their date, and are dropped in bulk."""
+        name = find_ring(self._db, ring_id)
+        parts.sort(key=lambda each: -each[0].layer)
+        ranges = np.frombuffer(b"".join(part.ranges for part, _, _ in parts), RANGE)
+        sizes = [len(part.ranges) // RANGE.itemsize for part, _, _ in parts]
+        facts = [(part.layer, earliest, now) for part, earliest, now in parts]
+        layers, earliest, now = np.repeat(np.array(facts), sizes, axis=0).T
+        began = ranges["began"]
+        began = np.where((began > 0) & (began < now + AHEAD_S), began, now)
+        dates = np.maximum(began, earliest)
+        order = np.lexsort((dates, ranges["session"]))
+        halves = ranges.view("<u8")[:: RANGE.itemsize // 8]  # Of the requests' ids.
+        is_first = np.zeros(len(order), bool)
+        for column in ranges["session"][order], halves[order], dates[order]:
+            is_first[1:] |= column[1:] != column[:-1]
+        furthest = np.maximum.accumulate(np.cumsum(is_first) << 32 | ranges["end"][order])
+        kept = order[np.diff(furthest, prepend=-1) > 0]
+        # Safeguard: the usage key has the generation
+        generation = ring_id.generation
+        for (request, session, tenant, _, start, end), its_began, layer, at in zip(
             ranges.take(kept).tolist(),
+            began[kept].tolist(),
             layers[kept].astype(int).tolist(),
-            np.minimum.reduceat(began[order], firsts)[attempt[is_step]].tolist(),
-            np.maximum.reduceat(logged[order], firsts)[attempt[is_step]].tolist(),
+            dates[kept].tolist(),
             strict=True,
         ):
             if start < end:
-                # Safeguard: the usage key has the generation
-                news = self._news[request, ring_id.generation]
-                news.tenant = tenant & LARGEST
-                news.began = min(news.began, first_at)
-                news.at = max(news.at, last_at)
-                news.last_layer = last_layer
-                news.ranges.append((session, name, layer, start, end, first_at))
+                news = self._about((request, generation), tenant & LARGEST, its_began, at)
+                news.ranges.append((session, name, start, its_began, layer, end, at))
 
     def write(self) -> None:
         db = self._db
         for ring_id, parts in self._parts.items():
             self._take_ranges(ring_id, parts)
-        stored = self._read()
-        changed = []
-        grown = []
-        expired: defaultdict[int, list[float]] = defaultdict(list)
+        sql = "SELECT request, generation, details, began, latest FROM usage_requests WHERE request"
+        stored = {row[:2]: row for row in db.among(sql, (request for request, _ in self._news))}
+        filed, grown = [], []
         for key, news in self._news.items():
             # Safeguard: a request's details are read back
-            details = stored[key][0] if key in stored else None
-            began = news.began
-            request = decode_request(details) if details else Request(news.tenant, began, began)
+            row = stored.get(key)
+            request = decode_request(row[2]) if row else Request(news.tenant, NEVER, 0)
             # Safeguard: repeats that were set aside are recalled
-            if request.shed:
-                self._recall(key, request, news)
+            if request.has_shed:
+                read_repeats(db, key, request, {each[0] for each in news.ranges})
             # Safeguard: a report that is older than its details is not booked
-            if news.began <= self._oldest:
-                expired[key[1]] += self._drop_aged(request, news, is_known=key in stored)
-            if news.ranges or news.outcomes:
-                self._apply(key, request, news)
-                if not (news.has_outcomes or request.outcome):
-                    add_gap(db, "", NO_OUTCOMES, key[1], request.first, request.first)
-                indexed = request.first, _unsure_until(request)
-                if key in stored and stored[key][1:] == indexed:  # Indexes are most of the cost.
-                    grown.append((encode(request), *key))
-                else:
-                    changed.append((*key, encode(request), *indexed))
-        for generation, times in expired.items():
-            if times:
-                cause = "a host reported sessions after their details had expired"
-                add_gap(db, "", cause, generation, min(times), max(times))
+            if news.began <= self._horizon and not self._drop_aged(key, request, news):
+                continue
+            self._apply(key, request, news)
+            if not request.claims and key in self._unwitnessed:
+                add_gap(db, "", NO_OUTCOMES, key[1], news.first, news.latest)
+            latest = request.latest if request.latest > request.first + LONG_S else None
+            if row and row[3] == request.first and row[4] == latest:  # Indexes cost most.
+                grown.append((encode(request), *key))
+            else:
+                filed.append((*key, encode(request), request.first, latest))
         db.execute_many(
             "UPDATE usage_requests SET details = ? WHERE request = ? AND generation = ?", grown
         )
         db.execute_many(
-            "INSERT INTO usage_requests (request, generation, details, began, unsure_at) "
-            "VALUES (?, ?, ?, ?, ?) ON CONFLICT (request, generation) "
-            "DO UPDATE SET began = excluded.began, details = excluded.details, "
-            "unsure_at = excluded.unsure_at",
-            changed,
+            "INSERT INTO usage_requests (request, generation, details, began, latest) "
+            "VALUES (?, ?, ?, ?, ?) ON CONFLICT (request, generation) DO UPDATE SET "
+            "began = excluded.began, details = excluded.details, latest = excluded.latest",
+            filed,
         )
-        if added := sum(row[:2] not in stored for row in changed):
+        if added := sum(row[:2] not in stored for row in filed):
             db.execute("UPDATE usage_ledger SET requests = requests + ?", (added,))
+        self._write_totals()
+        db.execute_many(
+            "INSERT INTO usage_tenants AS t VALUES (?, ?, ?) ON CONFLICT (tenant) "
+            "DO UPDATE SET since = excluded.since WHERE excluded.since < t.since",
+            [(tenant, name.encode(), at) for name, (tenant, at) in self._tenants.items()],
+        )
+        write_accounts(db, self._accounts.values())
+
+    def _write_totals(self) -> None:
         changes = [
             (*where, *measure, amount)
             for where, totals in self._totals.items()
             for measure, amount in totals.items()
             if amount
         ]
-        db.execute_many(
+        self._db.execute_many(
             "INSERT INTO usage_totals AS t VALUES (?, ?, ?, ?, ?, ?, ?) "
             "ON CONFLICT (hour, generation, tenant, ring, layer, measure) "
             "DO UPDATE SET amount = t.amount + excluded.amount",
             changes,
         )
-        db.execute_many(
+        self._db.execute_many(
             "DELETE FROM usage_totals WHERE hour = ? AND generation = ? AND tenant = ? "
             "AND ring = ? AND layer = ? AND measure = ? AND amount = 0",
             [change[:-1] for change in changes if change[-1] < 0],
         )
-        db.execute_many(
-            "INSERT INTO usage_tenants VALUES (?, ?) ON CONFLICT DO NOTHING",
-            [(tenant, name.encode()) for name, tenant in self._tenants.items()],
-        )
-        write_runs(db, self._runs)
 
-    def _drop_aged(self, request: Request, news: _News, *, is_known: bool) -> list[float]:
-        """Keep only what can be told from a repeat. Return when the dropped ranges began."""
-        aged = [r for r in news.ranges if r[-1] <= self._oldest and not request.attempt(r[0])]
-        news.ranges = [each for each in news.ranges if each not in aged]
-        if not is_known:
-            news.outcomes = [each for each in news.outcomes if each[1] > self._oldest]
-        return [each[-1] for each in aged]
-
-    def _read(self) -> dict[Key, tuple[Any, ...]]:
-        ids = sorted({request for request, _ in self._news})
-        stored = {}
-        for at in range(0, len(ids), KEYS_AT_ONCE):
-            some = ids[at : at + KEYS_AT_ONCE]
-            for row in self._db.execute(
-                "SELECT request, generation, details, began, unsure_at FROM usage_requests "
-                f"WHERE request IN ({','.join('?' * len(some))})",
-                some,
-            ):
-                stored[row[:2]] = row[2:]
-        return stored
+    def _drop_aged(self, key: Key, request: Request, news: _News) -> bool:
+        """Keep only what can be told from a repeat. Return whether anything is left."""
+        before = len(news.ranges) + len(news.claims)
+        news.ranges = [r for r in news.ranges if r[3] > self._horizon or request.attempt(r[0])]
+        if request.first == NEVER:
+            news.claims = []
+        if len(news.ranges) + len(news.claims) < before:
+            cause = "a node reported requests after their details had expired"
+            add_gap(self._db, "", cause, key[1], news.first, news.latest)
+        return bool(news.ranges or news.claims)
 
     def _apply(self, key: Key, request: Request, news: _News) -> None:
-        if request.attempts or request.claims or request.settled:
-            # Safeguard: a request's earlier count is taken back
-            self._count(key, request, -1)
+        """Only the hours from the first new date on can change."""
+        is_known = request.first != NEVER
+        request.first = min(request.first, news.first)
+        request.latest = max(request.latest, news.latest)
+        hours = range(int(news.first // HOUR_S), int(request.latest // HOUR_S) + 1)
+        # Safeguard: a request's earlier count is taken back
+        if is_known:
+            self._count(key[1], request, hours, -1)
         for each in news.ranges:
             request.learn(*each)
-        for outcome, at in news.outcomes:
-            request.learn_outcome(outcome, at)
-        request.unsure_at = max(request.unsure_at, news.at)
-        request.arrived = min(request.arrived, news.arrived)
-        request.last_layer = max(request.last_layer, news.last_layer)
-        if news.at - request.latest > SKEW_S:  # A session that still runs keeps its details.
-            request.latest = news.at
-        self._count(key, request, 1)
+        for claim in news.claims:
+            request.claim(claim)
+        request.completion_id = request.completion_id or news.completion_id
+        self._count(key[1], request, hours, 1)
         if len(request.attempts) > MAX_ATTEMPTS:
             self._db.execute_many(
                 "INSERT INTO usage_repeats VALUES (?, ?, ?, ?) ON CONFLICT "
@@ -335,27 +332,12 @@ class Booking:
                 [(*key, each.session.to_bytes(8), encode(each)) for each in request.shed_repeats()],
             )
 
-    def _recall(self, key: Key, request: Request, news: _News) -> None:
-        present = {attempt.session for attempt in request.attempts}
-        for session in sorted({each[0] for each in news.ranges} - present):
-            for (attempt,) in self._db.execute(
-                "SELECT attempt FROM usage_repeats "
-                "WHERE request = ? AND generation = ? AND session = ?",
-                (*key, session.to_bytes(8)),
-            ):
-                request.recall(msgspec.msgpack.decode(attempt, type=Attempt))
-
-    def _count(self, key: Key, request: Request, sign: int) -> None:
-        totals = self._totals[int(request.first // HOUR_S), key[1], request.tenant]
-        for measure, amount in request.counts():
-            totals[measure] += sign * amount
-
-
-def _unsure_until(request: Request) -> float | None:
-    """It is rounded up, so that a running request seldom moves in the index."""
-    return None if request.is_whole else (request.unsure_at // HOUR_S + 1) * HOUR_S
-
-
-def _possible(time: float, now: float) -> float:
-    """An impossible time means that the node's clock has been set since."""
-    return time if 0 < time < now + SKEW_S else now
+    def _count(self, generation: int, request: Request, hours: range, sign: int) -> None:
+        earlier: list[tuple[Measure, int]] = []
+        for hour in hours:
+            totals = self._totals[hour, generation, request.tenant]
+            for measure, amount in earlier:
+                totals[measure] -= sign * amount
+            earlier = request.counts((hour + 1) * HOUR_S)
+            for measure, amount in earlier:
+                totals[measure] += sign * amount

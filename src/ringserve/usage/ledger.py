@@ -5,27 +5,25 @@ replaced while it was paused, cannot make a count wrong.
 """
 
 import math
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
-from ringserve.protocol.control import AssignedLoad, RingState
-from ringserve.protocol.usage import Booked
+from ringserve.protocol.usage import NEVER, Booked, Gap, Run
 from ringserve.sql import Database
 from ringserve.usage import gaps, tables
-from ringserve.usage.accounting import Request
 from ringserve.usage.booking import Arrival, Booking
-from ringserve.usage.runs import read_runs
-from ringserve.usage.tables import HOUR_S, add_gap, decode_request, put_ring, transaction
+from ringserve.usage.runs import FORGOTTEN, Account, read_accounts, write_accounts
+from ringserve.usage.tables import HOUR_S, LONG_S, add_gap, transaction
 
 RETENTION_S = 7 * 24 * HOUR_S
 MAX_REQUESTS = 30_000_000
 """Past this many, or the operator's own number, the oldest details go before their time."""
-MIN_RETENTION_S = 600
-"""No details go sooner. It is well over `booking.MARGIN_S`, so that prompt reports count."""
+MIN_RETENTION_S = 2 * LONG_S
+"""No details go sooner, so that prompt reports count."""
 CATCH_UP_S = 24 * HOUR_S
 """A new or restored ledger lets no details age for this long, so that late hosts' logs count."""
 EXPIRE_AT_ONCE = 2000
-JournaledLoad = tuple[AssignedLoad, Collection[str]]
-"""A load, and the names of its rings that have ever served."""
+MAX_ENDED_RUNS = 500
+"""In the journal, where they tell a ledger that is lost whose logs it needs."""
 
 
 class Ledger:
@@ -46,46 +44,54 @@ class Ledger:
                 add_gap(db, "", gaps.RESTORED, None, taken_at - HOUR_S, now)
                 db.execute("DROP TABLE backup")
 
-    def learn(self, loads: Iterable[JournaledLoad], now: float) -> None:
-        """Copy the journal's rings, and end the duty of every host that is in no live one."""
+    def share_runs(self, journaled: Mapping[int, Run], now: float) -> tuple[list[Run], list[int]]:
+        """Merge the journal's runs. Return those that it should note, and those it may drop."""
         db = self._db
         with transaction(db):
-            db.execute("UPDATE usage_duties SET ended = ? WHERE ended IS NULL", (now,))
-            for assigned, served in loads:
-                load = assigned.load
-                for ring in load.plan.rings:
-                    if ring.name in served:
-                        ended = now if assigned.states[ring.name] == RingState.RETIRED else None
-                        put_ring(db, load.ring_id(ring.name), ring, max(load.saved_at, 1), ended)
+            accounts = read_accounts(db) | read_accounts(db, {FORGOTTEN, *journaled})
+            changed = []
+            for number, run in journaled.items():
+                known = accounts.get(number)
+                if not known or known.run.merge(run) != known.run:
+                    account = accounts.setdefault(number, Account(run))
+                    account.run = account.run.merge(run)
+                    changed.append(account)
+            ended = {n for n, each in accounts.items() if each.whole or each.is_written_off}
+            ended.discard(FORGOTTEN)
+            dropped = sorted(ended & journaled.keys(), key=lambda number: journaled[number].since)
+            if dropped := dropped[:-MAX_ENDED_RUNS]:
+                changed.append(_forget(accounts, dropped, now))
+            write_accounts(db, changed)
+        wanted = (each.run for n, each in accounts.items() if n in journaled or n not in ended)
+        return [run for run in wanted if run != journaled.get(run.number)], dropped
 
-    def positions(self, runs: Iterable[int]) -> Booked:
+    def positions(self, runs: Sequence[int]) -> Booked:
         with transaction(self._db):
-            known = {run: read_runs(self._db, run).get(run) for run in runs}
-        return Booked({number: run.position if run else 0 for number, run in known.items()})
+            known = read_accounts(self._db, runs)
+        return Booked({run: known[run].position if run in known else 0 for run in runs})
 
-    def book(self, arrivals: Sequence[Arrival]) -> list[Booked]:
+    def book(self, arrivals: Iterable[Arrival]) -> list[Booked]:
         with transaction(self._db) as horizon:
             booking = Booking(self._db, horizon)
             replies = [booking.take(arrival) for arrival in arrivals]
             booking.write()
         return replies
 
-    def expected(self, *, everyone: bool) -> set[tuple[str, str]]:
-        """The role and name of each host in a live ring, or else of every known node."""
+    def note_stall(self, run: int, *, ailing: bool) -> None:
+        """Were it killed now, its successor could not tell what its disk had not taken."""
         with transaction(self._db):
-            live = self._db.execute("SELECT host FROM usage_duties WHERE ended IS NULL")
-            runs = sorted(read_runs(self._db).values(), key=lambda run: run.since)
-        stopped = {(run.role, run.host): run.whole for run in runs}
-        nodes = {("agent", host) for (host,) in live} | (set(stopped) if everyone else set())
-        return {node for node in nodes if everyone or not stopped.get(node)}
+            for account in read_accounts(self._db, [run]).values():
+                if account.ailing != ailing:
+                    account.ailing = ailing
+                    write_accounts(self._db, [account])
+
+    def behind(self, until: float) -> list[tuple[Account, Gap]]:
+        with transaction(self._db):
+            return gaps.behind(self._db, until)
 
     def accept(self, gap: str, now: float) -> None:
         with transaction(self._db):
-            self._db.execute(
-                "INSERT INTO usage_accepted VALUES (?, ?) "
-                "ON CONFLICT (gap) DO UPDATE SET at = excluded.at",
-                (gap, now),
-            )
+            gaps.accept(self._db, gap, now)
 
     def keep(self, requests: int) -> None:
         db = self._db
@@ -101,9 +107,10 @@ class Ledger:
         own = db.execute("SELECT requests FROM usage_limits")
         if (excess := count - (own[0][0] if own else MAX_REQUESTS)) > 0:
             for (last,) in db.execute(
-                "SELECT began FROM usage_requests ORDER BY began LIMIT 1 OFFSET ?",
-                (min(excess, EXPIRE_AT_ONCE) - 1,),
-            ):
+                "SELECT began FROM usage_requests WHERE COALESCE(latest, began) < ? "
+                "ORDER BY began LIMIT 1 OFFSET ?",
+                (now - MIN_RETENTION_S, min(excess, EXPIRE_AT_ONCE) - 1),
+            ) or [(now,)]:
                 before = max(before, min(math.nextafter(last, now), now - MIN_RETENTION_S))
         return before
 
@@ -113,33 +120,29 @@ class Ledger:
         with transaction(db) as horizon:
             before = self._expires_before(now)
             oldest = db.execute(
-                "SELECT request, generation, details, unsure_at FROM usage_requests "
-                "WHERE began < ? ORDER BY began LIMIT ?",
-                (before, EXPIRE_AT_ONCE),
+                f"SELECT request, generation, COALESCE(latest, began + {LONG_S}) "
+                "FROM usage_requests WHERE began < ? AND (latest IS NULL OR latest < ?) "
+                "ORDER BY began LIMIT ?",
+                (before, before, EXPIRE_AT_ONCE),
             )
-            windows = gaps.windows(db) if oldest else []
-            stay: list[tuple[float, bytes, int]] = []
-            gone: dict[tuple[bytes, int], Request] = {}
-            for key, generation, details, unsure_at in oldest:
-                request = decode_request(details)
-                # Safeguard: a gap's evidence does not expire
-                if unsure_at and any(gaps.was_under_way(request, *each) for each in windows):
-                    stay.append((now, key, generation))
-                elif request.latest >= before:  # Or its newest attempt could count twice.
-                    stay.append((request.latest, key, generation))
-                else:
-                    gone[key, generation] = request
-                horizon = max(
-                    horizon, request.latest if (key, generation) in gone else request.first
-                )
-            where = "WHERE request = ? AND generation = ?"
-            # Those that stay move up in the index, so that they never block the way to the others.
-            db.execute_many(f"UPDATE usage_requests SET began = ? {where}", stay)
-            db.execute_many(f"DELETE FROM usage_requests {where}", gone)
-            db.execute_many(
-                f"DELETE FROM usage_repeats {where}", [key for key in gone if gone[key].shed]
-            )
-            db.execute(
-                "UPDATE usage_ledger SET requests = requests - ?, horizon = ?", (len(gone), horizon)
-            )
+            for table in "requests", "repeats":
+                sql = f"DELETE FROM usage_{table} WHERE request = ? AND generation = ?"
+                db.execute_many(sql, [row[:2] for row in oldest])
+            horizon = max([horizon, *(row[2] for row in oldest)])
+            sql = "UPDATE usage_ledger SET requests = requests - ?, horizon = ?"
+            db.execute(sql, (len(oldest), horizon))
         return len(oldest) == EXPIRE_AT_ONCE
+
+
+def _forget(accounts: dict[int, Account], dropped: list[int], now: float) -> Account:
+    """Only this ledger knows that they are booked. To any other, their whole time is a gap."""
+    gone = [accounts[number] for number in dropped]
+    until = max(each.through if each.run.ended_at == NEVER else each.run.ended_at for each in gone)
+    run = Run(FORGOTTEN, "", "", min(each.run.since for each in gone), until, now)
+    account = accounts.setdefault(FORGOTTEN, Account(run, through=until))
+    is_booked = not account.gap(now, 0)
+    until = max(until, account.run.idle_since)
+    account.run = account.run.merge(Run(FORGOTTEN, "", "", run.since, until, now))
+    if is_booked:
+        account.through = until
+    return account

@@ -2,14 +2,19 @@
 
 - A run writes only its own log. So a folder that was put back from an old copy cannot give other
   entries for a position that the ledger has booked.
-- An entry is written at once, so a killed process loses none. It is sent only once it is synced.
-- The next run closes the earlier ones. It calls them whole only if it shares their page cache,
-  because a power loss or a copy may have taken rows from their records.
-- On a full disk entries wait in memory, from where they still reach the ledger.
+- An entry stays in memory until it is synced. After a failed sync it is written again, because the
+  kernel reports such a failure once, and then counts the pages as clean.
+- Room is reserved ahead, so the log outlasts a full disk. Past that, entries reach the ledger from
+  memory, and past `MAX_HELD_BYTES` they leave a hole, which the ledger names.
+- The next run closes the earlier ones. It calls one whole only if it shares its page cache, and
+  finds the file `intact`, which a run removes while its disk refuses anything.
 - Entries stay after they are booked, so that a ledger which is lost can read them again.
+
+Every method may block. Only `sync` may run beside another.
 """
 
-import asyncio
+import errno
+import fcntl
 import hashlib
 import os
 import re
@@ -17,14 +22,14 @@ import shutil
 import struct
 import time
 import zlib
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
 from ringserve.errors import RingserveError
-from ringserve.files import make_folder
 from ringserve.protocol.usage import Closed, Entry, Report
 from ringserve.rows import tenant_id
 
@@ -34,28 +39,15 @@ KEPT_DAYS = 35
 KEPT_GIB = 24
 """Or a quarter of the file system, if that is less."""
 SEGMENT_BYTES = 4 << 20
+"""As much again is reserved ahead."""
 REPORT_BYTES = 512 << 10
 """More than the largest entry."""
-MAX_UNWRITTEN_BYTES = 16 << 20
+MAX_HELD_BYTES = 16 << 20
 RUN_FOLDER = re.compile(r"\d{10}-\d+(\.\w+)?")
 """Its place in order, its run, and until it is closed, the page cache that it was written in."""
 LENGTH = struct.Struct("<I")
 FORMAT_1_STATE = struct.Struct("<40x?36s")
 """Whether the agent synced its records as it stopped, and its `page_cache_id`."""
-
-
-@dataclass
-class _Segment:
-    run: int
-    start: int
-    end: int
-    path: Path
-    written_at: float
-
-
-def pack(entry: Entry) -> bytes:
-    """A small window is quick to set up, which is most of the cost of an outcome."""
-    return zlib.compress(msgspec.msgpack.encode(entry), 1, 15 if entry.parts else 9)
 
 
 def page_cache_id(folder: Path) -> bytes:
@@ -69,59 +61,126 @@ def page_cache_id(folder: Path) -> bytes:
     return hashlib.blake2b(BOOT_ID.read_bytes() + repr(mounts).encode(), digest_size=36).digest()
 
 
+@dataclass(frozen=True)
+class Disk:
+    """What a simulation replaces."""
+
+    page_cache_id: Callable[[Path], bytes] = page_cache_id
+    fsync: Callable[[int], None] = os.fsync
+    segment_bytes: int = SEGMENT_BYTES
+
+
+@dataclass
+class _Segment:
+    run: int
+    start: int
+    end: int
+    path: Path
+    written_at: float
+
+
+def pack(entry: Entry) -> bytes:
+    """A small window is quick to set up, which is most of the cost of a small entry."""
+    data = msgspec.msgpack.encode(entry)
+    return zlib.compress(data, 1, 15 if len(data) > 512 else 9)
+
+
 class Log:
-    def __init__(self, folder: Path, host: str, run: int) -> None:
+    def __init__(self, folder: Path, host: str, run: int, disk: Disk) -> None:
         self._run = run
+        self._disk = disk
         self._kept_s = _setting("RINGSERVE_USAGE_LOG_DAYS", KEPT_DAYS) * DAY_S
         self._kept_bytes = _setting("RINGSERVE_USAGE_LOG_GIB", KEPT_GIB) * 2**30
         self._segments: list[_Segment] = []
         self._file: int | None = None
+        self._lock: int | None = None
+        self.has_rival = False
+        """An earlier run on this folder is still alive."""
         self._opened_at = 0.0
-        self._unwritten = bytearray()
+        self._reserved = 0
+        self._held = bytearray()
+        """The end of the log, from where it is not known to be durable."""
         self._unsynced: list[Path] = []
         """What must be durable before any entry of the present segment counts as such."""
+        self._is_marked_intact = False
+        self._notes = 0
         self.end = 0
-        self.synced = 0
-        self._sendable = 0
+        self.lost_through = 0
+        """The end of the last stretch that was given up."""
+        self.errors: dict[str, OSError] = {}
+        """By what was tried. Each stays until the same thing succeeds."""
         self.ends: dict[int, int] = {}
         """The length of each earlier run's log, oldest first."""
         self.unclosed: dict[Path, Closed] = {}
-        self._stamp = "unknown"
+        self._page_cache = self._anchor = "unknown"
         with suppress(OSError):
-            make_folder(folder)
+            folder.mkdir(0o700, parents=True, exist_ok=True)
             self._kept_bytes = min(self._kept_bytes, shutil.disk_usage(folder).total / 4)
             # Safeguard: a power loss is noticed
-            self._stamp = page_cache_id(folder).hex()[:16]
+            self._page_cache = disk.page_cache_id(folder).hex()[:16]
             # Safeguard: a copied folder is noticed
-            self._stamp += f"{_anchor_ns(folder):x}"
-        with suppress(OSError, struct.error):  # See `format_1`.
+            self._anchor = f"{_anchor_ns(folder):x}"
+        self._segment_bytes = min(disk.segment_bytes, int(self._kept_bytes // 8) + 1)
+        with suppress(OSError, struct.error):  # See `older`.
             state = folder.with_name("state")
             synced, page_cache = FORMAT_1_STATE.unpack(state.read_bytes())
-            whole = synced or page_cache == page_cache_id(folder)
-            self.unclosed[state] = Closed(tenant_id(host), 1, whole)
+            whole = synced or page_cache == disk.page_cache_id(folder)
+            self.unclosed[state] = Closed(tenant_id(host), 1, whole, dead=True)
         earlier = sorted(path for path in folder.glob("*") if RUN_FOLDER.fullmatch(path.name))
         for path in earlier:
             with suppress(OSError):  # That run then stays open, and the ledger says so.
                 self._inherit(path)
         serial = int(earlier[-1].name.partition("-")[0]) + 1 if earlier else 1
-        self._own = folder / f"{serial:010d}-{run}.{self._stamp}"
+        self._own = folder / f"{serial:010d}-{run}.{self._page_cache}{self._anchor}_2"
+        self._unsynced += self._own, folder, folder.parent, folder.parent.parent
         self._begin_segment()
 
     def _inherit(self, path: Path) -> None:
+        try:
+            os.close(_lock(path))
+        except BlockingIOError:
+            self.has_rival = True
+            return
         run = int(path.stem.partition("-")[2])
         end = 0
-        for file in sorted(path.glob("[0-9]" * 20 + ".segment")):
+        files = sorted(path.glob("[0-9]" * 20 + ".segment"))
+        for file in files:
             found = file.stat()
             start = int(file.stem)
             end = start + found.st_size
             self._segments.append(_Segment(run, start, end, file, found.st_mtime))
-        if end:
+        if files:
             last = self._segments[-1]
             last.end = end = last.start + _split(last.path.read_bytes())[1]
         self.ends[run] = end
         if path.suffix:
+            if files:
+                os.truncate(last.path, end - last.start)  # Its reserve is now this run's.
             self._unsynced += [each.path for each in self._segments[-2:]]
-            self.unclosed[path] = Closed(run, end, path.suffix == f".{self._stamp}")
+            stamp, is_format_2, _ = path.suffix[1:].partition("_2")
+            # Safeguard: a run whose disk refused something is not whole
+            is_intact = not is_format_2 or (path / "intact").exists()
+            whole = stamp == self._page_cache + self._anchor and is_intact
+            self.unclosed[path] = Closed(run, end, whole, dead=stamp[16:] == self._anchor)
+
+    def notes_left(self) -> Iterator[bytes]:
+        """What the runs that are not closed last gave to `note`."""
+        for folder in self.unclosed:
+            for path in sorted(folder.glob("note-?")):
+                with suppress(OSError):
+                    yield path.read_bytes()
+
+    def note(self, packed: bytes) -> None:
+        """Keep this beside the log, in place of the last but one, which covers a torn write."""
+        self._notes += 1
+        if self._notes <= 2:  # Room for later ones.
+            packed = packed.ljust(self._segment_bytes // 64, b"\0")
+        with self._trying("note"):
+            file = os.open(self._own / f"note-{self._notes % 2}", os.O_WRONLY | os.O_CREAT, 0o600)
+            try:
+                _write_all(file, packed, 0)
+            finally:
+                os.close(file)
 
     def mark_closed(self) -> None:
         """Once this run's log durably says that the earlier ones are closed."""
@@ -134,71 +193,126 @@ class Log:
                 for segment in self._segments:
                     if segment.path.parent == path:
                         segment.path = closed / segment.path.name
+                for extra in *closed.glob("note-?"), closed / "intact":
+                    extra.unlink()
         self.unclosed.clear()
 
+    @contextmanager
+    def _trying(self, what: str) -> Iterator[None]:
+        try:
+            yield
+            self.errors.pop(what, None)
+        except OSError as error:
+            self.errors[what] = error.with_traceback(None)
+        is_intact = self._file is not None and not self.errors.keys() - {"reserve", "room"}
+        if is_intact != self._is_marked_intact:
+            with suppress(OSError):
+                marker = self._own / "intact"
+                marker.touch() if is_intact else marker.unlink()
+                self._is_marked_intact = is_intact
+
     @property
-    def has_room(self) -> bool:
-        return len(self._unwritten) < MAX_UNWRITTEN_BYTES
+    def synced(self) -> int:
+        return self.end - len(self._held)
 
     def append(self, entry: Entry) -> None:
+        if len(self._held) > MAX_HELD_BYTES:
+            self._held.clear()
+            self.lost_through = self.end
         packed = pack(entry)
-        self._unwritten += LENGTH.pack(len(packed)) + packed
+        self._held += LENGTH.pack(len(packed)) + packed
         self.end += LENGTH.size + len(packed)
-        if self._file is not None:
-            self._write(self._file)
+        self._write()
 
-    def _write(self, file: int) -> None:
-        segment = self._segments[-1]
-        with suppress(OSError):
-            if os.pwrite(file, self._unwritten, segment.end - segment.start) == len(
-                self._unwritten
-            ):
-                segment.end = self.end
-                segment.written_at = time.time()
-                self._unwritten.clear()
+    def _write(self) -> None:
+        segment = self._segments[-1] if self._segments else None
+        if self._file is None or segment is None or segment.end < self.synced:
+            return
+        if self._reserved < self.end - segment.start + self._segment_bytes:
+            with self._trying("reserve"):
+                size = self.end - segment.start + self._segment_bytes * 5 // 4
+                os.posix_fallocate(self._file, 0, size)
+                self._reserved = size
+        with self._trying("write"):
+            unwritten = self._held[segment.end - self.synced :]
+            _write_all(self._file, unwritten, segment.end - segment.start)
+            segment.end = self.end
+            segment.written_at = time.time()
 
-    async def sync(self) -> None:
-        """Make all entries durable if the disk allows, and in any case ready to be sent."""
-        if self._file is not None:
-            self._write(self._file)
-        end = self.end
-        if self._file is not None and not self._unwritten and self.synced < end:
-            with suppress(OSError):
-                # Safeguard: the usage log is synced
-                await asyncio.to_thread(_sync, [*self._unsynced, self._segments[-1].path])
+    def sync(self) -> int | OSError:
+        """Give the result to `note_synced`."""
+        if self._file is None or not self._held:
+            return 0
+        end = self._segments[-1].end
+        try:
+            for path in self._unsynced:
+                with suppress(FileNotFoundError):
+                    descriptor = os.open(path, os.O_RDONLY)
+                    try:
+                        self._disk.fsync(descriptor)
+                    finally:
+                        os.close(descriptor)
+            # Safeguard: the usage log is synced
+            self._disk.fsync(self._file)
+        except OSError as error:
+            return error
+        return end
+
+    def note_synced(self, result: int | OSError) -> None:
+        if result:
+            with self._trying("sync"):
+                if isinstance(result, OSError):
+                    # Safeguard: a failed sync is not forgotten
+                    self._segments[-1].end = min(self._segments[-1].end, self.synced)
+                    raise result
+                del self._held[: max(0, result - self.synced)]
                 self._unsynced.clear()
-                self.synced = end
-        self._sendable = end
+        if self.errors:
+            self._write()
 
-    async def rotate(self, booked: dict[int, int]) -> bool:
+    def rotate(self, booked: dict[int, int]) -> bool:
         """Begin a segment and delete old ones, if it is time to. Return whether it was."""
-        if not self.has_room and booked.get(self._run) == self.end:
-            self._unwritten.clear()  # The ledger has the only copy of these.
-        elif self._file is not None:
-            last = self._segments[-1]
-            if last.end - last.start < SEGMENT_BYTES and time.time() < self._opened_at + DAY_S:
+        with self._trying("room"):
+            if shutil.disk_usage(self._own.parent).free < self._segment_bytes // 4:
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        if self._file is not None and (last := self._segments[-1]).end >= self.synced:
+            is_young = time.time() < self._opened_at + DAY_S
+            if self.synced - last.start < (self._segment_bytes if is_young else 1):
                 return False
-        self._begin_segment()
-        await self._trim(booked)
-        return True
+        self._trim(booked)
+        return self._begin_segment()
 
-    def _begin_segment(self) -> None:
-        if self._file is not None:
-            os.close(self._file)
-            self._file = None
-        start = self.end - len(self._unwritten)
+    def _begin_segment(self) -> bool:
+        """It takes over what is not yet durable. On a full disk the present one goes on."""
+        start = self.synced
         path = self._own / f"{start:020d}.segment"
-        with suppress(OSError):
+        previous = self._file
+        with self._trying("write" if previous is None else "reserve"):
             self._own.mkdir(0o700, parents=True, exist_ok=True)
-            self._file = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
-            self._opened_at = time.time()
-            self._segments = [each for each in self._segments if each.path != path]
-            self._unsynced += [each.path for each in self._segments[-1:]]
-            self._unsynced += self._own, self._own.parent
-            self._segments.append(_Segment(self._run, start, start, path, self._opened_at))
-            self._write(self._file)
+            self._lock = self._lock or _lock(self._own)
+            file = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+            try:
+                _write_all(file, self._held, 0)
+                if previous is not None and self._segments[-1].end >= start:
+                    os.posix_fallocate(file, 0, self._segment_bytes)
+            except OSError:
+                os.close(file)
+                path.unlink()
+                raise
+            self._file, self._reserved, self._opened_at = file, 0, time.time()
+            self._unsynced.append(self._own)
+            self._segments.append(_Segment(self._run, start, self.end, path, self._opened_at))
+            if previous is not None:
+                old = self._segments[-2]
+                old.end = min(old.end, start)
+                try:
+                    os.ftruncate(previous, old.end - old.start)
+                finally:
+                    os.close(previous)
+        self._write()
+        return self._file != previous
 
-    async def _trim(self, booked: dict[int, int]) -> None:
+    def _trim(self, booked: dict[int, int]) -> None:
         size = sum(each.end - each.start for each in self._segments)
         while len(self._segments) > 1:
             oldest = self._segments[0]
@@ -210,32 +324,46 @@ class Log:
             size -= oldest.end - oldest.start
             del self._segments[0]
             with suppress(OSError):
-                await asyncio.to_thread(oldest.path.unlink)
+                oldest.path.unlink()
                 if self._segments[0].run != oldest.run:
                     del self.ends[oldest.run]
                     oldest.path.parent.rmdir()
 
     def owed(self, booked: dict[int, int]) -> list[int]:
-        """The runs of which the ledger lacks something that can be sent, oldest first."""
-        ends = {**self.ends, self._run: self._sendable}
+        """The runs of which the ledger lacks something, oldest first."""
+        ends = {**self.ends, self._run: self.end}
         return [run for run, end in ends.items() if booked.get(run, 0) < end]
 
-    async def read(self, run: int, after: int) -> Report:
+    def read(self, run: int, after: int) -> Report:
         """The next entries that are still there."""
-        end = self.ends.get(run, self._sendable)
-        for segment in [each for each in self._segments if each.run == run and each.end > after]:
+        on_disk = self.ends.get(run, self.synced)
+        for segment in self._segments:
             start = max(after, segment.start)
-            size = max(0, min(REPORT_BYTES, min(segment.end, end) - start))
-            with suppress(OSError):
-                data = await asyncio.to_thread(_read, segment.path, start - segment.start, size)
-                entries, size = _split(data)
-                if entries:
-                    return Report(run, after, start, start + size, entries, time.time())
-        held_from = self.end - len(self._unwritten) if run == self._run else end
-        start = min(max(after, held_from), end)
-        held = self._unwritten[start - held_from : end - held_from][:REPORT_BYTES]
+            size = min(REPORT_BYTES, min(segment.end, on_disk) - start)
+            if segment.run == run and size > 0:
+                with suppress(OSError), segment.path.open("rb") as file:
+                    entries, size = _split(os.pread(file.fileno(), size, start - segment.start))
+                    if entries:
+                        return Report(run, after, start, start + size, entries)
+        start = max(after, on_disk)
+        held = self._held[start - on_disk :][:REPORT_BYTES] if run == self._run else b""
         entries, size = _split(bytes(held))
-        return Report(run, after, start, start + size, entries, time.time())
+        return Report(run, after, start, start + size, entries)
+
+    def close(self) -> None:
+        for descriptor in filter(None, (self._file, self._lock)):
+            os.close(descriptor)
+        self._file = self._lock = None
+
+
+def _lock(folder: Path) -> int:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError:
+        os.close(descriptor)
+        raise
+    return descriptor
 
 
 def _setting(name: str, default: float) -> float:
@@ -253,19 +381,10 @@ def _anchor_ns(folder: Path) -> int:
     return anchor.stat().st_ctime_ns
 
 
-def _sync(paths: list[Path]) -> None:
-    for path in paths:
-        with suppress(FileNotFoundError):
-            descriptor = os.open(path, os.O_RDONLY)
-            try:
-                os.fsync(descriptor)
-            finally:
-                os.close(descriptor)
-
-
-def _read(path: Path, offset: int, size: int) -> bytes:
-    with path.open("rb") as file:
-        return os.pread(file.fileno(), size, offset)
+def _write_all(file: int, data: bytes | bytearray, offset: int) -> None:
+    done = 0
+    while done < len(data):
+        done += os.pwrite(file, data[done:], offset + done)
 
 
 def _split(data: bytes) -> tuple[list[bytes], int]:

@@ -35,7 +35,8 @@ ENTRY = np.dtype(
         ("session", "<u8"),
         ("tenant", "<u8"),
         ("began", "<f8"),
-        ("start", "<u8"),
+        ("start", "<u4"),
+        ("placement", "<u4"),
     ]
 )
 """64 bytes, so that no entry spans two sectors, and a power loss leaves each one whole."""
@@ -74,6 +75,10 @@ class Mapping:
         os.posix_fallocate(self._file.fileno(), 0, HEADER_BYTES + entries * ENTRY.itemsize)
         self.remap()
 
+    def write_word(self, offset: int, word: int) -> None:
+        """Through the mapping, a stalled disk would stop every thread of the process."""
+        os.pwrite(self._file.fileno(), word.to_bytes(8, "little"), offset)
+
     def lock(self) -> None:
         """Raise `BlockingIOError` if another process, such as a dying stage, may still write."""
         fcntl.flock(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -92,19 +97,23 @@ def draft_of(path: Path) -> Path:
     return path.with_suffix(".draft")
 
 
+def empty(label: bytes) -> bytes:
+    if len(label) > HEADER_BYTES - LABEL_AT:
+        raise OSError("the ring's name is too long for a usage record")
+    words = np.zeros(LABEL_AT // 8, "<u8")
+    words[LABEL_SIZE] = len(label)
+    return (words.tobytes() + label).ljust(FIRST_BYTES, b"\0")
+
+
 def create(path: Path, label: bytes) -> None:
     """Write an empty record, in the blank file at its `draft_of` if there is one.
 
     `label` tells a later agent whose it is.
     """
-    if len(label) > HEADER_BYTES - LABEL_AT:
-        raise OSError("the ring's name is too long for a usage record")
-    words = np.zeros(LABEL_AT // 8, "<u8")
-    words[LABEL_SIZE] = len(label)
     draft = draft_of(path)
     try:
         with draft.open("r+b" if draft.exists() else "wb") as file:
-            file.write((words.tobytes() + label).ljust(FIRST_BYTES, b"\0"))
+            file.write(empty(label))
         draft.rename(path)
     finally:
         draft.unlink(missing_ok=True)
@@ -159,10 +168,9 @@ class Record:
             slots = np.array(self._spare[:count])
             del self._spare[:count]
         entries = self._map.entries
-        for field in ("request", "session", "tenant"):
+        for field in ("request", "session", "tenant", "began", "placement"):
             entries[field][slots] = firsts[field]
         entries["start"][slots] = firsts["position"]
-        entries["began"][slots] = time.time()
         self._serial = self._serial % 0xFFFF_FFFF + 1
         self._sessions[seats] = firsts["session"]
         self._slots[seats] = slots

@@ -7,14 +7,25 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import numpy.typing as npt
+from msgspec.structs import replace
 
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import RANGE, Part
-from ringserve.usage.record import DROPPED, DROPPED_CONFIRMED, NOWHERE, USED, Mapping, Marks
+from ringserve.usage.record import (
+    DROPPED,
+    DROPPED_CONFIRMED,
+    ENTRY,
+    HEADER_BYTES,
+    NOWHERE,
+    USED,
+    Mapping,
+    Marks,
+)
 
 WINDOW = 2048
-"""Entries looked at in one step, which bounds how long the agent's event loop is held."""
+"""Entries looked at in one step, which bounds the size of an entry of the log."""
 FIRST = NOWHERE + 1
+CONFIRMED_AT = ENTRY["mark"].itemsize
 END_BITS = np.uint64(0xFFFF_FFFF)
 
 
@@ -29,7 +40,8 @@ class Ranges:
     """Ranges taken from one record, and what to write there once they are durable."""
 
     reader: "RecordReader"
-    part: Part
+    parts: tuple[Part, ...]
+    """One for each placement."""
     slots: npt.NDArray[np.intp]
     marks: Marks
     dropped: int
@@ -42,8 +54,6 @@ class RecordReader:
         self.label = msgspec.msgpack.decode(self.mapping.label, type=Label)
         self._seen: dict[int, Marks] = {}
         """The marks of each window that owed something when it was last looked at."""
-        self.withheld = False
-        """The last call of `unlogged` left out a running session."""
 
     @property
     def ever_used(self) -> bool:
@@ -72,13 +82,11 @@ class RecordReader:
         dropped = mapping.header[DROPPED]
         newly_dropped = window == FIRST and dropped != mapping.header[DROPPED_CONFIRMED]
         seen = self._seen.pop(window, marks[:0])
-        self.withheld = False
         if not np.count_nonzero(owed) and not newly_dropped:
             return None
         self._seen[window] = marks
         due = mapping.entries["began"][window : window + WINDOW] < began_before
         due[: len(seen)] |= marks[: len(seen)] == seen
-        self.withheld = bool(np.count_nonzero(owed & ~due))
         owed &= due
         marks = marks[owed]
         slots = np.flatnonzero(owed) + window
@@ -90,17 +98,23 @@ class RecordReader:
         for field in ("session", "tenant", "began", "start"):
             ranges[field] = entries[field]
         ranges["end"] = marks & END_BITS
-        part = Part(
-            self.label.ring,
-            self.label.layer,
-            ranges.tobytes(),
-            newly_dropped,
-            self.label.version > 1,
+        label = self.label
+        placements = entries["placement"]
+        parts = tuple(
+            Part(
+                replace(label.ring, placement=placement),
+                label.layer,
+                ranges[placements == placement].tobytes(),
+                newly_dropped,
+                label.version > 1,
+            )
+            for placement in sorted(set(placements.tolist())) or [0]
         )
-        return Ranges(self, part, slots, marks, dropped)
+        return Ranges(self, parts, slots, marks, dropped)
 
     def confirm(self, taken: Ranges) -> None:
         # Safeguard: only what was reported is confirmed
-        self.mapping.confirmed[taken.slots] = taken.marks
-        if taken.part.dropped:
-            self.mapping.header[DROPPED_CONFIRMED] = taken.dropped
+        for slot, mark in zip(taken.slots.tolist(), taken.marks.tolist(), strict=True):
+            self.mapping.write_word(HEADER_BYTES + slot * ENTRY.itemsize + CONFIRMED_AT, mark)
+        if taken.parts[0].dropped:
+            self.mapping.write_word(8 * DROPPED_CONFIRMED, taken.dropped)

@@ -1,48 +1,113 @@
-"""What the ledger knows of each run: from its own log, and from those who had links to it."""
+"""How far each run is booked, which alone says whether a report is complete.
 
-import math
+- A report is complete up to a time if every run is booked through that time, has ended whole, had
+  no ring then, or is written off. Nothing is inferred from any other run's log.
+- No fact is dated before the time through which its run was booked. So a complete period is final.
+- A run that is behind when a period closes is *cut*: the rest of its log is dated when it comes.
+"""
+
+import hashlib
+from collections.abc import Collection, Iterable
 
 import msgspec
+from msgspec.structs import replace
 
+from ringserve.protocol.usage import NEVER, Cut, Gap, Run
 from ringserve.sql import Database
 
+FORGOTTEN = 0
+"""The number of a made-up run, which stands for all that the journal has dropped."""
 
-class Run(msgspec.Struct, array_like=True):
-    role: str
-    host: str
-    since: float
-    seen: float
-    """The first and the last time that it is known to have lived, on the loader's clock."""
-    through: float = 0
-    """All that it did before this time is booked."""
+
+class Account(msgspec.Struct, array_like=True):
+    run: Run
     position: int = 0
     """How much of its log is booked."""
-    has_stages: bool = True
-    had_stages_at: float = math.inf
-    """When it first had any."""
-    closed_at: float = math.inf
+    through: float = 0
+    """All that it did before this time is booked."""
     whole: bool = False
     """It has ended, and all that it did is booked."""
-    witnessed: bool = True
-    """The nodes that gave it work kept logs too."""
-    linked_at: float = 0
-    """When a peer last had a link to it at a checkpoint."""
-    log_is_booked: bool = False
-    """A later run found its log undamaged, and all of that is booked."""
+    ailing: bool = False
+    """Its last word was that its disk had stalled."""
+
+    @property
+    def cut(self) -> Cut | None:
+        return next((cut for cut in self.run.cuts if cut.position == self.position), None)
+
+    @property
+    def is_written_off(self) -> bool:
+        return bool(self.cut and self.cut.accepted)
+
+    @property
+    def node(self) -> str:
+        return f"{'host' if self.run.role == 'agent' else 'gateway'} {self.run.name}"
+
+    def cut_here(self, accepted: Gap | None = None) -> None:
+        self.run = self.run.merge(replace(self.run, cuts=(Cut(self.position, NEVER, accepted),)))
+
+    def earliest_date(self, position: int, now: float) -> float:
+        """For the facts of the entry that has just come, at this position of the log."""
+        run = self.run
+        # Safeguard: no fact is dated before its run's checkpoint
+        earliest = max(run.since, self.through)
+        for cut in run.cuts:
+            # Safeguard: a log that comes after a period has closed is dated when it comes
+            if cut.position <= position:
+                if cut.resumed_at == NEVER:
+                    cut = replace(cut, resumed_at=now)
+                    self.run = self.run.merge(replace(run, cuts=(cut,)))
+                earliest = max(earliest, cut.resumed_at)
+        return earliest
+
+    def gap(self, now: float, forgot_at: float, *, is_replaced: bool = False) -> Gap | None:
+        """What may be missing up to `now`. The ledger last lost its own data at `forgot_at`."""
+        run = self.run
+        since = max(run.since, self.through)
+        is_dead = since <= run.ended_at < NEVER  # One that has reported since was not.
+        # Safeguard: a gap ends where its host left the ring
+        until = min(now, run.idle_since, run.ended_at if is_dead else NEVER)
+        if self.whole or self.is_written_off or until <= since:
+            return None
+        # A cut here would move what an earlier report may have shown, so the gap goes on.
+        # Safeguard: a ledger that forgot cuts no run by itself
+        if since < forgot_at and not self.cut:
+            until = now
+        if run.number == FORGOTTEN:
+            cause = "the ledger was lost, with the usage of nodes that stopped long ago"
+        elif is_dead or is_replaced:
+            cause = f"{self.node} lost power or its disk, or could not write its log"
+        else:
+            cause = f"{self.node} did not report"
+        return make_gap((run.number, self.position), cause, since, until)
 
 
-_decode = msgspec.msgpack.Decoder(Run).decode
+def make_gap(key: object, cause: str, since: float, until: float) -> Gap:
+    name = hashlib.blake2b(repr(key).encode(), digest_size=4).hexdigest()
+    return Gap(name, cause, max(0, since), until)
 
 
-def read_runs(db: Database, only: int | None = None) -> dict[int, Run]:
-    sql = "SELECT run, state FROM usage_runs"
-    rows = db.execute(sql) if only is None else db.execute(f"{sql} WHERE run = ?", (only,))
-    return {number: _decode(state) for number, state in rows}
+_decode = msgspec.msgpack.Decoder(Account).decode
 
 
-def write_runs(db: Database, runs: dict[int, Run]) -> None:
+def read_accounts(db: Database, numbers: Iterable[int] | None = None) -> dict[int, Account]:
+    """With no `numbers`, all that a report may have to mention."""
+    sql = "SELECT run, state FROM usage_accounts WHERE "
+    rows = db.execute(sql + "settled = 0") if numbers is None else db.among(sql + "run", numbers)
+    return {number: _decode(state) for number, state in sorted(rows)}
+
+
+def write_accounts(db: Database, accounts: Collection[Account]) -> None:
+    if gateways := [each for each in accounts if each.run.role == "gateway"]:
+        first = min(each.run.since for each in gateways)
+        through = max(each.through for each in gateways)
+        sql = "UPDATE usage_ledger SET {0} = ? WHERE {0} {1} ?"
+        db.execute(sql.format("first_gateway", ">"), (first, first))
+        db.execute(sql.format("gateways_through", "<"), (through, through))
     db.execute_many(
-        "INSERT INTO usage_runs VALUES (?, ?) "
-        "ON CONFLICT (run) DO UPDATE SET state = excluded.state",
-        [(number, msgspec.msgpack.encode(run)) for number, run in runs.items()],
+        "INSERT INTO usage_accounts VALUES (?, ?, ?) "
+        "ON CONFLICT (run) DO UPDATE SET settled = excluded.settled, state = excluded.state",
+        [
+            (each.run.number, int(each.whole and not each.run.cuts), msgspec.msgpack.encode(each))
+            for each in accounts
+        ],
     )

@@ -1,17 +1,20 @@
 """Answers one query from the ledger, in short transactions between which booking goes on.
 
-Whole hours come from the totals. The ragged ends of a time range, and anything about single
-requests, come from the details.
+A period that has no gap is closed before it is read, so nothing is booked into it meanwhile or
+later. Whole hours come from the totals. The ragged ends of a time range, and anything about
+single requests, come from the details.
 """
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
 from datetime import UTC, datetime
 
 from ringserve.protocol.usage import Answer, Cursor, Gap, Line, Query
 from ringserve.rows import tenant_id
 from ringserve.sql import Database
+from ringserve.usage import gaps
 from ringserve.usage.accounting import (
     REPEATED,
     RESULTS,
@@ -21,16 +24,33 @@ from ringserve.usage.accounting import (
     Request,
     by_stage,
 )
-from ringserve.usage.gaps import HELD, NO_OUTCOMES, Collected, Gaps, make_gap
-from ringserve.usage.tables import HOUR_S, decode_request, decode_ring, transaction
+from ringserve.usage.runs import make_gap
+from ringserve.usage.tables import (
+    HOUR_S,
+    LONG_S,
+    decode_request,
+    decode_ring,
+    read_repeats,
+    transaction,
+)
 
 PAGE = 2000
 """Requests read in one transaction, and the most in one answer."""
+DAY_S = 24 * HOUR_S
 HOURS_AT_ONCE = 24 * 7
 FOR_EVER = 3600.0 * 2**29
 
 _Group = tuple[int, int, int]
 """Day, tenant and generation. Each is 0 unless the query is by it."""
+
+
+@dataclass(frozen=True)
+class Collected:
+    """What the journal knew once the nodes had been asked to report."""
+
+    through: float
+    saved_at: Mapping[int, float]
+    """Of each generation."""
 
 
 class Search:
@@ -43,7 +63,7 @@ class Search:
         self._since = -FOR_EVER if query.since is None else query.since
         self._until = FOR_EVER if query.until is None else query.until
         self._sums: defaultdict[_Group, Counter[Measure]] = defaultdict(Counter)
-        self._requests: list[tuple[bytes, int, Request]] = []
+        self._requests: list[tuple[bytes, int, Request, Counter[Measure]]] = []
         self._names: dict[int, bytes] = {}
         self._gaps: list[Gap] = []
         self._more: Cursor | None = None
@@ -51,23 +71,26 @@ class Search:
     def steps(self) -> Iterator[list[Line]]:
         """Do the work, one transaction a step."""
         query = self._query
+        is_by_request = query.request is not None or "request" in query.by
         with transaction(self._db) as horizon:
-            pass
+            if horizon and not is_by_request:
+                self._widen(horizon)
+            if self._collected:
+                self._judge(self._collected)
         expired = make_gap("expired", "the requests' details have expired", 0, horizon)
         if query.request is not None:
             if not self._read_one(query.request) and horizon:
                 self._gaps.append(expired)
-        elif "request" in query.by:
-            self._more = self._read_page(query.after or (self._since, b"", 0), self._until)
+        elif is_by_request:
+            self._more = self._read_page(query.after, self._since, self._until)
             if horizon and self._since <= horizon:
                 self._gaps.append(expired)
         else:
-            yield from self._read_range(horizon)
+            yield from self._read_range()
         with transaction(self._db):
-            self._names = dict(self._db.execute("SELECT tenant, name FROM usage_tenants"))
+            sql = "SELECT tenant, name FROM usage_tenants WHERE since < ?"
+            self._names = dict(self._db.execute(sql, (self._until,)))
             lines = self._lines()
-            if self._collected:
-                self._read_gaps(self._collected)
         for at in range(0, len(lines), PAGE):
             yield lines[at : at + PAGE]
 
@@ -76,18 +99,37 @@ class Search:
         until = None if self._query.until is None else self._until
         return Answer(self._gaps, since, until, self._more)
 
-    def _read_range(self, horizon: float) -> Iterator[list[Line]]:
-        if horizon and _hour(self._until) <= horizon:
+    def _widen(self, horizon: float) -> None:
+        if _hour(self._until) <= horizon:
             self._until = -_hour(-self._until)
+        if self._since <= horizon or _hour(self._until) <= horizon:
             self._since = _hour(self._since)
-        elif horizon and self._since <= horizon:
-            self._since = _hour(self._since)
+
+    def _judge(self, collected: Collected) -> None:
+        query = self._query
+        number = query.generation
+        since = max(self._since, collected.saved_at.get(number or 0, 0))
+        until = min(self._until, collected.through)
+        self._gaps = gaps.touching(self._db, number, since, until)
+        if "stage" in query.by:  # Its lines have only rows.
+            self._gaps = [gap for gap in self._gaps if gap.cause != gaps.NO_OUTCOMES]
+        # Safeguard: a period that has not ended is not complete
+        if query.until is not None and self._until > until:
+            self._gaps.append(make_gap("future", "the period has not ended", until, self._until))
+        known = "SELECT 1 FROM usage_rings WHERE generation = ? LIMIT 1"
+        if number and number not in collected.saved_at and not self._db.execute(known, (number,)):
+            cause = f"neither the journal nor the ledger knows generation {number}"
+            self._gaps.append(make_gap(cause, cause, 0, until))
+        if all(gap.accepted for gap in self._gaps):
+            # Safeguard: a complete report closes its period
+            gaps.close(self._db, until)
+
+    def _read_range(self) -> Iterator[list[Line]]:
         low = min(-_hour(-self._since), self._until)
         high = max(_hour(self._until), low)
         for since, until in (self._since, low), (high, self._until):
-            cursor: Cursor | None = (since, b"", 0)
-            while cursor and since < until:
-                cursor = self._read_page(cursor, until)
+            cursor = None
+            while since < until and (cursor := self._read_page(cursor, since, until)):
                 yield []
         hour: int | None = math.ceil(low / HOUR_S)
         while hour is not None:
@@ -121,19 +163,20 @@ class Search:
             )
         return following[0][0] and int(following[0][0])
 
-    def _read_page(self, after: Cursor, until: float) -> Cursor | None:
+    def _read_page(self, after: Cursor | None, since: float, until: float) -> Cursor | None:
+        select = "SELECT began, request, generation, details FROM usage_requests WHERE "
+        order = " ORDER BY began, request, generation"
         with transaction(self._db):
-            page = self._db.execute(
-                "SELECT began, request, generation, details FROM usage_requests "
-                "WHERE began >= ? AND began < ? AND (began, request, generation) > (?, ?, ?) "
-                "ORDER BY began, request, generation LIMIT ?",
-                (after[0], until, *after, PAGE),
-            )
-        for began, key, generation, details in page:
-            request = decode_request(details)
-            # An old request that must stay is filed later than it began: see `Ledger.expire`.
-            if request.first == began:
-                self._add(key, generation, request)
+            long = []
+            if after is None:
+                after = since - LONG_S, b"", 0
+                # The sum keeps the store from reading all earlier requests by their index.
+                sql = "latest >= ? AND began + 0 < ?"
+                long = sorted(self._db.execute(select + sql, (since, after[0])))
+            sql = "began >= ? AND began < ? AND (began, request, generation) > (?, ?, ?)"
+            page = self._db.execute(f"{select}{sql}{order} LIMIT {PAGE}", (after[0], until, *after))
+            for _, key, generation, details in long + page:
+                self._add(key, generation, decode_request(details), since, until)
         return page[-1][:3] if len(page) == PAGE else None
 
     def _read_one(self, key: bytes) -> bool:
@@ -141,28 +184,31 @@ class Search:
             found = self._db.execute(
                 "SELECT generation, details FROM usage_requests WHERE request = ?", (key,)
             )
-        for generation, details in sorted(found):
-            self._add(key, generation, decode_request(details))
+            for generation, details in sorted(found):
+                self._add(key, generation, decode_request(details), self._since, self._until)
         return bool(found)
 
-    def _may_count(self, key: bytes, generation: int, request: Request) -> bool:
-        earliest, latest = request.first_row_between
-        return (
-            self._query.generation in (None, generation)
-            and self._query.request in (None, key)
-            and self._tenant in (None, request.tenant)
-            and self._since <= max(latest, request.first)
-            and earliest < self._until
+    def _add(
+        self, key: bytes, generation: int, request: Request, since: float, until: float
+    ) -> None:
+        query = self._query
+        is_wanted = query.generation in (None, generation) and self._tenant in (
+            None,
+            request.tenant,
         )
-
-    def _add(self, key: bytes, generation: int, request: Request) -> None:
-        if self._since <= request.first < self._until and self._may_count(key, generation, request):
-            day = int(request.first // (24 * HOUR_S))
-            sums = self._sums[self._group(day, request.tenant, generation)]
-            for measure, amount in request.counts():
-                sums[measure] += amount
-            if "request" in self._query.by or self._query.request:
-                self._requests.append((key, generation, request))
+        if not is_wanted or request.first >= until or request.latest < since:
+            return
+        if request.has_shed:
+            read_repeats(self._db, (key, generation), request)
+        if "request" in query.by:
+            counts = _between(request, since, until)
+            if request.first >= since or any(counts.values()):
+                self._requests.append((key, generation, request, counts))
+            return
+        first_day = int(max(since, request.first) // DAY_S)
+        for day in range(first_day, int(min(until, request.latest) // DAY_S) + 1):
+            counts = _between(request, max(since, day * DAY_S), min(until, (day + 1) * DAY_S))
+            self._sums[self._group(day, request.tenant, generation)].update(counts)
 
     def _named(self, tenant: int) -> str:
         return self._names[tenant].decode() if tenant in self._names else f"#{tenant:016x}"
@@ -177,6 +223,7 @@ class Search:
             for generation, name, stages in sorted(stored):
                 rings[generation][name] = stages
         idle_too = self._query == Query(generation=self._query.generation)
+        shown = ROWS, REPEATED, *TOKENS, *RESULTS
         groups = set(self._sums)
         if idle_too:
             groups.update((0, 0, each) for each in rings if self._query.generation in (None, each))
@@ -184,7 +231,7 @@ class Search:
         for day, tenant, generation in groups:
             sums = self._sums[day, tenant, generation]
             labels: Line = {
-                "day": utc(day * 24 * HOUR_S)[:10],
+                "day": utc(day * DAY_S)[:10],
                 "tenant": self._named(tenant),
                 "generation": generation,
             }
@@ -192,61 +239,54 @@ class Search:
             if "stage" in by:
                 stages = _stage_lines(rings[generation], sums, idle_too=idle_too)
                 lines += ({**line, "generation": generation, **each} for each in stages)
-            else:
-                lines.append({**line, **_summary(sums.items(), ROWS, REPEATED, *TOKENS, *RESULTS)})
+            elif any((counts := _summary(sums.items(), *shown)).values()):
+                lines.append({**line, **counts})
         order = [key.replace("stage", "generation") for key in by]
         return sorted(lines, key=lambda line: [line[key] for key in order])
 
-    def _request_line(self, key: bytes, generation: int, request: Request) -> Line:
-        outcome = request.outcome
+    def _request_line(
+        self, key: bytes, generation: int, request: Request, counts: Counter[Measure]
+    ) -> Line:
+        result = request.result(self._until)
         return {
-            "id": (outcome and outcome.completion_id) or key.hex(),
+            "id": (result and request.completion_id) or key.hex(),
             "generation": generation,
             "tenant": self._named(request.tenant),
             "began": utc(request.first),
-            "result": outcome.result if outcome else "unknown",
-            **_summary(request.counts(), ROWS, REPEATED, *TOKENS),
-            "attempts": len(request.attempts) + bool(request.shed),
+            "result": result or "unknown",
+            **_summary(counts.items(), ROWS, REPEATED, *TOKENS),
+            "attempts": sum(bool(each.stretches(self._until)) for each in request.attempts),
         }
 
-    def _read_gaps(self, collected: Collected) -> None:
-        query = self._query
-        requests = [request for _, _, request in self._requests] if query.request else []
-        gaps = Gaps(self._db, collected)
-        self._gaps += gaps.touching(query.generation, self._since, self._until, self._may_count)
-        if "stage" in query.by:  # Its lines have only rows.
-            self._gaps = [gap for gap in self._gaps if gap.cause not in (NO_OUTCOMES, HELD)]
-        for request in requests:
-            if request.lacks_rows():
-                cause = "the request was answered with rows that no host reported"
-                self._gaps.append(make_gap(query.request, cause, request.first, request.first))
-        known = "SELECT 1 FROM usage_rings WHERE generation = ? LIMIT 1"
-        number = query.generation
-        if (
-            number
-            and number not in collected.generations
-            and not self._db.execute(known, (number,))
-        ):
-            cause = f"neither the journal nor the ledger knows generation {number}"
-            self._gaps.append(make_gap(cause, cause, 0, collected.ended))
+
+def _between(request: Request, since: float, until: float) -> Counter[Measure]:
+    counts: Counter[Measure] = Counter()
+    for measure, amount in request.counts(until):
+        counts[measure] += amount
+    for measure, amount in request.counts(since) if request.first < since else ():
+        counts[measure] -= amount
+    return counts
 
 
 def _stage_lines(rings: dict[str, bytes], sums: Counter[Measure], *, idle_too: bool) -> list[Line]:
+    """A stage that has moved has a line for each of its hosts."""
     ended: defaultdict[tuple[str, str], dict[int, int]] = defaultdict(dict)
-    for (name, layer, measure), amount in (+sums).items():
+    for (name, layer, measure), amount in sums.items():
         ended[name, measure][layer] = amount
-    lines: list[Line] = []
+    totals: defaultdict[tuple[str, int, str, str], Counter[str]] = defaultdict(Counter)
     for name, stored in rings.items():
-        if idle_too or ended[name, ROWS] or ended[name, REPEATED]:
-            stages = decode_ring(stored).stages
-            layers = [stage.last_layer for stage in stages]
-            rows = by_stage(layers, ended[name, ROWS])
-            repeated = by_stage(layers, ended[name, REPEATED])
-            for index, stage in enumerate(stages):
-                place: Line = {"ring": name, "index": index, "host": stage.host}
-                counts = {ROWS: rows[index], REPEATED: repeated[index]}
-                lines.append({**place, "layers": stage.layers_text, **counts})
-    return lines
+        ring = decode_ring(stored)
+        shown = ring.name + "".join(name.partition("#")[1:])
+        for measure in ROWS, REPEATED:
+            counts = by_stage((each.last_layer for each in ring.stages), ended[name, measure])
+            if idle_too or any(counts):
+                for index, stage in enumerate(ring.stages):
+                    totals[shown, index, stage.host, stage.layers_text][measure] += counts[index]
+    columns = "ring", "index", "host", "layers"
+    return [
+        {**dict(zip(columns, place, strict=True)), ROWS: own[ROWS], REPEATED: own[REPEATED]}
+        for place, own in sorted(totals.items())
+    ]
 
 
 def _summary(counts: Iterable[tuple[Measure, int]], *names: str) -> Line:

@@ -1,5 +1,7 @@
 """The ledger's place in the loader: its links, and the one thread that uses its store.
 
+- A node is heard only once its memory is merged into the journal and its run is there, so the
+  ledger always knows which runs it lacks.
 - A node's link is not read while its report waits to be booked, so each has one waiting at most.
 - A store that fails may come back as an older copy, so every node is then made to ask again where
   the ledger stands.
@@ -9,7 +11,7 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Collection, Iterable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -19,34 +21,35 @@ import msgspec
 
 from ringserve import clock
 from ringserve.errors import RingserveError
+from ringserve.loader.core import Loader
 from ringserve.protocol import usage as wire
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.link import Link
+from ringserve.protocol.operator import Problem
 from ringserve.sql import Database, StoreError
-from ringserve.sql_worker import Worker
 from ringserve.usage.backup import send_backup
 from ringserve.usage.booking import Arrival
-from ringserve.usage.gaps import QUIET_S, Collected
-from ringserve.usage.ledger import JournaledLoad, Ledger
-from ringserve.usage.search import Search
+from ringserve.usage.ledger import Ledger
+from ringserve.usage.search import Collected, Search
+from ringserve.worker import Worker
 
 GATHER_S = 0.25
 """Reports wait this long to share a commit, unless a backlog waits or all of them have come."""
 TICK_S = 1.0
-MAX_BOOKED_BYTES = 4 << 20
+QUIET_S = 60.0
+MAX_BOOKED_BYTES = 32 << 20
 """Of logs, in one transaction."""
 MAX_MESSAGE_BYTES = 4 << 20
-MAX_LINKS = 4
-"""Under one name. Each is heard, since any of them may have run rows."""
 COLLECT_S = 4.0
 """How long a query waits for a node that says nothing."""
-DIAL_S = 1.0
-"""After a start, queries wait this long, since a lost ledger knows of no node to wait for."""
+JOURNAL_S = 8.0
+"""How long a node or a query waits for the journal, which listens to the nodes at a start."""
 CATCH_UP_S = 60.0
 """How long a query waits for a node that is working through a backlog."""
 EXPIRE_AFTER_S = 600.0
 """After a start or a backlog, nothing expires until the other hosts have had time to report."""
 EXPIRE_S = 30.0
+CLOCK_OFF_S = 5.0
 
 T = TypeVar("T")
 FROM_NODE = msgspec.msgpack.Decoder(wire.NodeToLedger)
@@ -57,11 +60,12 @@ log = logging.getLogger(__name__)
 @dataclass(eq=False)
 class _Node:
     link: Link
-    asked: int = 0
-    collected: int = 0
+    asked: float = 0
+    collected: float = 0
     has_caught_up: bool = False
     busy_until: float = 0
     """Until then, a query waits for the node's reports to be booked."""
+    trouble: wire.Trouble | None = None
 
     @property
     def name(self) -> tuple[str, str]:
@@ -69,20 +73,10 @@ class _Node:
 
 
 class LedgerService:
-    def __init__(
-        self,
-        database: Database,
-        loads: Callable[[], Iterable[JournaledLoad]],
-        gateways: Callable[[], Collection[str]],
-        *,
-        has_a_past: bool,
-        journal: object = None,
-    ) -> None:
-        """`loads` and `gateways` give all that are in the journal, retired loads too."""
+    def __init__(self, database: Database, loader: Loader) -> None:
         self._db = database
-        self._loads = loads
-        self._gateways = gateways
-        self._has_a_past = has_a_past
+        self._loader = loader
+        self._has_a_past = loader.state.lost or loader.state.highest_generation > 0
         self._ledger = Ledger(database)
         self._worker = Worker(database.close)
         self._opened = self._stopped = False
@@ -93,11 +87,32 @@ class LedgerService:
         self._waiting: list[tuple[Arrival, asyncio.Future[wire.Booked]]] = []
         self._work = asyncio.Event()
         self._hurry = asyncio.Event()
-        self._learnt: dict[int, object] | None = None
-        self._rings_of_hosts: dict[str, str] = {}
-        self._question = 0
+        self._share_at = 0.0
+        self._shared: dict[int, wire.Run] = {}
         self.problem = ""
         """Why nothing can be booked at present."""
+
+    def problems(self) -> list[Problem]:
+        problems = []
+        if abs(off_s := time.time() - self._now()) > CLOCK_OFF_S:
+            text = (
+                f"the loader's clock has moved by {off_s:.0f} s, and usage is still dated as "
+                "before; if the clock is right now, restart the loader"
+            )
+            problems.append(Problem("clock_stepped", text))
+        for node in self._nodes.values():
+            if node.trouble and node.trouble.kind:
+                role, name = node.name
+                who = f"{role.replace('agent', 'host')} {name}"
+                kind = "disk_full" if node.trouble.kind == "full" else "usage_disk"
+                text = (
+                    f"{who} has trouble with the disk of its usage log: {node.trouble.text[:200]}"
+                )
+                problems.append(Problem(kind, text, name))
+        return problems
+
+    def _now(self) -> float:
+        return self._loader.unix_time(clock.now())
 
     async def run(self) -> None:
         beating = asyncio.create_task(self._show_life())
@@ -108,13 +123,13 @@ class LedgerService:
                 try:
                     await self._book()
                     if clock.now() >= self._expire_at:
-                        more = await self._call(lambda: self._ledger.expire(time.time()))
+                        more = await self._call(partial(self._ledger.expire, self._now()))
                         self._expire_at = clock.now() + (0 if more else EXPIRE_S)
                 except StoreError as error:
                     if not self.problem:
                         log.warning("the ledger cannot book usage: %s", error)
                     self.problem = str(error)
-                    self._learnt = None
+                    self._share_at = 0
                     await asyncio.sleep(TICK_S)
                 else:
                     if self.problem:
@@ -138,7 +153,7 @@ class LedgerService:
         while True:
             await asyncio.sleep(2 * TICK_S)
             for node in self._nodes.values():
-                node.link.send(wire.Collect(node.asked))
+                node.link.send(wire.Collect(node.asked, self._now()))
 
     async def converse(self, link: Link) -> None:
         if link.peer.role == "operator":
@@ -146,12 +161,18 @@ class LedgerService:
                 await self._answer(link, await link.receive(FROM_OPERATOR, QUIET_S, 4096))
         node = _Node(link)
         run = link.peer.incarnation
+        loader = self._loader
+        is_known = await _wait_for(
+            lambda: (
+                loader.runs_known_at and loader.has_heard(*node.name) and run in loader.state.runs
+            )
+        )
+        if not is_known or self._stopped or "\0" in link.peer.name:
+            return
         if earlier := self._nodes.pop(run, None):
             earlier.link.abort()
-        crowded = sum(each.name == node.name for each in self._nodes.values()) >= MAX_LINKS
-        if crowded or self._stopped or "\0" in link.peer.name:
-            return
         self._nodes[run] = node
+        link.send(wire.Collect(0, self._now()))
         try:
             while True:
                 await self._hear(node, await link.receive(FROM_NODE, QUIET_S, MAX_MESSAGE_BYTES))
@@ -162,6 +183,13 @@ class LedgerService:
                 del self._nodes[run]
 
     async def _hear(self, node: _Node, message: wire.NodeToLedger) -> None:
+        if isinstance(message, wire.Trouble):
+            # An agent's rows are in its records, whatever becomes of its log.
+            if message != node.trouble and node.link.peer.role == "gateway":
+                run, ailing = node.link.peer.incarnation, message.kind == "stalled"
+                await self._call(partial(self._ledger.note_stall, run, ailing=ailing))
+            node.trouble = message
+            return
         node.busy_until = math.inf
         if isinstance(message, wire.Offer):
             booked = await self._call(partial(self._ledger.positions, message.runs))
@@ -169,7 +197,7 @@ class LedgerService:
             raise LinkError("this loader no longer leads")
         else:
             future: asyncio.Future[wire.Booked] = asyncio.get_running_loop().create_future()
-            self._waiting.append((Arrival(*node.name, time.time(), message), future))
+            self._waiting.append((Arrival(*node.name, self._now(), message), future))
             self._work.set()
             node.has_caught_up |= not message.more
             if not node.has_caught_up:
@@ -179,44 +207,29 @@ class LedgerService:
                 self._hurry.set()
             booked = await future
             if booked.positions[message.run] >= message.end:
-                node.collected = message.collected
+                node.collected = max(node.collected, message.collected)
         node.link.send(booked)
         node.busy_until = clock.now() + COLLECT_S
 
     async def _call(self, work: Callable[[], T]) -> T:
         if self._stopped:
             raise LinkError("this loader no longer leads")
-        return await self._worker.call(partial(self._open_and, work), within_s=None)
+        return await self._worker.call(partial(self._open_and, work))
 
     def _open_and(self, work: Callable[[], T]) -> T:
         if not self._opened:
-            self._ledger.open(time.time(), has_a_past=self._has_a_past)
+            self._ledger.open(self._loader.unix_time(self._began_at), has_a_past=self._has_a_past)
             self._opened = True
         return work()
 
-    async def _learn(self) -> None:
-        marks: dict[int, object] = {
-            each.load.generation: (each.load.revision, len(served), sum(each.states.values()))
-            for each, served in self._loads()
-        }
-        if marks != self._learnt:
-            # Copied, since the loader may change them while the thread reads.
-            loads = [
-                (msgspec.structs.replace(each, states=dict(each.states)), frozenset(served))
-                for each, served in self._loads()
-            ]
-            rings = [ring for each, _ in loads for ring in each.load.plan.rings]
-            self._rings_of_hosts = {host: ring.name for ring in rings for host in ring.hosts}
-            await self._call(lambda: self._ledger.learn(loads, time.time()))
-            self._learnt = marks
+    async def _share_runs(self) -> None:
+        journaled = dict(self._loader.state.runs)
+        share = partial(self._ledger.share_runs, journaled, self._now())
+        self._loader.note_runs(*await self._call(share))
+        self._shared = journaled
+        self._share_at = clock.now() + TICK_S
 
     async def _book(self) -> None:
-        await self._learn()
-        # A ring's hosts report the same requests, so in one transaction each is written once.
-        turns: dict[str | None, int] = {}
-        for arrival, _ in self._waiting:
-            turns.setdefault(self._rings_of_hosts.get(arrival.node), len(turns))
-        self._waiting.sort(key=lambda each: turns[self._rings_of_hosts.get(each[0].node)])
         arrivals = []
         size = 0
         for arrival, _ in self._waiting:
@@ -224,7 +237,9 @@ class LedgerService:
             if (size := size + sum(map(len, arrival.report.entries))) >= MAX_BOOKED_BYTES:
                 self._hurry.set()
                 break
-        replies = await self._call(lambda: self._ledger.book(arrivals)) if arrivals else []
+        if self._shared != self._loader.state.runs or clock.now() >= self._share_at:
+            await self._share_runs()
+        replies = await self._call(partial(self._ledger.book, arrivals)) if arrivals else []
         for (_, booked), reply in zip(self._waiting, replies, strict=False):
             if not booked.done():
                 booked.set_result(reply)
@@ -237,7 +252,10 @@ class LedgerService:
         try:
             while not (await asyncio.wait([work], timeout=TICK_S))[0]:
                 link.send(wire.Lines([]))
-            link.send(work.result() or wire.Answer())
+            answer = work.result()
+            if isinstance(message, wire.Query | wire.Accept):
+                await self._share_runs()  # So that cuts outlive the ledger.
+            link.send(answer or wire.Answer())
         except LinkError:
             raise
         except RingserveError as error:
@@ -252,51 +270,69 @@ class LedgerService:
             case wire.Keep(requests):
                 return self._call(partial(self._ledger.keep, requests))
             case wire.Accept(gap):
-                return self._call(partial(self._ledger.accept, gap, time.time()))
+                return self._call(partial(self._ledger.accept, gap, self._now()))
             case wire.Backup():
                 return send_backup(link, self._db.path)
             case _:
                 return self._search(link, message)
 
     async def _search(self, link: Link, query: wire.Query) -> wire.Answer:
-        search = Search(self._db, query, None if query.after else await self._collect())
+        search = Search(self._db, query, None if query.after else await self._collect(query.until))
         steps = search.steps()
         while (lines := await self._call(lambda: next(steps, None))) is not None:
             if lines:
                 link.send(wire.Lines(lines))
         return search.answer()
 
-    async def _collect(self) -> Collected:
-        """Have every node report all that it has."""
-        just_started = clock.now() < self._began_at + COLLECT_S
-        await asyncio.sleep(self._began_at + DIAL_S - clock.now())
-        await self._learn()
-        missing = await self._call(partial(self._ledger.expected, everyone=just_started))
-        if just_started:
-            missing.update(("gateway", name) for name in self._gateways())
-        self._question += 1
-        question = self._question
+    async def _collect(self, until: float | None) -> Collected:
+        """Have every node report all that it has, unless the period is booked already."""
+        loader = self._loader
+        if until is not None and 0 < until - self._now() < COLLECT_S:  # The operator's clock.
+            await asyncio.sleep(until - self._now() + 0.001)
+        if not await _wait_for(lambda: loader.runs_known_at):
+            raise StoreError("the loader is waiting for the nodes, or for its journal")
+        through = self._now()
+        await self._share_runs()
+        end = min(through, until or through)
+        behind = await self._call(partial(self._ledger.behind, end))
+        is_fresh = clock.now() < self._began_at + JOURNAL_S  # Some nodes have yet to dial.
+        if behind or is_fresh or end == through:
+            runs = (each.run for each, gap in behind if is_fresh or gap.until == end)
+            await self._ask_all(through, {(run.role, run.name) for run in runs if run.name})
+        # A loader that has been replaced commits nothing, and so cannot miss a newer run.
+        if not await _wait_for(lambda: loader.runs_known_at >= through):
+            raise StoreError("the loader is waiting for the nodes, or for its journal")
+        await self._share_runs()
+        state = loader.state
+        saved_at = {number: each.row.saved_at for number, each in state.past.items()}
+        saved_at |= {number: each.load.saved_at for number, each in state.live.items()}
+        return Collected(through, saved_at)
+
+    async def _ask_all(self, through: float, missing: set[tuple[str, str]]) -> None:
         began = clock.now()
-        began_unix = time.time()
-        answered = set()
         while True:
             give_up_at = began + COLLECT_S
             owing = False
-            for run, node in self._nodes.items():
-                if node.collected >= question:
-                    answered.add(run)
+            for node in self._nodes.values():
+                if node.collected >= through:
                     missing.discard(node.name)
                     continue
                 owing = True
-                if node.asked < question:
-                    node.asked = self._question
-                    node.link.send(wire.Collect(node.asked))
+                if node.asked < through:
+                    node.asked = through
+                    node.link.send(wire.Collect(through, self._now()))
                 if not self.problem:
                     give_up_at = max(give_up_at, node.busy_until)
             if not (missing or owing) or clock.now() >= min(give_up_at, began + CATCH_UP_S):
-                known = set(self._learnt or ())
-                return Collected(began_unix, time.time(), answered, list(self._gateways()), known)
+                return
             await asyncio.sleep(0.01)
+
+
+async def _wait_for(condition: Callable[[], object]) -> bool:
+    give_up_at = clock.now() + JOURNAL_S
+    while not condition() and clock.now() < give_up_at:
+        await asyncio.sleep(0.02)
+    return bool(condition())
 
 
 async def _until(event: asyncio.Event, seconds: float) -> None:

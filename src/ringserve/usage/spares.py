@@ -4,9 +4,9 @@ Freeing reserved space at need would not do, since whatever filled the disk woul
 So a spare is only renamed, and a record that has been logged is blanked and renamed back.
 """
 
-import asyncio
 import os
 import secrets
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,7 +18,8 @@ MIN_SPARES = 4
 
 
 class Spares:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, fsync: Callable[[int], None]) -> None:
+        self._fsync = fsync
         self._folder = folder
         self._paths: list[Path] = []
         self._wanted = MIN_SPARES
@@ -62,15 +63,15 @@ class Spares:
             else:
                 record.unlink()
 
-    async def take_used(self, record: Path) -> None:
+    def take_used(self, record: Path) -> None:
         with suppress(OSError):
             if len(self._paths) < self._wanted:
-                self._add(await asyncio.to_thread(_blank, record))
+                self._add(_blank(record, self._fsync))
             else:
-                await asyncio.to_thread(record.unlink)
+                record.unlink()
 
 
-def _blank(record: Path) -> Path:
+def _blank(record: Path, fsync: Callable[[int], None]) -> Path:
     """Durably empty a record: after a power loss, old entries must not show under a new label."""
     draft = record.rename(draft_of(record))
     try:
@@ -78,7 +79,7 @@ def _blank(record: Path) -> Path:
             file.write(bytes(SPARE_BYTES))
             file.truncate()
             file.flush()
-            os.fsync(file.fileno())
+            fsync(file.fileno())
     except OSError:
         draft.unlink()
         raise

@@ -7,46 +7,84 @@ import msgspec
 
 from ringserve.plan.schema import Ring
 from ringserve.protocol.fence import RingId, admits
+from ringserve.protocol.usage import NEVER
 from ringserve.sql import Database, StoreError
-from ringserve.usage import format_1
-from ringserve.usage.accounting import Request
+from ringserve.usage import older
+from ringserve.usage.accounting import Attempt, Request
 
-VERSION = 2
+VERSION = 3
 HOUR_S = 3600
+LONG_S = 300
+"""A request whose facts span more than this is also filed under its last date."""
 CACHE_KIB = 64 << 10
 LARGEST = 2**63 - 1
 TIME = "DOUBLE PRECISION"
 
 TABLES = {
-    # One row. Details of attempts that began up to `horizon` may be gone.
+    # One row. Details of requests that were dated up to `horizon` may be gone.
     "ledger": f"version BIGINT, requests BIGINT, horizon {TIME}",
-    # Kept for ever.
+    # Kept for ever. `ring` is as `find_ring` names it.
     "rings": "generation BIGINT, ring TEXT, load_id BIGINT, stages BYTEA, "
     "PRIMARY KEY (generation, ring)",
     "totals": """hour BIGINT, generation BIGINT, tenant BIGINT, ring TEXT, layer BIGINT,
         measure TEXT, amount BIGINT,
         PRIMARY KEY (hour, generation, tenant, ring, layer, measure)""",
     "tenants": "tenant BIGINT PRIMARY KEY, name BYTEA",
-    "runs": "run BIGINT PRIMARY KEY, state BYTEA",
-    # When each host had a part in each ring that served. `ended` is NULL while it has.
-    "duties": f"""host TEXT, generation BIGINT, ring TEXT, head BIGINT, began {TIME}, ended {TIME},
-        PRIMARY KEY (host, generation, ring)""",
+    "accounts": "run BIGINT PRIMARY KEY, settled BIGINT, state BYTEA",
     # Losses that no later report can mend, by the generations and times that they touch.
     "gaps": f"""host TEXT, cause TEXT, day BIGINT, oldest BIGINT, newest BIGINT, since {TIME},
         until {TIME}, PRIMARY KEY (host, cause, day, oldest)""",
     "accepted": f"gap TEXT PRIMARY KEY, at {TIME}",
-    # Details, kept for the retention. Only a request that is not whole has an `unsure_at`.
-    "requests": f"""request BYTEA, generation BIGINT, began {TIME}, details BYTEA, unsure_at {TIME},
+    # Details, kept for the retention. Only a long request has a `latest`.
+    "requests": f"""request BYTEA, generation BIGINT, began {TIME}, details BYTEA, latest {TIME},
         PRIMARY KEY (request, generation)""",
     "repeats": """request BYTEA, generation BIGINT, session BYTEA, attempt BYTEA,
         PRIMARY KEY (request, generation, session)""",
     # The operator's limit, if there is one.
     "limits": "requests BIGINT",
 }
+ADDED_COLUMNS = (
+    # The end of the latest period that was reported complete.
+    f"usage_ledger ADD COLUMN closed {TIME} DEFAULT 0",
+    # When the earliest known gateway began, and the latest time through which any is booked.
+    f"usage_ledger ADD COLUMN first_gateway {TIME} DEFAULT {NEVER}",
+    f"usage_ledger ADD COLUMN gateways_through {TIME} DEFAULT 0",
+    # A period that ended before its name was known goes on without the name.
+    f"usage_tenants ADD COLUMN since {TIME} DEFAULT 0",
+)
 
-encode = msgspec.msgpack.Encoder().encode
-decode_request = msgspec.msgpack.Decoder(Request).decode
+_MARK = bytes([VERSION])
+"""Details of older formats begin otherwise. There are too many to convert all at once."""
+_encode = msgspec.msgpack.Encoder().encode
+_decode_request = msgspec.msgpack.Decoder(Request).decode
 decode_ring = msgspec.msgpack.Decoder(Ring).decode
+
+
+def encode(details: Request | Attempt) -> bytes:
+    return _MARK + _encode(details)
+
+
+def decode_request(data: bytes) -> Request:
+    return _decode_request(data[1:]) if data[0] == VERSION else older.request(data)
+
+
+def read_repeats(
+    db: Database, key: tuple[bytes, int], request: Request, sessions: set[int] | None = None
+) -> None:
+    """Give a request back the attempts that it has shed: these, or else all."""
+    sql = "SELECT attempt FROM usage_repeats WHERE request = ? AND generation = ?"
+    if sessions is None:
+        rows = db.execute(sql, key)
+    else:
+        rows = db.among(f"{sql} AND session", (each.to_bytes(8) for each in sessions), key)
+    present = {attempt.session for attempt in request.attempts}
+    for (data,) in rows:
+        if data[0] == VERSION:
+            attempt = msgspec.msgpack.decode(data[1:], type=Attempt)
+        else:
+            attempt = older.repeat(data, request.first)
+        if attempt.session not in present:
+            request.attempts.append(attempt)
 
 
 @contextmanager
@@ -62,59 +100,49 @@ def transaction(db: Database) -> Iterator[float]:
         if version > VERSION:
             raise StoreError(f"the ledger has format {version}, which needs a newer ringserve")
         if version < VERSION:
-            create(db)
+            create(db, version)
         yield horizon
 
 
-def create(db: Database) -> None:
-    missing = [name for name in TABLES if not db.has_table(f"usage_{name}")]
-    for name in missing:
-        db.execute(f"CREATE TABLE usage_{name} ({TABLES[name]})")
-    if "ledger" in missing:
-        db.execute("CREATE INDEX usage_requests_began ON usage_requests (began)")
-        db.execute("INSERT INTO usage_ledger VALUES (?, 0, 0)", (VERSION,))
-    else:
-        format_1.migrate(db)
+def create(db: Database, found_version: int = 0) -> None:
+    for name, columns in TABLES.items():
+        if not db.has_table(f"usage_{name}"):
+            db.execute(f"CREATE TABLE usage_{name} ({columns})")
+    for column in ADDED_COLUMNS:
+        db.execute(f"ALTER TABLE {column}")
+    if found_version:
+        older.migrate(db, found_version)
         db.execute("UPDATE usage_ledger SET version = ?", (VERSION,))
-    db.execute(
-        "CREATE INDEX usage_requests_unsure ON usage_requests (unsure_at) "
-        "WHERE unsure_at IS NOT NULL"
-    )
+    else:
+        db.execute("CREATE INDEX usage_requests_began ON usage_requests (began)")
+        db.execute(
+            f"INSERT INTO usage_ledger (version, requests, horizon) VALUES ({VERSION}, 0, 0)"
+        )
+    if found_version < 2:
+        db.execute(
+            "CREATE INDEX usage_requests_long ON usage_requests (latest) WHERE latest IS NOT NULL"
+        )
 
 
-def find_ring(db: Database, ring_id: RingId) -> tuple[str, Ring | None]:
-    """The name under which a ring is booked, and its stages if they are known.
+def find_ring(db: Database, ring_id: RingId) -> str:
+    """The name under which a placement of a ring is booked, such as `east` or `east@2`.
 
     A store that was put back may have given one number to two loads. Their rows stay apart.
     """
-    own = f"{ring_id.ring}#{ring_id.load_id:x}"
-    name = ring_id.ring
-    for known, load_id, stages in db.execute(
-        "SELECT ring, load_id, stages FROM usage_rings WHERE generation = ? AND ring IN (?, ?)",
-        (ring_id.generation, name, own),
-    ):
+    name = f"{ring_id.ring}@{ring_id.placement}" if ring_id.placement else ring_id.ring
+    sql = "SELECT load_id FROM usage_rings WHERE generation = ? AND ring = ?"
+    for (load_id,) in db.execute(sql, (ring_id.generation, name)):
         # Safeguard: equality, for a report
-        if admits(RingId(ring_id.generation, load_id, ring_id.ring), ring_id.unplaced):
-            return known, decode_ring(stages)
-        name = own
-    return name, None
+        if not admits(RingId(ring_id.generation, load_id, ring_id.ring), ring_id.unplaced):
+            return f"{name}#{ring_id.load_id:x}"
+    return name
 
 
-def put_ring(db: Database, ring_id: RingId, ring: Ring, began: float, ended: float | None) -> None:
-    """Store a ring, and its hosts' duties. With no `began`, it comes from a log."""
-    key = ring_id.generation, find_ring(db, ring_id)[0]
+def put_ring(db: Database, ring_id: RingId, ring: Ring) -> None:
     db.execute(
         "INSERT INTO usage_rings (generation, ring, load_id, stages) VALUES (?, ?, ?, ?) "
-        "ON CONFLICT (generation, ring) DO "
-        + ("UPDATE SET stages = excluded.stages" if began else "NOTHING"),
-        (*key, ring_id.load_id, encode(ring)),
-    )
-    db.execute_many(
-        "INSERT INTO usage_duties AS d VALUES (?, ?, ?, ?, ?, ?) "
-        "ON CONFLICT (host, generation, ring) DO UPDATE SET head = d.head | excluded.head, "
-        "began = CASE WHEN excluded.began > 0 THEN excluded.began ELSE d.began END, "
-        "ended = CASE WHEN excluded.ended IS NULL THEN NULL ELSE d.ended END",
-        [(host, *key, int(host == ring.head), began, ended) for host in ring.hosts],
+        "ON CONFLICT DO NOTHING",
+        (ring_id.generation, find_ring(db, ring_id), ring_id.load_id, _encode(ring)),
     )
 
 

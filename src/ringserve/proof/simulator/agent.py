@@ -52,8 +52,8 @@ class Agent(Process):
         self.name = name
         self.disk = disk
         self._site = site
-        self._incarnation = site.world.random.getrandbits(63)
-        self.core = AgentCore(name, self._incarnation, disk.known)
+        self.incarnation = site.world.random.getrandbits(63)
+        self.core = AgentCore(name, self.incarnation, disk.known)
         self.stages: dict[tuple[RingId, int], Stage] = {}
         self.keeper = Keeper(site.world, disk.keeper)
         self._memories: dict[tuple[RingId, int], tuple[StageId, Memory]] = {}
@@ -62,7 +62,7 @@ class Agent(Process):
         self.pools: dict[RingId, SimPool] = {}
         self._flags = Flags()
         self._data_plane = SimDataPlane(
-            self, site, name, self._incarnation, self.core, self._drain, self._flags
+            self, site, name, self.incarnation, self.core, self._drain, self._flags
         )
         self._mirrors = SimMirrors(site, self, name, self.core, self._blocks_of)
         self._leases: dict[RingId, do.SetLease] = {}
@@ -74,7 +74,7 @@ class Agent(Process):
             site.network,
             self,
             site.loaders,
-            site.hello("agent", name, self._incarnation, "control"),
+            site.hello("agent", name, self.incarnation, "control"),
             on_open=self._join,
             on_message=self._from_loader,
         )
@@ -273,8 +273,6 @@ class Agent(Process):
             case do.VoidFlag():
                 self.world.reached["rows that never came"] += 1
                 self._flags.void(order.flag)
-            case do.RecordOutcome():
-                self._site.usage.add(self, order.outcome)
             case do.ToGateway():
                 self._gateways[order.gateway].send(order.message)
             case do.RecordReturned():

@@ -1,18 +1,21 @@
-"""The real ledger, in memory, reading the logs of the nodes that can reach the leading loader.
+"""Real records, logs and scribes in a scratch folder, and the real ledger in memory.
 
-It is lost, or put back from an old copy, at random, and asked at random times. A report that calls
-itself complete must have every row that has run, and the tokens of every answer that was given.
+The ledger is lost, or put back from an old copy, at random, and asked at random times. A report
+that calls itself complete must have exactly the rows that have run and the tokens that were sent.
+A period that was complete once must read the same ever after.
 """
 
+import shutil
 import sqlite3
-from collections import Counter
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from random import Random
+from tempfile import TemporaryDirectory
 
 import msgspec
 
-from ringserve.loader.assignments import for_ledger
+from ringserve.loader.core import Loader as Core
 from ringserve.proof.check.usage import rows_by_layer
 from ringserve.proof.history import StageUsage, UsageReport
 from ringserve.proof.simulator.agent import Agent
@@ -20,22 +23,27 @@ from ringserve.proof.simulator.gateway import Gateway
 from ringserve.proof.simulator.loader import Loader, Store
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import EPOCH_S, Process
-from ringserve.protocol.handshake import Hello
-from ringserve.protocol.usage import Closed, Entry, Gap, Line, Outcome, Query, Report
+from ringserve.protocol.control import Assignment
+from ringserve.protocol.usage import Delivery, Gap, Grouping, Line, Query
+from ringserve.rows import Table
 from ringserve.sql import Database
-from ringserve.usage.accounting import TOKENS
 from ringserve.usage.booking import Arrival
-from ringserve.usage.gaps import Collected
 from ringserve.usage.ledger import Ledger
-from ringserve.usage.log import pack
-from ringserve.usage.search import Search
+from ringserve.usage.log import Disk
+from ringserve.usage.record import Record
+from ringserve.usage.record_reader import Label
+from ringserve.usage.scribe import Scribe
+from ringserve.usage.search import Collected, Search
 
 TICK_S = 0.5
 LEDGER_LOSS_CHANCE = 0.02
 """At each tick. Half of the losses leave an old copy."""
+ACCEPT_CHANCE = 0.1
+SEGMENT_BYTES = 4096
+GROUPINGS: tuple[tuple[Grouping, ...], ...] = (("stage",), ("day", "tenant"), ("request",))
 
 
-class _InMemory(Database):
+class InMemory(Database):
     def __init__(self, image: bytes = b"") -> None:
         super().__init__(Path(), "ledger")
         self._image = image
@@ -55,10 +63,16 @@ class _Run:
     number: int
     role: str
     name: str
-    entries: list[bytes] = field(default_factory=list)
-    """A position is a count of entries here."""
-    synced: int = 0
-    peers: set[tuple[str, int]] = field(default_factory=set)
+    scribe: Scribe
+    records: dict[Label, tuple[Path, Record]] = field(default_factory=dict)
+    assignment: Assignment | None = None
+    is_stale: bool = False
+    """It has yet to ask this ledger where it stands."""
+    ahead_s: float | None = None
+    """The loader's clock less the node's, when they last had a link."""
+
+    def now(self, node: Process) -> float:
+        return 0 if self.ahead_s is None else node.clock + self.ahead_s
 
 
 @dataclass
@@ -68,163 +82,231 @@ class Books:
     loaders: dict[str, Loader]
     gateways: dict[str, Gateway]
     _runs: dict[Process, _Run] = field(default_factory=dict)
-    _disks: dict[str, list[_Run]] = field(default_factory=dict)
-    _lost_power: set[str] = field(default_factory=set)
+    _agents: dict[str, Agent] = field(default_factory=dict)
+    _boots: dict[str, int] = field(default_factory=dict)
+    _final: dict[Query, list[Line]] = field(default_factory=dict)
+    _workers: set[int] = field(default_factory=set)
+    """The runs that have had a client's work."""
+    _now: float = EPOCH_S
+    """On the leading loader's clock."""
     _copy: bytes = b""
-    _learnt: object = None
+    _has_booked: bool = False
+    _forgot: bool = False
+    _killed_with_streams: set[str] = field(default_factory=set)
 
     def __post_init__(self) -> None:
         self._world = self.site.world
         self._random = Random(self._world.random.random())
-        self._db = _InMemory()
+        self._scratch = TemporaryDirectory(prefix="ringserve-books-", dir="/dev/shm")
+        self._db = InMemory()
         self.store.every(TICK_S, self._tick)
-        self.site.on_join.append(lambda: self.tick(ask=False))  # A node dials both links at once.
-        self.site.usage.on_outcome = self._log_outcome
+        self.site.usage.on_delivery = self._deliver
+        self.site.usage.on_rows = self._record
 
-    @property
-    def _now(self) -> float:
-        return EPOCH_S + self._world.now
+    def close(self) -> None:
+        for node in list(self._runs):
+            self._end(node, silently=False)
+        self._scratch.cleanup()
 
     def started(self, node: Agent | Gateway) -> _Run:
         if node not in self._runs:
-            role = "agent" if isinstance(node, Agent) else "gateway"
-            name = node.name if isinstance(node, Agent) else node.machine
-            run = self._runs[node] = _Run(next(self.site.numbers), role, name)
-            disk = self._disks.setdefault(node.machine, [])
-            whole = node.machine not in self._lost_power
-            self._lost_power.discard(node.machine)
-            closed = tuple(Closed(each.number, len(each.entries), whole) for each in disk[-1:])
-            disk.append(run)
-            self._checkpoint(node, closed)
+            role, name = (
+                ("agent", node.name) if isinstance(node, Agent) else ("gateway", node.machine)
+            )
+            boot = b"%8d" % self._boots.get(node.machine, 0)
+            disk = Disk(lambda folder: boot, lambda descriptor: None, SEGMENT_BYTES)
+            folder = Path(self._scratch.name, node.machine)
+            scribe = Scribe(folder, role, name, node.incarnation, disk)
+            self._runs[node] = _Run(node.incarnation, role, name, scribe, is_stale=True)
+            node.on_death[partial(self._end, node)] = None
+            if isinstance(node, Agent):
+                self._agents[node.machine] = node
         return self._runs[node]
+
+    def _end(self, node: Process, silently: bool) -> None:
+        if run := self._runs.pop(node, None):
+            run.records.clear()
+            run.scribe.close()
+            if isinstance(node, Gateway):
+                streams = node.core.answers.deliveries()
+                self.site.usage.deliveries += streams
+                self._killed_with_streams.update(each.completion_id for each in streams)
+                if silently:
+                    self.lose_records(node.machine)
 
     def lose_records(self, machine: str) -> None:
         """By a loss of power, or of the whole disk."""
-        self.site.usage.unreported.pop(machine, None)
-        self._lost_power.add(machine)
-        for run in self._disks.get(machine, ()):
-            del run.entries[run.synced :]
+        self._boots[machine] = self._boots.get(machine, 0) + 1
+        folder = Path(self._scratch.name, machine)
+        for path in folder.glob("usage/*.record"):
+            path.unlink()
         if self._random.random() < 0.5:
-            self._disks.pop(machine, None)
+            shutil.rmtree(folder, ignore_errors=True)
 
-    def _log_outcome(self, node: Process, outcome: Outcome) -> None:
+    def _deliver(self, node: Process, delivery: Delivery) -> None:
         assert isinstance(node, Agent | Gateway)
-        self.started(node).entries.append(pack(Entry(self._now, outcome)))
+        run = self.started(node)
+        run.scribe.deliver(run.now(node), [delivery])
+        if isinstance(node, Gateway):
+            self._workers.add(run.number)
 
-    def _checkpoint(self, node: Process, closed: tuple[Closed, ...] = ()) -> None:
+    def _record(self, machine: str, label: Label, table: Table) -> None:
+        agent = self._agents[machine]
+        run = self._follow(agent)
+        if label not in run.records:
+            path = run.scribe.new_record(0, label)
+            self._workers.add(run.number)
+            run.records[label] = path, Record(path)
+        run.records[label][1].add(table)
+
+    def _follow(self, agent: Agent) -> _Run:
+        run = self._runs[agent]
+        if agent.core.known and agent.core.known is not run.assignment:
+            run.assignment = agent.core.known
+            run.scribe.assigned(run.assignment)
+        for label in [label for label in run.records if label.ring not in agent.pools]:
+            run.scribe.close_record(run.records.pop(label)[0])
+        return run
+
+    def _round(self, node: Process, asked: float = 0) -> None:
         run = self._runs[node]
-        parts = tuple(self.site.usage.unreported.pop(node.machine, ()))
-        rings = {part.ring: self.site.usage.ring(part.ring) for part in parts}
-        peers = self._peers(node)
-        has_stages = isinstance(node, Agent) and bool(node.stages)
-        seen = tuple(sorted(peers))
-        now = self._now
-        if lost := run.peers - peers:
-            run.entries.append(pack(Entry(now, peers=tuple(sorted(lost)))))
-        entry = Entry(now, None, parts, tuple(rings.items()), now, has_stages, seen, closed)
-        run.entries.append(pack(entry))
-        run.synced = len(run.entries)
-        run.peers = peers
-
-    def _peers(self, node: Process) -> set[tuple[str, int]]:
-        peers = set()
-        for dialler in self.site.network.diallers.get(node, ()):
-            match dialler.greeting:
-                case Hello(purpose="ring" | "sessions"), str(host), _ if dialler.link:
-                    peers.add((host, self._runs[dialler.link.other.process].number))
-        return peers
+        scribe = run.scribe
+        running = []
+        if isinstance(node, Agent):
+            self._follow(node)
+        elif isinstance(node, Gateway):
+            running = node.core.answers.deliveries()
+            scribe.note_running(running)
+            self._workers.update([run.number] if running else [])
+        scribe.checkpoint(run.now(node), asked, running)
+        scribe.confirm(scribe.log.sync())
 
     def _tick(self) -> None:
-        if self._learnt and self._random.random() < LEDGER_LOSS_CHANCE:
+        if self._has_booked and self._random.random() < LEDGER_LOSS_CHANCE:
             self._world.reached["ledger lost"] += 1
-            self._db = _InMemory(self._random.choice([b"", self._copy]))
-            Ledger(self._db).open(self._now, has_a_past=True)
-            self._learnt = None
-        elif self._learnt and self._random.random() < LEDGER_LOSS_CHANCE * 5:
+            self._db = InMemory(self._random.choice([b"", self._copy]))
+            self._has_booked, self._forgot = False, True
+            for run in self._runs.values():
+                run.is_stale = True
+        elif self._has_booked and self._random.random() < LEDGER_LOSS_CHANCE * 5:
             self._copy = self._db.image()
         self.tick(ask=self._random.random() < 0.2)
 
     def tick(self, *, ask: bool) -> None:
         for gateway in self.gateways.values():
-            self.started(gateway)
-        awake = [node for node in self._runs if node.alive and not node.pauses]
+            if gateway.alive:
+                self.started(gateway)
+        if not (ask or self._random.random() < 0.3):
+            return
+        awake = [node for node in self._runs if not node.pauses]
+        loader = self.loaders.get(self.store.journal.lead.holder)
+        core = loader.core if loader and loader.alive and not loader.pauses else None
+        linked = []
+        if loader and core and core.runs_known_at:
+            linked = [node for node in awake if self._is_heard(node, loader, core)]
+            self._now = core.unix_time(loader.clock)
+        for node in linked:
+            self._runs[node].ahead_s = self._now - node.clock
         for node in awake:
-            self._checkpoint(node)
-        journal = self.store.journal
-        loader = self.loaders.get(journal.lead.holder)
-        if not (loader and loader.core and loader.alive) or loader.pauses:
-            return
-        state = loader.core.state
-        ledger = Ledger(self._db)
-        loads = state.recent | state.live
-        durable = state.sequence == journal.sequence  # The ledger is shown nothing else.
-        if durable and self._learnt != (mark := (loader.core, state.sequence)):
-            ledger.learn(map(for_ledger, loads.values()), self._now)
-            self._learnt = mark
-        if not (durable and (ask or self._random.random() < 0.3)):
-            return
-        linked = [node for node in awake if self._reaches(node, loader)]
-        runs = [run for node in linked for run in self._disks.get(node.machine, ())]
-        positions = ledger.positions(run.number for run in runs).positions
-        arrivals = []
-        for run in runs:
-            at = positions[run.number]
-            report = Report(run.number, at, at, len(run.entries), run.entries[at:], self._now)
-            arrivals.append(Arrival(run.role, run.name, self._now, report))
-        ledger.book(arrivals)
-        if ask and linked:
-            answered = {self._runs[node].number for node in linked}
-            if set(self.gateways) - set(state.gateways) - {self._runs[n].name for n in linked}:
-                self._world.reached["limit: a silent gateway that the journal does not know"] += 1
-                return
-            self._ask(Collected(self._now, self._now, answered, state.gateways, loads))
+            self._round(node, self._now if ask and node in linked else 0)
+        if core and linked:
+            if self._forgot and not self._has_booked:
+                Ledger(self._db).open(self._now, has_a_past=True)
+            self._share(core)
+            for node in linked:
+                self._report(self._runs[node])
+            self._has_booked = True
+            # A real report waits for a commit, which shows that this loader still leads.
+            if ask and core.state.sequence >= self.store.journal.sequence:
+                self._ask(core)
+            self._share(core)
 
-    def _reaches(self, node: Process, loader: Loader) -> bool:
+    def _is_heard(self, node: Process, loader: Loader, core: Core) -> bool:
+        run = self._runs[node]
         cuts = self.site.network.cuts
         ends = node.machine, loader.machine
-        return not (cuts.get(ends) or cuts.get(ends[::-1]))
+        is_known = core.has_heard(run.role, run.name) and run.number in core.state.runs
+        return is_known and not (cuts.get(ends) or cuts.get(ends[::-1]))
 
-    def _search(self, query: Query, collected: Collected) -> tuple[list[Line], list[Gap]]:
-        search = Search(self._db, query, collected)
+    def _share(self, core: Core) -> None:
+        core.note_runs(*Ledger(self._db).share_runs(dict(core.state.runs), self._now))
+
+    def _report(self, run: _Run) -> None:
+        ledger = Ledger(self._db)
+        scribe = run.scribe
+        if run.is_stale:
+            scribe.booked.update(ledger.positions([*scribe.log.ends, run.number]).positions)
+            run.is_stale = False
+        while scribe.log.owed(scribe.booked):
+            (booked,) = ledger.book([Arrival(run.role, run.name, self._now, scribe.report())])
+            scribe.booked.update(booked.positions)
+
+    def _search(self, query: Query) -> tuple[list[Line], list[Gap]]:
+        search = Search(self._db, query, Collected(self._now, {}))
         return [line for lines in search.steps() for line in lines], search.answer().gaps
 
-    def _ask(self, collected: Collected) -> None:
+    def _ask(self, core: Core) -> None:
         world = self._world
-        since = max(0.0, world.now - self._random.choice([1, 3, 10, 1000]))
-        lines, gaps = self._search(Query(since=EPOCH_S + since), collected)
+        with self._db.transaction():
+            known = {number for (number,) in self._db.execute("SELECT run FROM usage_accounts")}
+        if not self._workers <= known:
+            world.require(self.site.limits.journal_forgot, "a run had work and is not journaled")
+            world.reached["limit: a run that a lost journal has yet to hear of"] += 1
+            self._final.clear()
+            return
+        lines, gaps = self._search(Query())
         world.reached["usage incomplete" if gaps else "usage complete"] += 1
-        if any(gap.rows is None for gap in gaps):
-            return
-        world.reached["usage gap with a bound"] += bool(gaps)
-        allowed = sum(gap.rows or 0 for gap in gaps)
-        report = UsageReport(0, 0, True, msgspec.convert(lines, tuple[StageUsage, ...]))
-        for (generation, layer), rows in self.site.usage.ran_since(since).items():
-            booked = rows_by_layer(report, generation).get(layer, 0)
-            world.require(
-                booked + allowed >= rows,
-                f"usage since {since:.3f} s has {booked} of the {rows} rows of generation "
-                f"{generation}, layer {layer}, and the gaps {gaps}",
-            )
-        self._check_tokens(collected)
+        if not gaps:
+            self._check_rows(lines)
+            self._check_tokens()
+        for gap in gaps:
+            if not gap.accepted and self._random.random() < ACCEPT_CHANCE:
+                world.reached["usage gap accepted"] += 1
+                Ledger(self._db).accept(gap.id, self._now)
+                if self._forgot:  # What is written off now may have been in an earlier report.
+                    self._final.clear()
+        since = self._now - self._random.choice([1, 3, 10, 1000])
+        until = self._random.uniform(since, self._now)
+        fresh = Query(self._random.choice(GROUPINGS), since=since, until=until)
+        for query in fresh, *self._random.sample(list(self._final), min(2, len(self._final))):
+            lines, gaps = self._search(query)
+            if all(gap.accepted for gap in gaps):
+                world.reached["closed period read again"] += query in self._final
+                earlier = self._final.setdefault(query, lines)
+                world.require(lines == earlier, f"{query} was {earlier}, and is now {lines}")
 
-    def _check_tokens(self, collected: Collected) -> None:
-        """Each request's line has what a client got for it, whichever logs are lost or away."""
-        lines, gaps = self._search(Query(("request",)), collected)
-        if any(gap.rows is None for gap in gaps):
-            return
+    def _check_rows(self, lines: list[Line]) -> None:
+        report = UsageReport(0, 0, True, msgspec.convert(lines, tuple[StageUsage, ...]))
+        for (generation, layer), rows in self.site.usage.ran().items():
+            booked = rows_by_layer(report, generation).get(layer, 0)
+            self._world.require(
+                booked == rows,
+                f"usage has {booked} of the {rows} rows of generation {generation}, layer {layer}",
+            )
+        hosts = {(line["generation"], line["host"]) for line in lines if line["rows"]}
+        strangers = hosts - self.site.usage.hosts
+        self._world.require(not strangers, f"usage has rows for {strangers}, which ran none")
+
+    def _check_tokens(self) -> None:
+        """Each request's line has the most that a client was sent, whatever was lost."""
+        lines, _ = self._search(Query(("request",)))
         booked = {line["id"]: line for line in lines}
         self._world.require(len(booked) == len(lines), "usage has two lines for one completion")
-        exchanges = {(each.completion_id, each.exchange) for each in self.site.usage.outcomes}
-        sendings = Counter(completion for completion, _ in exchanges)
-        for given in self.site.usage.outcomes:
-            if given.final and given.result == "completed":
-                line = booked.get(given.completion_id, {})
-                names = TOKENS if sendings[given.completion_id] == 1 else TOKENS[::2]
-                exact = all(line.get(name) == getattr(given, name) for name in names)
-                self._world.reached["tokens checked"] += 1
-                self._world.require(
-                    exact and line["result"] == "completed", f"{given} is booked as {line}"
-                )
-        for line in lines:
-            has_tokens = any(line[name] for name in TOKENS)
-            self._world.require(not (line["result"] == "refused" and has_tokens), f"billed: {line}")
+        sent = list(self.site.usage.deliveries)
+        for gateway in self.gateways.values():
+            sent += gateway.core.answers.deliveries() if gateway.alive else ()
+        for name in {each.completion_id for each in sent if each.completion_tokens} | set(booked):
+            own = [each for each in sent if each.completion_id == name and each.completion_tokens]
+            line = booked.get(name, {})
+            most = max((each.completion_tokens for each in own), default=0)
+            billed = int(line.get("completion_tokens", 0))
+            is_whole = any(each.result == "completed" for each in own)
+            may_lag = name in self._killed_with_streams and not is_whole
+            cached = min((each.cached_tokens for each in own), default=0)
+            self._world.reached["tokens checked"] += 1
+            self._world.require(
+                (billed == most or (may_lag and billed < most))
+                and (line.get("result") == "completed") == is_whole
+                and (name in self._killed_with_streams or int(line["cached_tokens"]) <= cached),
+                f"{own} is booked as {line}",
+            )

@@ -61,13 +61,13 @@ class Gateway(Process):
         self.core = core.Gateway(self.clock, Random(site.world.random.getrandbits(64)), remembered)
         self.calls: dict[int, Call] = {}
         self._site = site
-        self._incarnation = site.world.random.getrandbits(63)
+        self.incarnation = site.world.random.getrandbits(63)
         self._heads: dict[str, Dialler] = {}
         self._loader = Dialler(
             site.network,
             self,
             site.loaders,
-            site.hello("gateway", name, self._incarnation, "control"),
+            site.hello("gateway", name, self.incarnation, "control"),
             on_open=self._join,
             on_message=self._from_loader,
         )
@@ -157,7 +157,7 @@ class Gateway(Process):
         if host in self._heads:
             self._heads.pop(host).stop()
         if address:
-            hello = self._site.hello("gateway", self.machine, self._incarnation, "sessions")
+            hello = self._site.hello("gateway", self.machine, self.incarnation, "sessions")
             self._heads[host] = Dialler(
                 self._site.network,
                 self,
@@ -213,7 +213,7 @@ class Gateway(Process):
                     self._loader.send(message)
                 case do.Dial(host, address):
                     self._dial(host, address)
-                case usage.Outcome() | usage.Delivery():
+                case usage.Delivery():
                     self._site.usage.add(self, order)
                 case do.Tokenize():
                     self.after(0.001, partial(self._tokenize, order))

@@ -44,16 +44,18 @@ def write_models(folder: Path) -> list[Path]:
 
 def simulate(seed: int, models: list[Path], trace: Callable[[str], None] | None = None) -> Result:
     world = World(seed, trace)
+    cluster = Cluster(world, models)
     try:
-        verdict = check(_play(world, models), Oracle())
+        verdict = check(_play(cluster), Oracle())
         failure = str(verdict) if verdict.violations else ""
     except Exception:  # A core that raises is a finding too.
         failure = traceback.format_exc(limit=-4)
+    cluster.books.close()
     return Result(seed, failure, +world.reached, world.now)
 
 
-def _play(world: World, models: list[Path]) -> list[Event]:
-    cluster = Cluster(world, models)
+def _play(cluster: Cluster) -> list[Event]:
+    world = cluster.world
     random = world.random
     operator = cluster.operator
     clients = Clients(world, cluster.gateways, MIX)

@@ -1,4 +1,4 @@
-"""Usage twice over: every row as it really ran, and the ledger's accounting of reported ranges."""
+"""Every row as it really ran, and every token as it was really sent."""
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
@@ -7,13 +7,14 @@ import numpy as np
 
 from ringserve.plan.schema import Ring
 from ringserve.proof.history import StageUsage, UsageReport
-from ringserve.proof.simulator.world import EPOCH_S, Process, World
+from ringserve.proof.simulator.world import Process, World
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.usage import RANGE, Delivery, Outcome, Part
+from ringserve.protocol.usage import Delivery
 from ringserve.rows import PROBE, Table
 from ringserve.usage.accounting import REPEATED, ROWS, Request, by_stage
+from ringserve.usage.record_reader import Label
 
-_Range = tuple[int, bytes, int, str, int, int, int, float]
+_Range = tuple[int, bytes, int, str, int, float, int, int, float]
 """Generation, request, and then what `Request.learn` takes."""
 
 
@@ -22,50 +23,45 @@ class Usage:
         self._world = world
         self._rings: dict[tuple[int, str], Ring] = {}
         self._reports: list[_Range] = []
-        self._began: dict[tuple[int, int], tuple[int, float]] = {}
+        self._starts: dict[int, int] = {}
         self._runs: defaultdict[tuple[int, range], list[tuple[bytes, int]]] = defaultdict(list)
-        self._first: dict[tuple[int, bytes], float] = {}
         self._recorders: dict[bytes, set[str]] = {}
         """Who has recorded each batch as having left the last stage."""
         self._on_one_host: set[RingId] = set()
-        self.outcomes: list[Outcome] = []
-        self.on_outcome: Callable[[Process, Outcome], None] = lambda node, outcome: None
-        self.unreported: dict[str, list[Part]] = {}
-        """What each machine's records hold for the ledger."""
+        self.hosts: set[tuple[int, str]] = set()
+        """Each generation and host that has run a client's row."""
+        self.deliveries: list[Delivery] = []
+        self.on_delivery: Callable[[Process, Delivery], None] = lambda node, delivery: None
+        self.on_rows: Callable[[str, Label, Table], None] = lambda machine, label, table: None
 
     def record(self, machine: str, ring_id: RingId, ring: Ring, index: int, table: Table) -> None:
-        if index == len(ring.stages) - 1 and not (table["flags"] & PROBE).all():
-            self._recorders[table.tobytes()] = {ring.stages[index].host}
         if ring.second_recorder is None:
             self._on_one_host.add(ring_id.unplaced)
-        table = table[table["flags"] & PROBE == 0]
         stage = ring.stages[index]
         generation = ring_id.generation
         self._rings[generation, ring.name] = ring
-        requests = table["request"].copy().view("V16").ravel().tolist()
+        if (table["flags"] & PROBE).all():
+            return
+        if index == len(ring.stages) - 1:
+            self._recorders[table.tobytes()] = {stage.host}
+        self.on_rows(machine, Label(ring_id.unplaced, stage.last_layer), table)
+        self.hosts.add((generation, stage.host))
+        table = table[table["flags"] & PROBE == 0]
+        requests = np.ascontiguousarray(table["request"]).view("V16").ravel().tolist()
         positions = table["position"].tolist()
-        ends = {}
-        tenants = dict(zip(table["session"].tolist(), table["tenant"].tolist(), strict=True))
         self._runs[generation, stage.layers] += zip(requests, positions, strict=True)
-        for row in zip(requests, table["session"].tolist(), positions, strict=True):
-            self._began.setdefault((row[1], index), (row[2], self._world.now))
-            ends[row[:2]] = row[2] + 1
-        for (request, session), end in ends.items():
-            start, began = self._began[session, index]
-            self._reports.append(
-                (generation, request, session, ring.name, stage.last_layer, start, end, began)
-            )
-            self._first.setdefault((generation, request), began)
-            entry = np.array(
-                [(request, session, tenants[session], EPOCH_S + began, start, end)], RANGE
-            )
-            part = Part(ring_id.unplaced, stage.last_layer, entry.tobytes())
-            self.unreported.setdefault(machine, []).append(part)
+        ends = {}
+        for request, session, began, position in zip(
+            requests, table["session"].tolist(), table["began"].tolist(), positions, strict=True
+        ):
+            start = self._starts.setdefault(session, position)
+            ends[request, session, ring.name, start, began] = position + 1
+        for attempt, end in ends.items():
+            self._reports.append((generation, *attempt, stage.last_layer, end, 0))
 
-    def add(self, node: Process, outcome: Outcome | Delivery) -> None:
-        if isinstance(outcome, Outcome):
-            self.outcomes.append(outcome)
-            self.on_outcome(node, outcome)
+    def add(self, node: Process, delivery: Delivery) -> None:
+        self.deliveries.append(delivery)
+        self.on_delivery(node, delivery)
 
     def returned(self, ring_id: RingId, host: str, tables: Sequence[bytes]) -> None:
         """The head records these just before their tokens leave. By then two hosts must have."""
@@ -76,16 +72,12 @@ class Usage:
                 alone = ring_id.unplaced in self._on_one_host
                 self._world.require(len(hosts) > 1 or alone, f"only {host} recorded a result")
 
-    def ring(self, ring_id: RingId) -> Ring:
-        return self._rings[ring_id.generation, ring_id.ring]
-
-    def ran_since(self, since: float) -> dict[tuple[int, int], int]:
-        """By generation and layer, the rows of the requests that began after that time."""
+    def ran(self) -> dict[tuple[int, int], int]:
+        """By generation and layer, the rows that have run at least once."""
         ran: defaultdict[tuple[int, int], set[tuple[bytes, int]]] = defaultdict(set)
         for (generation, layers), rows in self._runs.items():
-            recent = [row for row in rows if self._first[generation, row[0]] > since + 1e-3]
             for layer in layers:
-                ran[generation, layer].update(recent)
+                ran[generation, layer].update(rows)
         return {key: len(rows) for key, rows in ran.items()}
 
     def report(self) -> UsageReport:
@@ -96,7 +88,7 @@ class Usage:
         requests: dict[tuple[int, bytes], Request] = {}
         for report in reports:
             if report[:2] not in requests:
-                requests[report[:2]] = Request(0, report[-1], report[-1])
+                requests[report[:2]] = Request(0, 0, 0)
             requests[report[:2]].learn(*report[2:])
         totals: defaultdict[tuple[int, str, str], Counter[int]] = defaultdict(Counter)
         for (generation, _), request in requests.items():

@@ -1,0 +1,139 @@
+"""Reads ledgers of formats 1 and 2, and logs of format 1. All their usage keeps its dates."""
+
+import math
+import time
+from typing import Any, NamedTuple
+
+import msgspec
+
+from ringserve.protocol.usage import NEVER, Closed, Delivery, Entry, Part, Result, Rings, Run
+from ringserve.rows import tenant_id
+from ringserve.sql import Database
+from ringserve.usage.accounting import RANKED, Attempt, Request
+from ringserve.usage.runs import Account, make_gap, write_accounts
+
+GONE_S = 600
+"""A run that had been silent for this long at the upgrade is taken to have ended."""
+
+
+class _Outcome(Delivery, frozen=True, array_like=True):
+    """A gateway's or a head's account. Its tokens had been made, but not always sent."""
+
+    streamed: bool = False
+    exchange: int = 0
+    attempts: int = 1
+    final: bool = False
+    held: bool = False
+
+    def delivered(self, rows: int = 0) -> Delivery:
+        """`rows` have passed the whole model, and give the count of a stream that is running."""
+        is_running = self.result == "unknown" and not self.final
+        was_sent = self.streamed and (is_running or self.result == "failed")
+        result: Result = "unknown" if self.held else self.result
+        tokens = 0, 0, 0
+        counts = (was_sent or result in ("completed", "cancelled")) and not self.held
+        if self.completion_tokens and counts:
+            made = max(self.completion_tokens, is_running * (rows - self.prompt_tokens + 1))
+            tokens = self.prompt_tokens, self.cached_tokens, made
+        known = self.request, self.generation, self.tenant, self.began
+        return Delivery(*known, result, *tokens, self.completion_id)
+
+
+class _Entry(msgspec.Struct, array_like=True):
+    at: float
+    outcome: _Outcome | None = None
+    parts: tuple[Part, ...] = ()
+    rings: Rings = ()
+    through: float = 0
+    has_stages: bool = False
+    peers: Any = ()
+    closed: tuple[Closed, ...] = ()
+
+
+class _Attempt(NamedTuple):
+    session: int
+    ring: str
+    start: int
+    began: float
+    steps: list[tuple[int, int]]
+
+    def dated(self, at: float) -> Attempt:
+        return Attempt(*self[:4], [(layer, end, at) for layer, end in reversed(self.steps)])
+
+
+class _Request(msgspec.Struct, array_like=True):
+    tenant: int
+    first: float
+    latest: float
+    attempts: list[_Attempt] = []
+    settled: _Outcome | None = None
+    shed: list[Any] = []
+    claims: list[_Outcome] = []
+    last_layer: int = -1
+
+
+def entry(data: bytes) -> Entry:
+    old = msgspec.msgpack.decode(data, type=_Entry)
+    deliveries = (old.outcome.delivered(),) if old.outcome else ()
+    return Entry(old.at, deliveries, old.parts, old.rings, old.through, old.closed)
+
+
+def request(data: bytes) -> Request:
+    old = msgspec.msgpack.decode(data, type=_Request)
+    attempts = [each.dated(old.first) for each in old.attempts]
+    new = Request(old.tenant, old.first, old.latest, attempts, [], "", bool(old.shed), True)
+    steps = (each.steps[0] for each in attempts)
+    rows = max((end for layer, end, _ in steps if layer == old.last_layer), default=0)
+    sendings = [claim.delivered(rows) for claim in old.claims]
+    merit = lambda each: (each.completion_tokens, RANKED.index(each.result))  # noqa: E731
+    if best := max(sendings, key=merit, default=old.settled):
+        tokens = best.prompt_tokens, best.cached_tokens, best.completion_tokens
+        new.claims = [(old.first, RANKED.index(best.result), *tokens)]
+        new.completion_id = best.completion_id
+    return new
+
+
+def repeat(data: bytes, at: float) -> Attempt:
+    return msgspec.msgpack.decode(data, type=_Attempt).dated(at)
+
+
+def migrate(db: Database, version: int) -> None:
+    """Call it once the present format's tables have been added."""
+    write_accounts(db, _from_format_1(db) if version == 1 else _from_format_2(db))
+    for table in "hosts", "debts", "gateways", "runs", "duties":
+        db.execute(f"DROP TABLE IF EXISTS usage_{table}")
+
+
+def _from_format_1(db: Database) -> list[Account]:
+    """All that a host had done counts as one run, whose log has a length of 1."""
+    now = time.time()
+    db.execute("ALTER TABLE usage_requests ADD COLUMN latest DOUBLE PRECISION")
+    db.execute("UPDATE usage_gaps SET until = ? WHERE until > ?", (now, now))
+    db.execute("UPDATE usage_gaps SET cause = 'node ' || host || ' ' || cause WHERE host != ''")
+    debtors = {host for (host,) in db.execute("SELECT host FROM usage_debts")}
+    accounts = []
+    for host, state in db.execute("SELECT host, state FROM usage_hosts"):
+        at = msgspec.msgpack.decode(state)["caught_up_at"]
+        accounts.append(Account(Run(tenant_id(host), "agent", host, 0), 1, at, host not in debtors))
+    return accounts
+
+
+def _from_format_2(db: Database) -> list[Account]:
+    db.execute("ALTER TABLE usage_requests RENAME COLUMN unsure_at TO latest")
+    accepted = {gap for (gap,) in db.execute("SELECT gap FROM usage_accepted")}
+    runs = {n: msgspec.msgpack.decode(state) for n, state in db.execute("SELECT * FROM usage_runs")}
+    last_seen = max((fields[3] for fields in runs.values()), default=0)
+    accounts = []
+    for number, fields in runs.items():
+        role, host, since, seen, through, position, has_stages, _, closed_at, whole = fields[:10]
+        since = min(since, closed_at, last_seen)
+        is_gone = seen < last_seen - GONE_S
+        ended_at = min(closed_at, max(seen, since) + GONE_S if is_gone else math.inf, NEVER)
+        # Heads logged every gateway's tokens too, and an agent that nobody used had no rows.
+        is_idle = role == "gateway" or (not has_stages and fields[11] <= through)
+        run = Run(number, role, host, since, since if is_idle else NEVER, ended_at=ended_at)
+        accounts.append(account := Account(run, position, through, whole))
+        gap = account.gap(last_seen + 1, 0)
+        if gap and make_gap(number, "", 0, 0).id in accepted and ended_at < NEVER:
+            account.cut_here(msgspec.structs.replace(gap, accepted=True))
+    return accounts

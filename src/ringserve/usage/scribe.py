@@ -1,0 +1,254 @@
+"""Moves a node's usage into its log, and says what of the log to send. It has no clock or socket.
+
+- A record's entry is given up only once the log or the ledger holds it durably, so a crash at any
+  point repeats a range at worst.
+- A checkpoint through some time follows all that the run did for requests that began before then.
+  All nodes choose the same times, so that one request's facts have few dates.
+- What a killed run had not logged, the next one logs in its name, and only then closes it.
+
+A round is `checkpoint`, `log.sync` and `confirm`. Every method may block on the disk.
+"""
+
+import errno
+import logging
+import math
+import os
+import zlib
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from ringserve.plan.schema import Ring
+from ringserve.protocol.control import Assignment
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.usage import Closed, Delivery, Entry, Report, Trouble
+from ringserve.usage import record
+from ringserve.usage.log import Disk, Log, pack
+from ringserve.usage.record_reader import Label, Ranges, RecordReader
+from ringserve.usage.spares import Spares
+
+STEP_S = 60
+"""A busy run's checkpoints are at multiples of this, and at least as old, so that most requests
+have ended and are logged only once."""
+SPREAD_S = 20
+"""Nodes must not all send their long sessions at once."""
+IDLE_S = 10
+"""How often a run with no work makes a checkpoint."""
+AT_ONCE = 2000
+"""Deliveries in one entry."""
+IN_MEMORY = Path("/proc/self/fd")
+
+log = logging.getLogger(__name__)
+
+
+class Scribe:
+    def __init__(self, state_dir: Path, role: str, name: str, run: int, disk: Disk) -> None:
+        self.booked: dict[int, int] = {}
+        """How much of each run's log the ledger has."""
+        self.collected = 0.0
+        """The newest `Collect` whose answer is in the log."""
+        self._run = run
+        self._folder = state_dir / "usage"
+        self.log = Log(self._folder / "log", name, run, disk)
+        self._spares = Spares(self._folder, disk.fsync)
+        self._records: dict[Path, RecordReader] = {}
+        self._made = 0
+        self._open: set[Path] = set()
+        self._inherited: set[Path] = set()
+        """An earlier agent's records."""
+        self._closing = list(self.log.unclosed.values())
+        self._closing_end = math.inf
+        self._rings: dict[RingId, Ring] = {}
+        self._unconfirmed: list[Ranges] = []
+        self._unconfirmed_from = self._unconfirmed_end = 0
+        self._ended: list[RecordReader] = []
+        self._through = 0.0
+        self._has_stopped = False
+        self._has_noted = True
+        with suppress(OSError):  # The node must come up on a full disk, to say so.
+            if not self.log.has_rival:
+                self._inherit()
+                self._spares.find()
+            if role == "agent":
+                self._spares.refill(0)
+
+    def _inherit(self) -> None:
+        for path in sorted(self._folder.glob("*.record")):
+            try:
+                self._records[path] = RecordReader(path)
+                self._inherited.add(path)
+            except (OSError, ValueError, TypeError, msgspec.DecodeError) as error:
+                log.warning("the usage record %s is damaged: %s", path, error)
+                # Safeguard: a damaged record is a loss
+                self._closing = [replace(each, whole=False) for each in self._closing]
+                path.unlink()
+        for packed in self.log.notes_left():
+            with suppress(zlib.error, msgspec.DecodeError):
+                noted = msgspec.msgpack.decode(zlib.decompress(packed), type=Entry).deliveries
+                # Safeguard: the streams of a killed gateway are billed
+                cut = [replace(each, result="failed") for each in noted if each.completion_tokens]
+                self.deliver(0, cut, left_by=self._closing[0].run)
+
+    @property
+    def trouble(self) -> Trouble:
+        for error in list(self.log.errors.values()):
+            is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+            kind: Literal["full", "failing"] = "full" if is_full else "failing"
+            return Trouble(kind, error.strerror or str(error))
+        return Trouble()
+
+    def assigned(self, assignment: Assignment) -> None:
+        """Describe each placement that may have rows here, for the ledger to name their hosts."""
+        rings = {}
+        for each in assignment.loads:
+            for ring in each.load.plan.rings:
+                ring_id = each.load.ring_id(ring.name)
+                if each.states[ring.name].has_stages:
+                    rings[ring_id] = ring
+                if outgoing := each.outgoing.get(ring.name):
+                    rings[replace(ring_id, placement=ring_id.placement - 1)] = outgoing
+        if news := tuple(each for each in rings.items() if each[0] not in self._rings):
+            self._append(Entry(0, rings=news))
+        in_use = {reader.label.ring for reader in self._records.values()}
+        self._rings = {k: v for k, v in self._rings.items() if k.unplaced in in_use} | rings
+
+    def new_record(self, now: float, label: Label) -> Path:
+        """Make a record for one process of a stage, or raise `OSError`."""
+        self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._made += 1
+        path = self._folder / f"{label.ring.generation}-{self._run:x}-{self._made}.record"
+        self._spares.move_one(record.draft_of(path))
+        record.create(path, msgspec.msgpack.encode(label))
+        self.watch(now, path)
+        self._spares.refill(len(self._open))
+        return path
+
+    def watch(self, now: float, path: Path) -> None:
+        """Take a record. One that is `IN_MEMORY` has its descriptor closed at its end."""
+        if not self._records and now > self._through:
+            self._through = now
+            self._append(Entry(now, through=now))
+        self._records[path] = RecordReader(path)
+        self._open.add(path)
+
+    def close_record(self, path: Path) -> None:
+        """Nothing will write to the record again."""
+        self._open.discard(path)
+        # A stage that fails at every start must not use up the spares.
+        if path in self._records and not self._records[path].ever_used:
+            self._release(path, is_used=False)
+
+    def _release(self, path: Path, *, is_used: bool) -> None:
+        self._records.pop(path).close()
+        self._inherited.discard(path)
+        if path.parent == IN_MEMORY:
+            os.close(int(path.name))
+        else:
+            (self._spares.take_used if is_used else self._spares.take_unused)(path)
+
+    def deliver(
+        self, now: float, deliveries: Sequence[Delivery], left_by: int = 0, *, lost: bool = False
+    ) -> None:
+        """`lost`: there were more, for which the node had no room."""
+        for at in range(0, len(deliveries), AT_ONCE):
+            some = tuple(deliveries[at : at + AT_ONCE])
+            self._append(Entry(now, some, left_by=left_by, follows_a_loss=lost))
+
+    def note_running(self, running: Sequence[Delivery]) -> None:
+        """Keep them where the next run finds them, should this one be killed."""
+        if running or self._has_noted:
+            for _ in range(1 if running else 2):  # The log keeps two.
+                self.log.note(pack(Entry(0, tuple(running))))
+        self._has_noted = bool(running)
+
+    def _append(self, entry: Entry) -> None:
+        if not self._has_stopped:
+            self.log.append(entry)
+
+    def checkpoint(
+        self, now: float, asked: float, running: Sequence[Delivery], *, last: bool = False
+    ) -> None:
+        """`now` is 0 until a loader has told the time. `running` is a gateway's, as of now."""
+        if self.log.rotate(self.booked) and self._rings:
+            self._append(Entry(now, rings=tuple(self._rings.items())))
+        if not self._is_confirmed():
+            return
+        everything = last or asked > self.collected
+        through = (now - STEP_S - self._run % SPREAD_S) // STEP_S * STEP_S
+        if last or not (self._records or running or now < self._through + IDLE_S):
+            through = now
+        through = max(through, asked)
+        before = math.inf if everything else through if through > self._through else -math.inf
+        self._unconfirmed_from = self.log.end
+        self._ended = [reader for reader in self._records.values() if self._has_ended(reader)]
+        for reader in self._records.values():
+            left_by = (
+                self._closing[0].run if self._closing and reader.path in self._inherited else 0
+            )
+            for window in reader.windows():
+                if taken := reader.unlogged(window, math.inf if reader in self._ended else before):
+                    self._append(Entry(now, parts=taken.parts, left_by=left_by))
+                    self._unconfirmed.append(taken)
+        self.deliver(now, [each for each in running if each.began < before])
+        closed = []
+        # Safeguard: a run is closed only when its stages have ended
+        if self._inherited <= {reader.path for reader in self._ended}:
+            closed, self._closing = self._closing, []
+        if last and not self._open and not self._closing:
+            closed.append(Closed(self._run, self.log.end, whole=True))
+        if closed or everything or through > self._through:
+            self._through = max(self._through, through)
+            self._append(Entry(now, through=self._through, closed=tuple(closed)))
+        if not self._closing:
+            self._closing_end = min(self._closing_end, self.log.end)
+        self._unconfirmed_end = self.log.end
+        self._has_stopped |= last
+        self.collected = asked
+
+    def confirm(self, synced: int | OSError) -> None:
+        """Take the result of `log.sync`."""
+        self.log.note_synced(synced)
+        self._is_confirmed()
+        if self.log.synced >= self._closing_end and not self.log.lost_through:
+            self.log.mark_closed()
+
+    def _is_confirmed(self) -> bool:
+        """Give up what the last checkpoint has logged, and return whether that was possible."""
+        if self.booked.get(self._run, 0) < self._unconfirmed_end:
+            if self._unconfirmed_from < self.log.lost_through:
+                self._unconfirmed, self._ended = [], []  # The next checkpoint logs them again.
+            # Safeguard: a range stays in its record until it is durable
+            elif self._unconfirmed and self.log.synced < self._unconfirmed_end:
+                return False
+        for taken in self._unconfirmed:
+            with suppress(OSError):
+                taken.reader.confirm(taken)
+        for reader in self._ended:
+            if reader.path in self._records:
+                self._release(reader.path, is_used=True)
+        self._unconfirmed, self._ended = [], []
+        return True
+
+    def _has_ended(self, reader: RecordReader) -> bool:
+        if reader.path in self._inherited:
+            try:
+                reader.mapping.lock()
+            except BlockingIOError:
+                return False
+        return reader.path not in self._open
+
+    def close(self) -> None:
+        self.log.close()
+        for reader in self._records.values():
+            reader.close()
+
+    def report(self) -> Report:
+        """The next stretch that the ledger lacks. It is empty if there is none."""
+        run = next(iter(self.log.owed(self.booked)), self._run)
+        report = self.log.read(run, self.booked.get(run, 0))
+        more = bool(self.log.owed({**self.booked, run: report.end}))
+        return replace(report, collected=0 if more else self.collected, more=more)

@@ -1,0 +1,114 @@
+"""A period that was complete once never changes, whatever is logged, delayed or lost later."""
+
+from collections import Counter
+from contextlib import closing
+from itertools import pairwise
+from unittest.mock import patch
+
+from hypothesis import settings
+from hypothesis import strategies as st
+from hypothesis.stateful import RuleBasedStateMachine, invariant, rule
+
+from ringserve.proof.simulator.books import InMemory
+from ringserve.usage import booking
+from ringserve.usage.accounting import RANKED
+from tests.usage.books import NOW, Books, ended
+from tests.usage.model import RINGS, part
+
+NODES = st.sampled_from(["h1", "h3", "h4", "g"])
+AGES = st.sampled_from([0, 1, 400, 5000, 90_000])
+"""Enough to cross an hour, a day, and the span past which a request is filed twice."""
+GROUPINGS = ("stage", "day tenant", "request")
+
+
+class Periods(RuleBasedStateMachine):
+    def __init__(self):
+        super().__init__()
+        self.few_attempts = patch.object(booking, "MAX_ATTEMPTS", 2)
+        self.few_attempts.start()
+        self.books = Books(InMemory(), ["h1", "h3", "h4", "g"])
+        self.attempts, self.final = {}, {}
+
+    def teardown(self):
+        self.few_attempts.stop()
+        with closing(self.books.db):
+            self.books.silent.clear()
+            self.books.checkpoint(1)
+            self.is_final()
+            self.periods_add_up()
+
+    @rule(session=st.integers(1, 6), host=NODES, stage=st.integers(0, 2), rows=st.integers(1, 9))
+    def run_rows(self, session, host, stage, rows):
+        began = self.attempts.setdefault(session, self.books.now)
+        name, start = sorted(RINGS)[session % 2 * 2], session // 3
+        self.books.report(
+            host, part(name, stage, (session // 6, session, start, start + rows, began))
+        )
+
+    @rule(request=st.integers(0, 1), node=NODES, age=AGES, result=st.sampled_from(RANKED),
+          tokens=st.integers(0, 5), cached=st.integers(0, 3))  # fmt: skip
+    def deliver(self, request, node, age, result, tokens, cached):
+        began = self.books.now - age
+        self.books.deliver(ended(request, result, "acme", began, tokens, cached), node=node)
+
+    @rule(node=NODES, later_s=AGES)
+    def one_checkpoint(self, node, later_s):
+        self.books.now += later_s
+        self.books.report(node, through=self.books.now)
+
+    @rule(node=NODES)
+    def fall_silent_or_return(self, node):
+        self.books.silent ^= {node}
+
+    @rule(host=st.sampled_from(["h1", "h3", "h4"]))
+    def lose_a_host_from_its_ring(self, host):
+        self.books.silent.add(host)
+        self.books.now += 1
+        self.books.leave(host)
+
+    @rule(node=NODES)
+    def crash(self, node):
+        self.books.now += 1
+        self.books.restart(node, closing=True)
+
+    @rule()
+    def accept_every_gap(self):
+        for gap in self.books.ask()[1].gaps:
+            self.books.ledger.accept(gap.id, self.books.now)
+
+    @rule()
+    def rebuild_the_ledger(self):
+        self.books.now += 1
+        self.books.lose_ledger()
+        self.books.silent.clear()
+        self.books.checkpoint()
+
+    @rule(later_s=AGES, length=AGES, age=AGES, by=st.sampled_from(GROUPINGS))
+    def export(self, later_s, length, age, by):
+        self.books.checkpoint(later_s)
+        until = self.books.now - age
+        lines, answer = self.books.ask(by, since=until - length - 1, until=until)
+        if all(gap.accepted for gap in answer.gaps):
+            self.final.setdefault((by, answer.since, until), lines)
+
+    @invariant()
+    def is_final(self):
+        for (by, since, until), lines in self.final.items():
+            assert self.books.ask(by, since=since, until=until)[0] == lines
+
+    def periods_add_up(self):
+        def sums(**period):
+            counts = Counter()
+            for line in self.books.ask("generation", **period)[0]:
+                counts.update(line | {"generation": 0})
+            return counts
+
+        edges = sorted({NOW - 10**6, self.books.now + 1, *(until for *_, until in self.final)})
+        total = Counter()
+        for since, until in pairwise(edges):
+            total.update(sums(since=since, until=until))
+        assert +total == +sums() and not -total
+
+
+TestPeriods = Periods.TestCase
+TestPeriods.settings = settings(max_examples=150, stateful_step_count=40, deadline=None)
