@@ -45,6 +45,13 @@ def test_a_stage_that_is_no_longer_assigned_keeps_nothing_even_if_it_is_ready_la
     assert not holdings.kept
 
 
+def test_a_start_with_another_size_frees_the_old_memory():
+    holdings = serving()
+    holdings.ended(STAGE, by_itself=False, now=100)
+    assert holdings.claim(replace(STAGE, blocks=9)) is None
+    assert not holdings.kept
+
+
 def test_an_orphan_that_differs_in_anything_is_killed():
     for other in (
         replace(STAGE, ring=RingId(7, 99, "east")),

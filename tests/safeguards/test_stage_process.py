@@ -69,6 +69,7 @@ class Slot:
         self.descriptor = memory_file("rows")
         self.arena = Arena(self.descriptor, self.pin.row_bytes)
         self.flags = ReadyFlags(memory_file("flags"))
+        self.ring = RING
         self.lifelines, self.settings, self.saved = [], {}, []
 
     def start(self, script=STAGE, source=Source.DISK):
@@ -91,7 +92,7 @@ class Slot:
         self.record = self.folder / f"{secrets.token_hex()}.record"
         record.create(self.record, b"")
         what = str(self.folder), self.pin, (0, 1), "", 8, self.settings, str(self.record), source
-        job = Launch(self.cluster_id, "h1", RING, 0, *what)
+        job = Launch(self.cluster_id, "h1", self.ring, 0, *what)
         (self.folder / "job").write_bytes(msgspec.msgpack.encode(job))
         self.channel, theirs = socket.socketpair()
         self.stack.enter_context(self.channel).settimeout(WAIT_S)
@@ -302,6 +303,16 @@ def test_saved_blocks_are_verified_and_the_first_of_each_wins(slot):
     assert slot.start() == READY
     new = Blocks(memoryview(mmap.mmap(slot.cache, 0)), READY.layout, 8)
     assert in_use(new) == [4] and new.save([4]) == good
+
+
+def test_blocks_that_another_load_saved_count_for_nothing(slot):
+    assert slot.start() == READY
+    slot.saved, saved = [memory_file("saved")], fill_two_blocks(slot).save([2, 4])
+    os.write(slot.saved[0], saved)
+    slot.process.kill()
+    slot.ring = RingId(7, 99, "east")
+    assert slot.start() == READY
+    assert in_use(Blocks(memoryview(mmap.mmap(slot.cache, 0)), READY.layout, 8)) == []
 
 
 def test_an_orphan_that_held_its_output_never_releases_it_and_frees_its_record(slot):

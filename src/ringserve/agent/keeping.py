@@ -7,6 +7,7 @@ keeper copies, so that the next agent finds them.
 import asyncio
 import os
 from collections.abc import Callable, Collection, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -16,7 +17,7 @@ from xxhash import xxh3_128_digest
 from ringserve import clock
 from ringserve.agent.children import Child, Children
 from ringserve.backends.interface import Layout
-from ringserve.keeper.holdings import ORPHAN_S, Holdings, StageId, StageNote, WeightsId
+from ringserve.keeper.holdings import Holdings, StageId, StageNote, WeightsId
 from ringserve.keeper.messages import Hold, Parcel
 from ringserve.keeper.staging import Shelf, WeightsNote, to_park
 from ringserve.protocol.control import Load, Staging
@@ -63,13 +64,15 @@ class Keeping:
         """The oldest comes first."""
         self._to_park = 0
         self._backend = ""
+        children.deposit({parcel.label.key: parcel for parcel in inherited})
         for parcel in inherited:
-            self._inherit(parcel)
+            with suppress(msgspec.DecodeError):  # Another release's note. Its memory is dropped.
+                self._inherit(parcel)
         self.deposit()
 
     def _inherit(self, parcel: Parcel) -> None:
         note = _NOTE.decode(parcel.label.note)
-        expires_at = parcel.label.expires_at or clock.now() + ORPHAN_S
+        expires_at = parcel.label.expires_at or 0
         if isinstance(note, WeightsNote):
             self.shelf.inherit(note, parcel.descriptors[0], expires_at)
             return

@@ -99,6 +99,9 @@ class Holdings(Generic[Memory]):
         """Return what a start may use. If it has a pid, that process is to be adopted."""
         if kept := self.kept.get(stage):
             kept.expires_at = None
+        for other, its in list(self.kept.items()):  # As after an amendment of the cache's size.
+            if (other.ring, other.index) == (stage.ring, stage.index) and its is not kept:
+                self._abandon(self.kept.pop(other).memory)
         return kept
 
     def ready(self, stage: StageId, memory: Memory, layout: Layout, pid: int) -> None:

@@ -1,6 +1,7 @@
 """A stage's KV cache as blocks of bytes with their seals. It needs no model, only a `Layout`.
 
 - When a block is whole, its seal gets a checksum of its number, its stamp and its bytes.
+  That is seeded with its owner, so another generation's or stage's block can never pass.
 - A dying process can write anywhere, so memory that another process or host has had is verified
   before it is used. A block that fails, or was not whole, loses its seal and counts as empty.
 - A saved block carries its seal. One that was read while it changed just fails that check.
@@ -9,11 +10,13 @@
 from collections.abc import Iterator, Sequence
 from itertools import accumulate
 
+import msgspec
 import numpy as np
 import numpy.typing as npt
 from xxhash import xxh3_64_intdigest
 
 from ringserve.backends.interface import Layout, Plane
+from ringserve.protocol.fence import RingId
 from ringserve.rows import BLOCK_ROWS, Table
 from ringserve.stage.seals import BLANK, SEAL, Seals, seals_bytes
 
@@ -36,11 +39,18 @@ def cache_bytes(layout: Layout, blocks: int) -> int:
     return _offsets(layout, blocks)[-1]
 
 
+def owner_of(ring: RingId, index: int) -> int:
+    # Safeguard: a checksum names its generation, ring and stage
+    return xxh3_64_intdigest(msgspec.msgpack.encode((ring.unplaced, index)))
+
+
 class Blocks:
     """A view of `cache_bytes` of memory, which starts with the seals and is all zeros at first."""
 
-    def __init__(self, memory: memoryview, layout: Layout, blocks: int) -> None:
+    def __init__(self, memory: memoryview, layout: Layout, blocks: int, owner: int = 0) -> None:
+        """Only `seal` and `verify` need the `owner`, which comes from `owner_of`."""
         self.layout = layout
+        self._owner = np.uint64(owner)
         self.seals = Seals(memory[: seals_bytes(blocks)])
         self.planes: list[Plane] = [
             np.ndarray((blocks, size), np.uint8, memory, offset)
@@ -105,4 +115,6 @@ class Blocks:
             parts = [self._seal_bytes[chunk, _COVERED], *(plane[chunk] for plane in self.planes)]
             joined = np.concatenate(parts, axis=1)
             whole = joined.view(f"V{joined.shape[1]}").ravel().tolist()
-            yield from map(xxh3_64_intdigest, whole, chunk.tolist())
+            yield from map(
+                xxh3_64_intdigest, whole, (chunk.astype(np.uint64) ^ self._owner).tolist()
+            )

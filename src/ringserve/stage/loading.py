@@ -16,7 +16,7 @@ from ringserve.backends.interface import Layout, Slice
 from ringserve.backends.memory import untouched_memory
 from ringserve.backends.registry import backend_named
 from ringserve.stage import weights
-from ringserve.stage.blocks import Blocks, cache_bytes
+from ringserve.stage.blocks import Blocks, cache_bytes, owner_of
 from ringserve.stage.messages import Launch, ReadAhead, Source
 
 
@@ -58,7 +58,8 @@ def load(
     size = cache_bytes(layout, job.blocks)
     untouched_memory(size).close()  # The kernel refuses no size of shared memory, so ask this way.
     os.ftruncate(cache_file, size)
-    blocks = Blocks(memoryview(mmap.mmap(cache_file, size)), layout, job.blocks)
+    cache = memoryview(mmap.mmap(cache_file, size))
+    blocks = Blocks(cache, layout, job.blocks, owner_of(job.ring, job.index))
     layers = backend.open_slice(
         Path(job.folder),
         job.pin,

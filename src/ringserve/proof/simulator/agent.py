@@ -31,7 +31,7 @@ from ringserve.protocol.fence import Refused, RingId
 from ringserve.protocol.handshake import Hello
 from ringserve.protocol.sessions import GatewayToHead
 from ringserve.protocol.usage import Delivered
-from ringserve.stage.blocks import Blocks, cache_bytes
+from ringserve.stage.blocks import Blocks, cache_bytes, owner_of
 from ringserve.stage.messages import Ready, Source, StageMessage
 
 
@@ -206,7 +206,7 @@ class Agent(Process):
             stage = memory.process
             self.after(ADOPT_S, lambda: self._end_if_deaf((ring, index), stage))
         else:
-            blocks = Blocks(memoryview(memory.cache), layout, order.blocks)
+            blocks = Blocks(memoryview(memory.cache), layout, order.blocks, owner_of(ring, index))
             if source in (Source.DISK, Source.STAGED):
                 self._mirrors.restore(ring, index, blocks)
             stage = Stage(self._site, employer, folder, memory.weights, blocks)
