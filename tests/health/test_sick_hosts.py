@@ -56,9 +56,12 @@ def test_with_no_standby_a_sick_host_is_named_within_5_s(fault):
     assert "no_standby" not in problems(world)
 
 
-@pytest.mark.parametrize(("also", "hosts"), [("", "h1 h2 h7 h4"), ("h7", "h1 h7 h3 h4")])
-def test_of_one_broken_link_the_sender_goes_only_if_it_cannot_reach_the_standby(world, also, hosts):
-    world["h2"].unreachable.update({"h3", also})
+@pytest.mark.parametrize(
+    ("also", "hosts"), [("", "h1 h7 h3 h4"), ("h2", "h1 h7 h3 h4"), ("h3", "h1 h2 h7 h4")]
+)
+def test_of_one_broken_link_the_sender_goes_unless_the_receiver_is_worse(world, also, hosts):
+    world["h2"].unreachable.add("h3")
+    world["h7"].unreachable.add(also)
     world.run(5)
     assert in_force(world) == (1, hosts)
 

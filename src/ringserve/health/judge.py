@@ -42,11 +42,14 @@ UNSEEN_S = 0.5
 SLOW_STAGE = 1.8
 SLOW_LINK = 2.5
 """How many times its usual cost is slow. A link's measure is the noisier of the two."""
+AS_GOOD_AS_STOPPED = 20
+"""Running answers are better computed again than finished this many times slower."""
 SLOW_EXCESS_S = 0.008
 """A busy host can keep any stage waiting for a time slice or two."""
 SLOW_FOR_S = 3.0
 BUSY = 0.4
-"""A stage or link that works for less of the time than this holds nothing up."""
+"""What is just slow holds nothing up if it works for less of the time than this. What is twice as
+slow may work for half of that."""
 SAMPLE_S = 0.5
 SMOOTHING = 0.1
 
@@ -61,9 +64,7 @@ class Suspicion:
     """One host, or the two ends of a link: the sender first."""
     reason: str
     stops: bool
-    """No rows get through now. Otherwise running answers can finish where they are."""
-    bytes_per_s: float = 0
-    """What a slow link carries."""
+    """Next to no rows get through now. Otherwise running answers can finish where they are."""
 
 
 @dataclass(frozen=True)
@@ -239,7 +240,7 @@ class Judge:
         if len({hosts[index] for index in slow}) == 1:
             index = max(slow, key=slow.__getitem__)
             reason = f"stage {index} takes {slow[index]:.1f} times as long as it did"
-            yield Suspicion((hosts[index],), reason, stops=False)
+            yield Suspicion((hosts[index],), reason, stops=slow[index] >= AS_GOOD_AS_STOPPED)
 
     def _slow_links(self, evidence: Evidence) -> Iterator[Suspicion]:
         hosts = evidence.ring.stage_hosts
@@ -254,7 +255,7 @@ class Judge:
             speed = 1 / samples[index][1]
             link = _between((hosts[index], hosts[index + 1]))
             reason = f"rows are {slow[index]:.1f} times slower {link}, at {speed / 1e6:,.0f} MB/s"
-            yield Suspicion(ends, reason, stops=False, bytes_per_s=speed)
+            yield Suspicion(ends, reason, stops=slow[index] >= AS_GOOD_AS_STOPPED)
 
     def _find_slow(
         self, kind: str, samples: dict[int, tuple[str, float, float]], limit: float, excess: float
@@ -275,7 +276,7 @@ class Judge:
             since = self._now if kept.slow_since is None else kept.slow_since
             established = self._now - since >= SLOW_FOR_S
             # Safeguard: what is slow but holds nothing up is left alone
-            matters = established or busy >= BUSY
+            matters = established or busy * ratio / limit >= BUSY
             is_slow = matters and ratio >= limit and cost - cost / ratio >= excess
             kept.slow_since = since if is_slow else None
             if is_slow and established:

@@ -4,8 +4,8 @@
   loader alone moves nothing.
 - A host's word is old if the ring's other hosts have spoken since. So a loader that is behind with
   its reading finds nobody silent.
-- When both ends of a link are suspect, the sender times a link to the standby. If that is clearly
-  faster, the receiver is at fault, and otherwise the sender.
+- When both ends of a link are suspect, the standby takes the place of each in turn: links are timed
+  from the sender to it, and from it to the receiver. The end with the slower one is at fault.
 - A host that holds one ring up does the same to its other rings, even if they are idle.
 """
 
@@ -21,8 +21,7 @@ from ringserve.protocol.health import RESTART_S
 
 OLD_WORD_S = 1.5 * STATUS_S
 TIMING_S = 3.0
-"""A sender that has not timed its link to the standby by then is at fault."""
-CLEARLY_FASTER = 1.5
+"""A link that has not been timed by then carries nothing."""
 
 
 def find(review: Review) -> None:
@@ -53,10 +52,14 @@ def narrow(review: Review, live: LiveLoad, ring: LiveRing, standby: str) -> None
 def _faulty_end(review: Review, live: LiveLoad, suspicion: Suspicion, standby: str) -> str | None:
     sender, receiver = suspicion.hosts
     purpose = ("end", sender, receiver, standby)
-    speed = preflight.time_link(review, purpose, live.load, sender, standby)
-    if speed is None:
-        return sender if review.waited(*purpose) >= TIMING_S else None
-    return receiver if speed > CLEARLY_FASTER * suspicion.bytes_per_s else sender
+    speeds = [
+        preflight.time_link(review, (purpose, start), live.load, start, end)
+        for start, end in ((sender, standby), (standby, receiver))
+    ]
+    if review.waited(*purpose) < TIMING_S and None in speeds:
+        return None
+    sends, receives = (speed or 0 for speed in speeds)
+    return sender if sends <= receives else receiver
 
 
 def _evidence(review: Review, ring: LiveRing) -> Evidence:
