@@ -66,6 +66,13 @@ def test_of_one_broken_link_the_sender_goes_unless_the_receiver_is_worse(world, 
     assert in_force(world) == (1, hosts)
 
 
+@pytest.mark.parametrize(("unreached", "hosts"), [("h1", "h7 h2 h3 h4"), (HOSTS, HOSTS)])
+def test_a_head_that_no_gateway_reaches_goes_if_they_reach_other_hosts(world, unreached, hosts):
+    world["g1"].unreachable.update(unreached.split())
+    world.run(5)
+    assert in_force(world)[1] == hosts
+
+
 def test_a_standby_that_a_neighbour_cannot_reach_does_not_take_over(world):
     world["h7"].unreachable.add("h4")
     lose(world, "h3", 15)

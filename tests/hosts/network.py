@@ -17,11 +17,11 @@ CLONE_NEWNET = 0x40000000
 _libc = ctypes.CDLL(None)
 
 
-def _current():
+def current():
     return os.open("/proc/thread-self/ns/net", os.O_RDONLY)
 
 
-def _enter(namespace):
+def enter(namespace):
     assert _libc.setns(namespace, CLONE_NEWNET) == 0
 
 
@@ -35,11 +35,11 @@ class Network:
     def __init__(self):
         if not shutil.which("ip"):
             pytest.skip("iproute2 is not installed")
-        self._home = _current()
+        self._home = current()
         if _libc.unshare(CLONE_NEWNET):
             os.close(self._home)
             pytest.skip("network namespaces need root")
-        self._router = _current()
+        self._router = current()
         self._machines = {}
         self._addresses = {}
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
@@ -55,7 +55,7 @@ class Network:
         base = 4 * len(self._machines)
         router, own = f"192.0.2.{base + 1}", f"192.0.2.{base + 2}"
         assert _libc.unshare(CLONE_NEWNET) == 0
-        self._machines[machine], self._addresses[machine] = _current(), own
+        self._machines[machine], self._addresses[machine] = current(), own
         outside = f"/proc/{os.getpid()}/fd/{self._router}"
         _ip(
             f"link add eth0 type veth peer name {machine} netns {outside}",
@@ -64,7 +64,7 @@ class Network:
             "link set eth0 up",
             f"route add default via {router}",
         )
-        _enter(self._router)
+        enter(self._router)
         _ip(f"address add {router}/30 dev {machine}", f"link set {machine} up")
 
     def renumber(self, machine):
@@ -85,11 +85,11 @@ class Network:
     def on(self, machine):
         """What the block starts runs on that machine."""
         self.address(machine)
-        _enter(self._machines[machine])
+        enter(self._machines[machine])
         try:
             yield
         finally:
-            _enter(self._router)
+            enter(self._router)
 
     @contextmanager
     def cut(self, machine, *, sent=True, received=True):
@@ -105,6 +105,6 @@ class Network:
             _ip(*(f"rule delete {rule}" for rule in rules))
 
     def close(self):
-        _enter(self._home)
+        enter(self._home)
         for namespace in (self._home, self._router, *self._machines.values()):
             os.close(namespace)

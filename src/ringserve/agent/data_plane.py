@@ -32,7 +32,7 @@ from ringserve.protocol.control import LinkSpeed
 from ringserve.protocol.fence import Refused, RingId
 from ringserve.protocol.handshake import HANDSHAKE_S, Identity, LinkError, Purpose
 from ringserve.protocol.health import Pulse
-from ringserve.protocol.link import REDIAL_S, Link, cause_of, dial
+from ringserve.protocol.link import REDIAL_S, Link, cause_of, dial, keep_dialling
 from ringserve.protocol.ring import PeerMessage
 from ringserve.stage.flags import ReadyFlags
 
@@ -118,18 +118,22 @@ class DataPlane:
         use: Callable[[Link, Callable[[], None]], Awaitable[None]]
         use = self._send_rows if purpose == "rows" else self._send_messages
         report = partial(self._report_failure, host, address, purpose)
+
+        def failed(error: Exception) -> None:
+            report(cause_of(error) or "its sockets for rows gave no answer")
+
+        dialling = partial(dial, self._identity, address, purpose, host)
         try:
             while True:
-                began = clock.now()
+                link = await keep_dialling(dialling, failed, clock.now())
+                linked_at = clock.now()
                 try:
-                    link = await dial(self._identity, address, purpose, host)
-                    try:
-                        await use(link, report)
-                    finally:
-                        link.abort()
+                    await use(link, report)
                 except (OSError, RingserveError) as error:
-                    report(cause_of(error) or "its sockets for rows gave no answer")
-                await asyncio.sleep(began + REDIAL_S - clock.now())
+                    failed(error)
+                finally:
+                    link.abort()
+                await asyncio.sleep(linked_at + REDIAL_S - clock.now())
         finally:
             report()
 

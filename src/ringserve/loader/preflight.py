@@ -114,6 +114,13 @@ def ask_standby_links(
     return findings
 
 
+def can_dial(review: Review, purpose: Hashable, load: Load, node: Node, host: str) -> bool:
+    """False until the node has shown that it can."""
+    question = partial(_question, review, replace(load.plan, rings=()), load.pin, [host])
+    answer = review.verify(purpose, node, question)
+    return bool(answer and not answer.unreachable)
+
+
 def time_link(review: Review, purpose: Hashable, load: Load, start: str, end: str) -> float | None:
     """The bytes of rows a second from one host to another, 0 if none pass, or None until known."""
     agent = review.fleet.agents.get(start)

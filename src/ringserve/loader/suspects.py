@@ -6,12 +6,14 @@
   its reading finds nobody silent.
 - When both ends of a link are suspect, the standby takes the place of each in turn: links are timed
   from the sender to it, and from it to the receiver. The end with the slower one is at fault.
+- Gateways are a head's neighbours too. If none can reach it, their word counts once they have
+  shown that they can reach the ring's next host.
 - A host that holds one ring up does the same to its other rings, even if they are idle.
 """
 
 from dataclasses import replace
 
-from ringserve.health.judge import Evidence, Judge, Suspicion
+from ringserve.health.judge import UNCLEAR_S, Evidence, Judge, Suspicion
 from ringserve.loader import preflight
 from ringserve.loader.fleet import Fleet
 from ringserve.loader.review import Review
@@ -32,6 +34,9 @@ def find(review: Review) -> None:
     for ring in rings:
         judge = review.judges[ring.id.unplaced] = before.get(ring.id.unplaced) or Judge()
         review.suspicions[ring.id] = judge.suspicions(_evidence(review, ring), review.now)
+        if _head_is_cut_off(review, ring) and not review.suspicions[ring.id]:
+            reason = "no gateway can reach it"
+            review.suspicions[ring.id].append(Suspicion((ring.ring.head,), reason, stops=True))
     lasting = [each for found in review.suspicions.values() for each in found if not each.stops]
     for suspicion in lasting:
         for ring in rings:
@@ -77,6 +82,20 @@ def _evidence(review: Review, ring: LiveRing) -> Evidence:
     ]
     stages = fleet.stages(ring) if ring.state >= RingState.SERVING else []
     return Evidence(ring.ring, gone if gone and _is_broken(fleet, ring) else (), words, stages)
+
+
+def _head_is_cut_off(review: Review, ring: LiveRing) -> bool:
+    fleet = review.fleet
+    head, *others = ring.hosts
+    gateways = fleet.gateways.values()
+    if not (gateways and all(gateway.failed_dial(head) for gateway in gateways)):
+        return False
+    other = next((host for host in (*others, *ring.ring.standby) if host in fleet.agents), None)
+    if other is None or head not in fleet.agents:
+        return False
+    load = review.state.live[ring.id.generation].load
+    reached = [preflight.can_dial(review, ("head", other), load, each, other) for each in gateways]
+    return review.waited("cut off", ring.id) >= UNCLEAR_S and all(reached)
 
 
 def _is_broken(fleet: Fleet, ring: LiveRing) -> bool:

@@ -49,6 +49,7 @@ class Faults:
             "pause of a loader": lambda: self._pause("loader", cluster.loaders),
             "pause of the store": lambda: self._pause("store", {"store": cluster.store}),
             "kill of a stage": lambda: self._kill_stage(self._stage()),
+            "stages that outlive SIGKILL": self._wedge_stages,
             "ambush of a stage": self._ambush_stage,
             "kill of an agent": self._kill_agent,
             "kill of a gateway": self._kill_gateway,
@@ -166,6 +167,21 @@ class Faults:
         agent, key = victim
         agent.end_stage(key)
         return "stage", agent.name, lambda: None
+
+    def _wedge_stages(self) -> Injected:
+        agent = self._agent()
+        if agent.disk.stuck is not None or not agent.stages:
+            return None
+        killed = agent.disk.stuck = []
+        resume = self._freeze(list(agent.stages.values()))
+
+        def undo() -> None:
+            agent.disk.stuck = None
+            for key in killed:
+                agent.end_stage(key)
+            resume()
+
+        return "stage", agent.name, undo
 
     def _ambush_stage(self) -> None:
         """Strike between a turn's notice and its release, which chance alone rarely does."""

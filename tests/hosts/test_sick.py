@@ -1,0 +1,163 @@
+"""Hosts that are sick but not dead, on default settings, with a network namespace for each."""
+
+import os
+import signal
+import time
+from contextlib import ExitStack, closing, contextmanager
+from dataclasses import replace
+
+import pytest
+
+from ringserve.errors import RingserveError
+from ringserve.proof import sickness
+from ringserve.proof.history import now
+from ringserve.proof.local import LocalCluster, wait_for
+from ringserve.proof.machines import Network
+from ringserve.proof.plans import ring
+from tests.faults.scenario import BRISK, ONCE, Scenario
+from tests.hosts.network import current, enter
+
+HOSTS = "h1 h2 h3 h4"
+HEAVY = replace(ONCE, prompt=200)
+
+
+class Apart(LocalCluster):
+    def up(self, plan):
+        self.deploy(self.machines, plan.hosts, 1)
+        self.load(plan)
+
+
+@pytest.fixture
+def start(tmp_path_factory):
+    cluster = Apart(tmp_path_factory.mktemp("s"))
+    with ExitStack() as stack:
+        stack.callback(os.close, home := current())
+        try:
+            cluster.machines = stack.enter_context(closing(Network()))
+        except RingserveError as error:
+            pytest.skip(str(error))
+        stack.callback(enter, home)
+        stack.callback(cluster.down)
+        stack.callback(lambda: print(cluster.logs()))
+
+        def start(standby="h7", mix=ONCE, **tables):
+            plan = cluster.plan(ring("east", HOSTS, 12, standby), stand_in=BRISK, **tables)
+            run = stack.enter_context(closing(Scenario(cluster, plan)))
+            run.load_up(20, mix)
+            return run
+
+        yield start
+
+
+def moves(cluster):
+    return [e["detail"] for e in cluster.json("history")["events"] if e["action"] == "move"]
+
+
+def sick(cluster):
+    return {p["subject"] for p in cluster.json("status")["problems"] if p["kind"] == "host_sick"}
+
+
+@contextmanager
+def hung(run):
+    [stage] = run.stages(host="h3")
+    with sickness.unkillable(run.cluster, stage):
+        yield
+
+
+@contextmanager
+def slow_stage(run):
+    with sickness.noted(run.cluster, "h3", "slow"):
+        run.cluster.run("slow", "--ring", "east", "--stage", 2, "--factor", 5)
+        yield
+
+
+@contextmanager
+def slow_link(run):
+    with sickness.noted(run.cluster, "h3", "slow"):
+        run.cluster.machines.shape("h3", 100e6)
+        yield
+
+
+@contextmanager
+def stalls(run):
+    """Each is too short to cost a move by itself."""
+    for _ in range(30):
+        if not moves(run.cluster):
+            with sickness.losing_packets(run.cluster, "h3", "cut-from-ring"):
+                time.sleep(0.7)
+            time.sleep(1)
+    yield
+
+
+STOPS = {
+    "cut-from-ring": lambda run: sickness.losing_packets(run.cluster, "h3", "cut-from-ring"),
+    "drop-large": lambda run: sickness.losing_packets(run.cluster, "h3", "drop-large"),
+    "unkillable": hung,
+}
+SLOWS = {
+    "lose-bursts": lambda run: sickness.losing_packets(run.cluster, "h3", "lose-bursts"),
+    "stalls": stalls,
+    "slow-stage": slow_stage,
+    "slow-link": slow_link,
+}
+
+
+@pytest.mark.parametrize("fault", STOPS | SLOWS)
+def test_a_sick_host_gives_way_to_the_standby_and_no_stream_is_lost(start, record_property, fault):
+    run = start(mix=HEAVY if fault in SLOWS else ONCE)
+    run.answers(60)  # Slowness is known only against the costs of a sound ring.
+    struck_at = now()
+    with (STOPS | SLOWS)[fault](run):
+        wait_for(lambda: moves(run.cluster), "the move")
+        record_property("seconds until moved", round(now() - struck_at, 1))
+        run.answers()
+        assert moves(run.cluster) == ["ring east from h3 to h7, as placement 1"]
+    run.judge(may_fail=["overloaded"] if fault in SLOWS else [])
+
+
+@pytest.mark.parametrize("fault", STOPS)
+def test_with_no_standby_it_is_named_and_health_tells_the_truth(start, record_property, fault):
+    run = start(standby="")
+    struck_at = now()
+    with STOPS[fault](run):
+        wait_for(lambda: sick(run.cluster) == {"h3"} and run.health() == 503, "the truth")
+        record_property("seconds until named and 503", round(now() - struck_at, 1))
+    run.answers()
+    run.judge()
+
+
+def test_restarts_pauses_of_everything_and_a_cut_that_all_share_move_nothing(start):
+    run = start()
+    cluster = run.cluster
+    cluster.signal_stage(run.stages(host="h2")[0], signal.SIGKILL)
+    run.answers()
+    cluster.kill("h3")
+    time.sleep(1)
+    cluster.restart("h3")
+    run.answers()
+    for paused in ["loader"], [node.name for node in cluster.nodes]:
+        with ExitStack() as stack:
+            for name in paused:
+                stack.enter_context(cluster.paused(name))
+            time.sleep(2.5)
+        run.answers()
+    with ExitStack() as stack:
+        for host in "h1", "h3", "h7":
+            stack.enter_context(sickness.losing_packets(cluster, host, "cut-from-ring"))
+        time.sleep(4)
+    run.answers()
+    assert moves(cluster) == []
+    run.judge()
+
+
+def test_a_host_that_has_recovered_becomes_the_spare_and_takes_the_next_ones_stages(start):
+    run = start(limits={"spare_after_s": 2})
+    cluster = run.cluster
+    with cluster.paused("h3"):
+        wait_for(lambda: moves(cluster), "the move")
+    wait_for(lambda: cluster.json("status")["rings"][0]["standby"] == ["h3"], "the new spare")
+    with cluster.paused("h2"):
+        wait_for(lambda: len(moves(cluster)) == 2, "the second move")
+    assert moves(cluster)[1] == "ring east from h2 to h3, as placement 2"
+    run.answers()
+    run.judge()
