@@ -5,10 +5,10 @@ from itertools import count
 import pytest
 
 from ringserve.health.watch import Watch
-from ringserve.protocol.health import Pulse
+from ringserve.protocol.health import Intake, Pulse
 
 TICK_S = 0.25
-_records = count(1)
+_records = map(Intake, count(1))
 
 
 @pytest.fixture

@@ -33,7 +33,7 @@ from ringserve.plan.schema import Ring
 from ringserve.protocol import signing
 from ringserve.protocol.control import STATUS_S, AgentStatus, Assignment, Load, Unreachable
 from ringserve.protocol.fence import Refused, RingId, admits
-from ringserve.protocol.health import Pulse
+from ringserve.protocol.health import Intake, Pulse
 from ringserve.protocol.ring import Alarm, Ask, Heartbeat, Returned, RingMessage
 from ringserve.protocol.sessions import Cancel, Confirm, Ended, GatewayToHead, Open
 from ringserve.stage.messages import Done, NearlyDone, NotStarted, StageMessage
@@ -257,9 +257,9 @@ class AgentCore:
 
     # Messages from other agents
 
-    def pulsed(self, host: str, pulse: Pulse, records: int, now: float) -> bool:
-        """`records` have come on the present link for rows from that host. True: drop that link."""
-        stuck = self._watch.pulsed(host, pulse, records)
+    def pulsed(self, host: str, pulse: Pulse, intake: Intake, now: float) -> bool:
+        """True means that the link for rows from that host is stuck, and is to be dropped."""
+        stuck = self._watch.pulsed(host, pulse, intake)
         if self._watch.has_news:
             self.send_status(now)
         return stuck

@@ -31,7 +31,7 @@ from ringserve.net.wire import Receiver, Sender
 from ringserve.protocol.control import LinkSpeed
 from ringserve.protocol.fence import Refused, RingId
 from ringserve.protocol.handshake import HANDSHAKE_S, Identity, LinkError, Purpose
-from ringserve.protocol.health import Pulse
+from ringserve.protocol.health import Intake, Pulse
 from ringserve.protocol.link import REDIAL_S, Link, cause_of, dial, keep_dialling
 from ringserve.protocol.ring import PeerMessage
 from ringserve.stage.flags import ReadyFlags
@@ -67,7 +67,7 @@ class DataPlane:
         self._outgoing: dict[str, Link] = {}
         self._incoming: dict[str, list[Link]] = {}
         self._senders: dict[str, Sender | SenderProcess] = {}
-        self._receivers: dict[str, tuple[Link, Arrivals[Pool], Inbox[Pool]]] = {}
+        self._receivers: dict[str, tuple[Link, Arrivals[Pool], Receiver]] = {}
         self._sent_at: dict[str, float] = {}
         self.door = joining.Door(tasks)
         self.take = self.door.take
@@ -204,8 +204,9 @@ class DataPlane:
             self._drain()
 
     def _take_pulse(self, host: str, pulse: Pulse) -> None:
-        link, _, inbox = self._receivers.get(host, (None, None, None))
-        if self._core.pulsed(host, pulse, inbox.records if inbox else 0, clock.now()) and link:
+        link, _, receiver = self._receivers.get(host, (None, None, None))
+        intake = receiver.intake if receiver else Intake()
+        if self._core.pulsed(host, pulse, intake, clock.now()) and link:
             self._wire_ended(link, "nothing arrives on it, though that host's probes do")
 
     # Rows
@@ -288,11 +289,10 @@ class DataPlane:
             return
         sockets, secret = await self.door.invite(link)
         arrivals = Arrivals(host, self._core, self._pools, self._feed_from_thread)
-        inbox = Inbox(self._flags, arrivals)
         receiver = Receiver(
             sockets,
             Decryptor(secret, "dialler") if secret else None,
-            inbox,
+            Inbox(self._flags, arrivals),
             partial(self._wire_ended, link),
         )
         receiver.start()
@@ -300,7 +300,7 @@ class DataPlane:
             replaced_link, replaced, _ = self._receivers[host]
             replaced.is_current = False
             replaced_link.abort()
-        self._receivers[host] = link, arrivals, inbox
+        self._receivers[host] = link, arrivals, receiver
         try:
             self._feed(partial(self._core.row_link_changed, host, False, True))
             await link.receive(_ANYTHING)

@@ -7,22 +7,21 @@ share, which no move would mend. There are three kinds of evidence:
 
 - **Rows stop.** A host is unheard by a neighbour, out of the loader's reach, or has a stuck stage.
   A process that has ended gets `RESTART_S` to come back first.
-- **Rows keep stopping**, though never for long enough to count by itself.
-- **Rows are slow.** A busy stage or link costs much more than it used to, and the others do not.
-  Costs are for a fixed amount of work, so neither a queue nor a long prompt raises them.
+- **Rows keep stopping**, though never for long enough to count by itself: see `stalls`.
+- **Rows are slow** at a stage or on a link: see `slowness`.
 """
 
 import math
-from collections import deque
-from collections.abc import Collection, Hashable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Hashable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
-from statistics import median
 
 from ringserve.health.links import Link, links
+from ringserve.health.slowness import Sample, Slowness
+from ringserve.health.stalls import Place, Stalls, Words
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import StageStatus
-from ringserve.protocol.health import RESTART_S, Neighbour
+from ringserve.protocol.health import RESTART_S
 from ringserve.rows import PROBE_ROWS
 
 UNCLEAR_S = 2.0
@@ -31,14 +30,6 @@ SETTLE_S = 4.0
 """The last hosts to come back from a shared fault are not blamed for this long."""
 FAILED_STARTS = 3
 
-STALLS = 3
-STALLED_S = 4.0
-STALLED_SHARE = 0.03
-"""Rows keep stopping if that many stalls cost that long, and this share of the time since."""
-STALL_MEMORY_S = 600.0
-UNSEEN_S = 0.5
-"""How long a stall has lasted by the time that it is reported."""
-
 SLOW_STAGE = 1.8
 SLOW_LINK = 2.5
 """How many times its usual cost is slow. A link's measure is the noisier of the two."""
@@ -46,20 +37,13 @@ AS_GOOD_AS_STOPPED = 20
 """Running answers are better computed again than finished this many times slower."""
 SLOW_EXCESS_S = 0.008
 """A busy host can keep any stage waiting for a time slice or two."""
-SLOW_FOR_S = 3.0
-BUSY = 0.4
-"""What is just slow holds nothing up if it works for less of the time than this. What is twice as
-slow may work for half of that."""
 SAMPLE_S = 0.5
-SMOOTHING = 0.1
-
-Words = Mapping[str, Mapping[str, Neighbour]]
-Place = frozenset[str]
-"""One host, or the two ends of a link."""
 
 
 @dataclass(frozen=True)
 class Suspicion:
+    """Where a ring's trouble lies, and why it is thought to."""
+
     hosts: tuple[str, ...]
     """One host, or the two ends of a link: the sender first."""
     reason: str
@@ -69,6 +53,8 @@ class Suspicion:
 
 @dataclass(frozen=True)
 class Evidence:
+    """All that the loader knows of one ring."""
+
     ring: Ring
     gone: Collection[str]
     """Hosts that the loader has lost, if the ring does not answer."""
@@ -78,30 +64,13 @@ class Evidence:
     """Empty unless the ring has begun to serve. A stage that never starts fails its load."""
 
 
-@dataclass
-class _Cost:
-    """Of one stage or link. It belongs to the place in the ring, whichever host is there."""
-
-    smooth: float
-    usual: float = math.inf
-    """The least that `smooth` has been."""
-    samples: int = 0
-    slow_since: float | None = None
-
-    def ratio(self, cost: float) -> float:
-        self.samples += 1
-        self.smooth += (cost - self.smooth) * max(SMOOTHING, 1 / self.samples)
-        # The first samples come from a few probes, so they set no record.
-        settled = self.samples * SMOOTHING > 1
-        self.usual = min(self.usual, self.smooth) if settled else self.smooth
-        return cost / self.usual
-
-
 def cannot_start(stage: StageStatus) -> bool:
     return stage.bad_model or stage.failures >= FAILED_STARTS
 
 
 class Judge:
+    """It follows a ring through its moves, and is asked at every review."""
+
     def __init__(self) -> None:
         self._ring: Ring | None = None
         self._now = 0.0
@@ -109,10 +78,9 @@ class Judge:
         self._before: dict[Hashable, float] = {}
         self._widest = (0.0, -math.inf)
         """The most hosts that were lately in trouble at once, and when."""
-        self._stalling: dict[Place, float] = {}
-        self._stalls: dict[Place, deque[tuple[float, float]]] = {}
-        """When each began, and what it cost."""
-        self._costs: dict[tuple[str, int], _Cost] = {}
+        self._stalls = Stalls()
+        self._stage_costs = Slowness(SLOW_STAGE, SLOW_EXCESS_S)
+        self._link_costs = Slowness(SLOW_LINK, 0)
         self._sampled_at = -math.inf
         self._slow: list[Suspicion] = []
 
@@ -123,24 +91,22 @@ class Judge:
         if not self._ring or self._ring.stages != evidence.ring.stages:
             self._moved(evidence.ring)
         stops, stalling = self._stops(evidence)
-        self._count_stalls(stalling)
+        self._stalls.observe(stalling, evidence.words, now)
         if now >= self._sampled_at + SAMPLE_S:
             self._sampled_at = now
             self._slow = [*self._slow_stages(evidence), *self._slow_links(evidence)]
         found = list(stops)
-        for other in (*self._slow, *self._stalled(evidence.ring)):
+        for other in (*self._stalled(evidence.ring), *self._slow):
             if all(set(each.hosts).isdisjoint(other.hosts) for each in found):
                 found.append(other)
         return found
 
     def _moved(self, ring: Ring) -> None:
         self._ring = ring
-        hosts = set(ring.hosts)
-        self._stalls = {place: each for place, each in self._stalls.items() if place <= hosts}
-        self._stalling = {}
+        self._stalls.keep(ring.hosts)
         self._slow = []
-        for cost in self._costs.values():
-            cost.slow_since = None
+        self._stage_costs.start_again()
+        self._link_costs.start_again()
 
     def _lasted(self, *key: Hashable) -> float:
         return self._now - self._since.setdefault(key, self._before.get(key, self._now))
@@ -194,38 +160,13 @@ class Judge:
 
     # Rows keep stopping
 
-    def _count_stalls(self, stalling: set[Place]) -> None:
-        for place in self._stalling.keys() - stalling:
-            began = self._stalling[place]
-            stalls = self._stalls.setdefault(place, deque(maxlen=64))
-            stalls.append((began, self._now - began + UNSEEN_S))
-        self._stalling = {place: self._stalling.get(place, self._now) for place in stalling}
-
     def _stalled(self, ring: Ring) -> Iterator[Suspicion]:
-        for place, stalls in list(self._stalls.items()):
-            while stalls and self._now - stalls[0][0] > STALL_MEMORY_S:
-                stalls.popleft()
-            if not stalls:
-                del self._stalls[place]
-        if not any(map(self._keeps_stalling, self._stalls.values())):
-            return
-        lost_s = {place: sum(cost for _, cost in each) for place, each in self._stalls.items()}
-        worst = [place for place, cost in lost_s.items() if cost >= max(lost_s.values()) / 3]
-        common = frozenset.intersection(*worst)
+        places, mostly = self._stalls.worst(self._now)
+        common = frozenset.intersection(*places) if places else frozenset()
         if len(common) == 1:
-            yield Suspicion(tuple(common), "rows keep stopping there", stops=False)
-        elif common:
-            ends = min(link for link in links(ring) if set(link) == common)
-            yield Suspicion(ends, f"rows keep stopping {_between(ends)}", stops=False)
-
-    def _keeps_stalling(self, stalls: deque[tuple[float, float]]) -> bool:
-        total_s = 0.0
-        for count, (began, cost_s) in enumerate(reversed(stalls), 1):
-            total_s += cost_s
-            # Safeguard: a flapping host is given up
-            if count >= STALLS and total_s >= max(STALLED_S, STALLED_SHARE * (self._now - began)):
-                return True
-        return False
+            yield Suspicion(tuple(common), "rows keep stopping there", stops=mostly)
+        elif ends := min((link for link in links(ring) if set(link) == common), default=()):
+            yield Suspicion(ends, f"rows keep stopping {_between(ends)}", stops=mostly)
 
     # Rows are slow
 
@@ -235,8 +176,8 @@ class Judge:
         for stage in evidence.stages:
             if stage and stage.row_s and stage.state == "ready":
                 cost_s = stage.fixed_s + PROBE_ROWS * stage.row_s
-                samples[stage.index] = (hosts[stage.index], cost_s, stage.busy)
-        slow = self._find_slow("stage", samples, SLOW_STAGE, SLOW_EXCESS_S)
+                samples[stage.index] = Sample(hosts[stage.index], cost_s, stage.busy)
+        slow = self._stage_costs.find(samples, self._now)
         if len({hosts[index] for index in slow}) == 1:
             index = max(slow, key=slow.__getitem__)
             reason = f"stage {index} takes {slow[index]:.1f} times as long as it did"
@@ -248,40 +189,14 @@ class Judge:
         for index, (start, end) in enumerate(pairwise(hosts)):
             word = evidence.words.get(start, {}).get(end)
             if evidence.stages and word and word.byte_s:
-                samples[index] = (start, word.byte_s, word.busy)
-        slow = self._find_slow("link", samples, SLOW_LINK, 0)
+                samples[index] = Sample(start, word.byte_s, word.busy)
+        slow = self._link_costs.find(samples, self._now)
         if ends := _single_out({(hosts[index], hosts[index + 1]) for index in slow}):
             index = max(slow, key=slow.__getitem__)
-            speed = 1 / samples[index][1]
+            speed = 1 / samples[index].cost
             link = _between((hosts[index], hosts[index + 1]))
             reason = f"rows are {slow[index]:.1f} times slower {link}, at {speed / 1e6:,.0f} MB/s"
             yield Suspicion(ends, reason, stops=slow[index] >= AS_GOOD_AS_STOPPED)
-
-    def _find_slow(
-        self, kind: str, samples: dict[int, tuple[str, float, float]], limit: float, excess: float
-    ) -> dict[int, float]:
-        """Take each one's host, cost and busy share. Return how many times slower some are."""
-        costs = {
-            index: self._costs.setdefault((kind, index), _Cost(cost))
-            for index, (_, cost, _) in samples.items()
-        }
-        ratios = {index: costs[index].ratio(cost) for index, (_, cost, _) in samples.items()}
-        slow = {}
-        for index, (host, cost, busy) in samples.items():
-            kept = costs[index]
-            ratio = ratios[index]
-            if ratio >= limit:
-                others = [ratios[other] for other in samples if samples[other][0] != host]
-                ratio /= max(1, median(others)) if others else ratio
-            since = self._now if kept.slow_since is None else kept.slow_since
-            established = self._now - since >= SLOW_FOR_S
-            # Safeguard: what is slow but holds nothing up is left alone
-            matters = established or busy * ratio / limit >= BUSY
-            is_slow = matters and ratio >= limit and cost - cost / ratio >= excess
-            kept.slow_since = since if is_slow else None
-            if is_slow and established:
-                slow[index] = ratio
-        return slow
 
 
 def _is_unheard_by(listener: str, host: str, words: Words) -> bool:

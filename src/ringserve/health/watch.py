@@ -10,10 +10,10 @@
 """
 
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
-from ringserve.protocol.health import RESTART_S, Neighbour, Pulse
+from ringserve.protocol.health import RESTART_S, Intake, Neighbour, Pulse
 
 IDLE_PULSE_S = 1.0
 ALERT_S = 2.0
@@ -28,6 +28,8 @@ BUSY_MEMORY_S = 2.0
 
 @dataclass(slots=True)
 class _Peer:
+    """One neighbour."""
+
     sends_rows: bool = False
     state: Literal["awaited", "heard", "unheard"] = "awaited"
     grace_s: float = FIRST_WORD_S
@@ -35,7 +37,8 @@ class _Peer:
     """Since the last tick."""
     due_s: float = -1
     """How much longer its next pulse may take."""
-    records: int = 0
+    intake: Intake = field(default_factory=Intake)
+    stalled_s: float = 0
     rows_quiet_s: float = 0
     """For how long pulses have come, and nothing on its link for rows."""
     redial_at_s: float = STUCK_ROWS_S
@@ -44,6 +47,8 @@ class _Peer:
 
 
 class Watch:
+    """One agent's. Its neighbours are those of all its rings, and of placements to come."""
+
     def __init__(self, tick_s: float) -> None:
         self.has_news = False
         """The loader should hear of a change at once."""
@@ -69,21 +74,22 @@ class Watch:
     def rows_are_stuck(self, host: str) -> bool:
         return host in self._peers and self._peers[host].rows_stuck
 
-    def pulsed(self, host: str, pulse: Pulse, records: int) -> bool:
-        """`records` counts all that its link for rows has brought. True: drop that link."""
+    def pulsed(self, host: str, pulse: Pulse, intake: Intake) -> bool:
+        """True means that its link for rows is to be dropped."""
         peer = self._peers.get(host)
         if peer is None:
             return False
         peer.pulsed = True
         peer.due_s = min(pulse.next_s, IDLE_PULSE_S) + self._tick_s / 2
-        if not peer.sends_rows or records not in (0, peer.records):
+        if not peer.sends_rows or intake.records not in (0, peer.intake.records):
             peer.rows_quiet_s = 0
             peer.redial_at_s = STUCK_ROWS_S
             peer.rows_stuck = False
             self._say(peer, "heard")
         elif peer.rows_quiet_s >= STUCK_ROWS_S:
             peer.rows_stuck = True
-        peer.records = records
+        peer.stalled_s += max(0, intake.stalled_s - peer.intake.stalled_s)
+        peer.intake = intake
         if redial := peer.rows_quiet_s >= peer.redial_at_s:
             peer.redial_at_s += REDIAL_ROWS_S
         return redial
@@ -117,7 +123,7 @@ class Watch:
     def report(self, byte_s: Mapping[str, float]) -> tuple[Neighbour, ...]:
         self.has_news = False
         return tuple(
-            Neighbour(host, peer.state, byte_s.get(host, 0), round(peer.busy, 3))
+            Neighbour(host, peer.state, byte_s.get(host, 0), round(peer.busy, 3), peer.stalled_s)
             for host, peer in self._peers.items()
         )
 

@@ -46,7 +46,9 @@ def advance(review: Review) -> None:
                 _follow_operator(review, live, ring, ring.move)
             elif ring.move or ring.ring.standby:
                 _fail_over(review, live, ring, standbys)
-            if ring.outgoing and (ring.move or _has_drained(review, ring.outgoing)):
+            if ring.outgoing and (
+                _moves_on(review, live, ring) or _has_drained(review, ring.outgoing)
+            ):
                 review.journal.retire_placements(ring.id, ring.ring.stage_hosts)
         recovered.advance(review, live, LOADER)
 
@@ -202,6 +204,13 @@ def _finish(
         # A standby that was given up in its turn must prove itself like any other host.
         standby = tuple(host for host in ring.ring.standby if host not in given_up)
         name_standbys(review, live, {ring.id.ring: standby})
+
+
+def _moves_on(review: Review, live: LiveLoad, ring: LiveRing) -> bool:
+    """Whether the next move needs the last one to end. A passing suspicion does not."""
+    if ring.move and ring.move.automatic:
+        return review.waited("moving", ring.id) >= live.load.plan.limits.lost_s
+    return ring.move is not None
 
 
 def _has_drained(review: Review, outgoing: LiveRing) -> bool:

@@ -165,8 +165,6 @@ class Inbox(Generic[P]):
         self._listener = listener
         self._open: dict[int, Arrival[P]] = {}
         self._scratch = memoryview(bytearray())
-        self.records = 0
-        """How many have come, padding included."""
 
     def destination(self, kind: int, ticket: int, size: int) -> memoryview:
         arrival = self._open.get(ticket) if kind in (ROWS, LAST_ROWS) else None
@@ -180,7 +178,6 @@ class Inbox(Generic[P]):
         return arrival.unfilled[:size]
 
     def received(self, record: Record) -> None:
-        self.records += 1
         if record.kind == HEADER:
             self._begin(record)
         arrival = self._open.get(record.ticket)

@@ -3,7 +3,8 @@
 - They only copy, encrypt and report. The event loop decides what is sent, and fences what arrives.
 - Between machines, records are encrypted and dealt out in turn to several TCP sockets, since many
   networks limit what one connection may carry. On one machine they cross a Unix socket as they are.
-- An idle link carries padding, so that its receiver can tell it from a stuck one.
+- An idle link carries padding, so that its receiver can tell it from a stuck one. While rows are
+  about, it does so often enough for the receiver to see each wait for a lost packet.
 - Rows go one way. Neither end holds a key for the other direction.
 - `stop` shuts the sockets before it returns. So a buffer that is reused afterwards cannot reach the
   other end, even if a thread was still reading it.
@@ -33,13 +34,21 @@ from ringserve.net.records import (
     Record,
 )
 from ringserve.protocol.handshake import LinkError
-from ringserve.protocol.health import PAD_S
+from ringserve.protocol.health import PAD_S, Intake
 from ringserve.protocol.ring import LEAD_S, Batch, Lane
 from ringserve.stage.flags import ReadyFlags
 from ringserve.stage.linux import wake_on_time
 
-PREFIX = struct.Struct("<B?2xIQ")
-"""Of each record: its kind, whether it announces, the size of its body, and its ticket."""
+PREFIX = struct.Struct("<B??xIQ")
+"""Of each record: its kind, whether it announces, whether the next one follows within `STEADY_S`,
+the size of its body, and its ticket."""
+STEADY_S = 0.05
+STEADY_FOR_S = 2.0
+"""After the last batch that was no probe."""
+STALL_S = 0.19
+"""Just under the least time for which TCP waits before it sends again."""
+LONGEST_STALL_S = 1.0
+"""No gap counts for more, since the loader hears of longer ones by other means."""
 ANNOUNCE_S = LEAD_S / 2
 """How long before its last byte a batch is announced."""
 POLL_S = 0.005
@@ -113,10 +122,10 @@ class Writer:
         size = PREFIX.size + MAX_RECORD_BYTES + TAG_BYTES if encryptor else 0
         self._encrypted = memoryview(bytearray(size))
 
-    def write(self, record: Record) -> int:
+    def write(self, record: Record, steady: bool = False) -> int:
         """Return the record's size on the wire."""
         body = record.body
-        prefix = PREFIX.pack(record.kind, record.announces, len(body), record.ticket)
+        prefix = PREFIX.pack(record.kind, record.announces, steady, len(body), record.ticket)
         sock = next(self._sockets)
         if self._encryptor:
             whole = self._encrypted[: PREFIX.size + len(body) + TAG_BYTES]
@@ -158,6 +167,7 @@ class Sender(_Thread):
         self._handed = queue.SimpleQueue()
         self._written = 0
         self._pad_at = 0.0
+        self._steady_until = 0.0
         self._backlog = 0
         """At most this many written bytes are unacknowledged."""
         self._unlooked = 0
@@ -169,6 +179,8 @@ class Sender(_Thread):
             sockets[0].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, LOCAL_BUFFER_BYTES)
 
     def send(self, ticket: int, batch: Batch, frame: memoryview, flag: int) -> None:
+        if not batch.probe:
+            self._steady_until = clock.now() + STEADY_FOR_S
         self._handed.put((ticket, batch, frame, flag))
 
     def stop(self) -> None:
@@ -236,8 +248,10 @@ class Sender(_Thread):
         self.meter.observe(self._written - self._backlog, was_busy, clock.now())
 
     def _write(self, record: Record) -> None:
-        size = self._writer.write(record)
-        self._pad_at = clock.now() + PAD_S
+        now = clock.now()
+        steady = now < self._steady_until
+        self._pad_at = now + (STEADY_S if steady else PAD_S)
+        size = self._writer.write(record, steady)
         self._written += size
         self._backlog += size
         self._unlooked += size
@@ -254,14 +268,20 @@ class Receiver(_Thread):
         super().__init__(sockets, ended)
         self._decryptor = decryptor
         self._inbox = inbox
+        self.intake = Intake()
 
     def _run(self) -> None:
         prefix = memoryview(bytearray(PREFIX.size))
         encrypted = memoryview(bytearray(MAX_RECORD_BYTES + TAG_BYTES if self._decryptor else 0))
+        steady = False
+        came_at = 0.0
         try:
             for sock in itertools.cycle(self.sockets):
                 _fill(sock, prefix)
-                kind, announces, size, ticket = PREFIX.unpack(prefix)
+                gap_s = clock.now() - came_at
+                came_at += gap_s
+                stall_s = min(gap_s, LONGEST_STALL_S) if steady and gap_s > STALL_S else 0
+                kind, announces, steady, size, ticket = PREFIX.unpack(prefix)
                 if size > MAX_RECORD_BYTES:
                     raise LinkError(f"a record of {size} bytes is over the limit")
                 body = self._inbox.destination(kind, ticket, size)
@@ -271,6 +291,7 @@ class Receiver(_Thread):
                 else:
                     _fill(sock, body)
                 self._inbox.received(Record(kind, announces, ticket, body))
+                self.intake = Intake(self.intake.records + 1, self.intake.stalled_s + stall_s)
                 del body  # On an idle link it would keep a closed ring's memory mapped.
         finally:
             self._inbox.close()

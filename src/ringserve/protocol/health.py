@@ -3,7 +3,7 @@
 See `health.watch` for the rules.
 """
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
@@ -23,6 +23,15 @@ class Pulse(Struct, frozen=True, tag=True):
     padding: bytes = bytes(FULL_SIZE_BYTES)
 
 
+class Intake(NamedTuple):
+    """What one link for rows has brought."""
+
+    records: int = 0
+    """Padding included."""
+    stalled_s: float = 0
+    """For how long in all its receiver has waited for records that were due."""
+
+
 class Neighbour(Struct, frozen=True, array_like=True):
     """One host's word about another with which it has a link."""
 
@@ -33,3 +42,5 @@ class Neighbour(Struct, frozen=True, array_like=True):
     """What a byte of rows costs on the way there, or 0 if that is unknown."""
     busy: float = 0
     """The recent share of time that rows on the way there took."""
+    stalled_s: float = 0
+    """For how long in all rows from there have stood still on their way. It only grows."""

@@ -25,7 +25,7 @@ from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import Process
 from ringserve.protocol.fence import Refused, RingId
 from ringserve.protocol.handshake import Hello, Purpose
-from ringserve.protocol.health import PAD_S, Pulse
+from ringserve.protocol.health import PAD_S, Intake, Pulse
 from ringserve.protocol.ring import Lane, PeerMessage
 from ringserve.rows import ENTRY, Rows, Table
 from ringserve.stage.arena import BUFFERS, frame_bytes, rows_offset, write_table
@@ -143,6 +143,7 @@ class SimDataPlane:
         self._flags = flags
         self._dialling: dict[tuple[str, Purpose], tuple[str, Dialler]] = {}
         self._incoming: dict[str, list[End]] = {}
+        self._records: dict[str, int] = {}
         self._wires: dict[str, _Wire] = {}
         self._receivers: dict[str, tuple[End, Arrivals[SimPool], Inbox[SimPool]]] = {}
 
@@ -227,9 +228,9 @@ class SimDataPlane:
 
     def _from_peer(self, host: str, message: PeerMessage) -> None:
         if isinstance(message, Pulse):
-            end, _, inbox = self._receivers.get(host, (None, None, None))
-            records = inbox.records if inbox else 0
-            if self._core.pulsed(host, message, records, self._process.clock) and end:
+            end, _, _ = self._receivers.get(host, (None, None, None))
+            intake = Intake(self._records[host] if end else 0)
+            if self._core.pulsed(host, message, intake, self._process.clock) and end:
                 self._process.world.reached["stuck link for rows dropped"] += 1
                 end.drop()
             self._drain()
@@ -251,10 +252,12 @@ class SimDataPlane:
         arrivals = Arrivals(host, self._core, self.pools, self._feed)
         inbox = Inbox(self._flags, arrivals)
         self._receivers[host] = end, arrivals, inbox
+        self._records[host] = 0
 
         def read(record: Record) -> None:
             inbox.destination(record.kind, record.ticket, len(record.body))[:] = record.body
             inbox.received(record)
+            self._records[host] += 1
 
         def closed() -> None:
             self._stop_receiving(host)

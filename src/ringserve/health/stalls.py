@@ -1,0 +1,91 @@
+"""Adds up the short stops of a ring's rows, for each host and link.
+
+- A stop is the time for which a neighbour was unheard or a stage was stuck, or for which a link's
+  receiver waited for rows that were due. A link that loses packets has several each second.
+- A place keeps stalling once its stops are many, long in all, and a fair share of the time since
+  the first. So one long pause does not count, and nor do a few hiccups an hour.
+- It is then compared with all other places over that same time, since a fault that they share
+  reaches the limit somewhere first.
+"""
+
+from collections import deque
+from collections.abc import Collection, Mapping
+
+from ringserve.protocol.health import Neighbour
+
+STALLS = 5
+STALLED_S = 4.0
+STALLED_SHARE = 0.03
+MOSTLY_STALLED = 0.3
+"""At this share of the time, running answers are better computed again than finished there."""
+AS_BAD = 0.2
+"""A place that has lost this share of what the worst one has is part of the same fault."""
+MEMORY_S = 600.0
+MOST_REMEMBERED = 64
+UNSEEN_S = 0.5
+"""How long a stop has lasted by the time that it is reported."""
+
+Words = Mapping[str, Mapping[str, Neighbour]]
+"""What each host that has spoken lately says of its neighbours."""
+Place = frozenset[str]
+"""One host, or the two ends of a link."""
+
+
+class Stalls:
+    """One ring's."""
+
+    def __init__(self) -> None:
+        self._stopped_at: dict[Place, float] = {}
+        self._stops: dict[Place, deque[tuple[float, float]]] = {}
+        """When each began, and how long it was."""
+        self._waited_s: dict[tuple[str, str], float] = {}
+        self._hosts: Place = frozenset()
+
+    def keep(self, hosts: Collection[str]) -> None:
+        """The ring is now on these hosts."""
+        self._hosts = frozenset(hosts)
+        self._stops = {place: each for place, each in self._stops.items() if place <= self._hosts}
+        self._stopped_at = {}
+        self._waited_s = {}
+
+    def observe(self, stopped: set[Place], words: Words, now: float) -> None:
+        for place in self._stopped_at.keys() - stopped:
+            self._add(place, now - self._stopped_at[place] + UNSEEN_S, now)
+        self._stopped_at = {place: self._stopped_at.get(place, now) for place in stopped}
+        for receiver, neighbours in words.items():
+            for sender, word in neighbours.items():
+                more_s = word.stalled_s - self._waited_s.get((sender, receiver), word.stalled_s)
+                self._waited_s[sender, receiver] = word.stalled_s
+                if more_s > 0 and sender in self._hosts:
+                    self._add(frozenset((sender, receiver)), more_s, now)
+
+    def worst(self, now: float) -> tuple[list[Place], bool]:
+        """If one keeps stalling: all that are about as bad, and whether rows mostly stand still."""
+        spells = (_spell(stops, now) for stops in self._stops.values())
+        since = max((began for began in spells if began is not None), default=None)
+        if since is None:
+            return [], False
+        lost_s = {
+            place: sum(length_s for began, length_s in stops if began + length_s > since)
+            for place, stops in self._stops.items()
+        }
+        most_s = max(lost_s.values())
+        places = [place for place, each in lost_s.items() if each >= AS_BAD * most_s]
+        return places, most_s >= MOSTLY_STALLED * (now - since)
+
+    def _add(self, place: Place, length_s: float, now: float) -> None:
+        stops = self._stops.setdefault(place, deque(maxlen=MOST_REMEMBERED))
+        stops.append((now - length_s, length_s))
+
+
+def _spell(stops: deque[tuple[float, float]], now: float) -> float | None:
+    """The latest time since which a place has kept stalling."""
+    total_s = 0.0
+    for count, (began, length_s) in enumerate(reversed(stops), 1):
+        if now - began > MEMORY_S:
+            break
+        total_s += length_s
+        # Safeguard: a flapping host is given up
+        if count >= STALLS and total_s >= max(STALLED_S, STALLED_SHARE * (now - began)):
+            return began
+    return None
