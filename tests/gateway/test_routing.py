@@ -270,6 +270,16 @@ def test_rings_that_never_drained_serve_again_if_the_rollback_is_unloaded():
     assert route(rig) == ring_id(2, "b")
 
 
+def test_few_requests_wait_for_the_end_of_a_long_drain_and_more_once_it_is_near():
+    rig = Rig(load(1, a=SERVING))
+    rig.report(1, "a", tokens_left=1000, lap_s=0.1)
+    rig.assign(load(1, a=DRAINING), load(2, a=WAITING))
+    for tokens_left, waiting in (1000, 20), (50, 100):
+        rig.report(1, "a", tokens_left=tokens_left, lap_s=0.1)
+        codes = {rig.ask("word " * 1000, max_tokens=None).code for _ in range(120)}
+        assert codes == {None, "overloaded"} and len(rig.core.answers.waiting) == waiting
+
+
 def test_a_swap_s_drain_ends_although_the_answers_that_it_takes_start_late():
     rig = Rig(load(1, a=SERVING, drain_s=None))
     rig.report(1, "a", tokens_left=100)

@@ -2,7 +2,9 @@
 
 A request may wait if the rings, once they are there, could read its prompt and those ahead of it
 within `limits.queue_s`. Any more are refused at once, which is kinder than a refusal after the
-wait. Past the bound, a tenant may still fill its equal share of it, so a flood shuts nobody out.
+wait. While a swap's drain has longer than that to go, the bound is only `limits.first_token_s`,
+which keeps the room for those who will not wait long. Past the bound, a tenant may still fill its
+equal share of it, so a flood shuts nobody out.
 """
 
 from collections import Counter
@@ -28,12 +30,13 @@ class Backlog:
     def join(self, request: Request) -> None:
         """Count a request that must wait, or raise its refusal."""
         tenant = request.arrival.tenant
-        queue_s = self._rings.limits.queue_s
-        bound = queue_s * self._rings.rows_per_s
+        limits = self._rings.limits
+        is_far = self._rings.drain_left_s > limits.queue_s
+        bound = (limits.first_token_s if is_far else limits.queue_s) * self._rings.rows_per_s
         tenants = len(self._rows) + (tenant not in self._rows)
         if self._rows.total() >= bound and self._rows[tenant] >= bound / tenants:
             text = "no ring can take this request yet, and too many are waiting for one"
-            raise ApiError("overloaded", text, retry_after_s=queue_s)
+            raise ApiError("overloaded", text, retry_after_s=limits.queue_s)
         self._rows[tenant] += _rows(request)
 
     def recount(self, waiting: Iterable[Request]) -> None:

@@ -104,9 +104,9 @@ def _lingers(now: float, ring: RingView) -> bool:
 
 
 def _tokens_until_start(ring: RingView) -> float:
-    """How many tokens the running answers make before a new one has its first."""
+    """How many tokens the running answers usually make before a new one has its first."""
     limits = ring.generation.limits
-    return (ring.wait_s + limits.first_token_s) / (limits.token_gap_ms / 1000)
+    return (ring.wait_s + limits.first_token_s / 2) / (limits.token_gap_ms / 1000)
 
 
 def _is_busy(ring: RingView) -> bool:

@@ -216,6 +216,15 @@ class Rings:
         return self.ring_rows_per_s * (len(newest.load.plan.rings) if newest else 1)
 
     @property
+    def drain_left_s(self) -> float:
+        """About how long the newest generation must still wait for an older one to make room."""
+        newest = next(reversed(self.generations.values()), None)
+        if newest is None or newest.begun:
+            return 0
+        draining = (view.report for view in self.views.values() if view.state == RingState.DRAINING)
+        return min((report.tokens_left * report.lap_s for report in draining), default=0)
+
+    @property
     def tombstones(self) -> Tombstones:
         return self.known.tombstones if self.known else Tombstones()
 
