@@ -18,7 +18,7 @@ groups:
         annotations:
           summary: More than one request is refused or cut for every 20 that are answered.
 
-      # The next four have no wait, so that each shows within 15 s. They are not meant to page.
+      # The next six have no wait, so that each shows within 15 s. They are not meant to page.
       - alert: RingserveNoService
         expr: ringserve_problems{kind=~"nothing_loaded|no_ring|no_gateway"}
         labels: { severity: warning }
@@ -42,6 +42,32 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The link out of {{ $labels.host }} limits its ring.
+
+      - alert: RingserveHostSick
+        expr: ringserve_problem_hosts{kind="host_sick"}
+        labels: { severity: warning }
+        annotations:
+          summary: Rows do not get through host {{ $labels.host }} in time.
+
+      - alert: RingserveDiskFull
+        expr: ringserve_problems{kind="disk_full"}
+        labels: { severity: warning }
+        annotations:
+          summary: A disk is full. `ringserve status` says whose.
+
+      - alert: RingserveNoStandby
+        expr: ringserve_problems{kind="no_standby"}
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: A ring has used up its standbys, so the next lost host stops it.
+
+      - alert: RingserveLoadFailed
+        expr: ringserve_problems{kind="load_failed"} or ringserve_notes{kind="load_failed"}
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: The newest load failed. `ringserve status` says why.
 
       - alert: RingserveLatencyMissed
         expr: ringserve_problems{kind="latency_missed"}
@@ -114,7 +140,7 @@ groups:
 
       - alert: RingserveProblem
         expr: >-
-          ringserve_problems{kind=~"load_failed|ledger_down|host_problem|name_in_use|unsigned_news|tokenizer_failed|ring_unknown|host_unreachable|standby_unfit|store_unsafe"}
+          ringserve_problems{kind=~"ledger_down|usage_disk|host_problem|name_in_use|unsigned_news|tokenizer_failed|ring_unknown|host_unreachable|standby_unfit|store_unsafe"}
         for: 2m
         labels: { severity: ticket }
         annotations:

@@ -11,9 +11,10 @@ from torch.nn.functional import linear, pad
 
 from ringserve.backends.llama.checkpoint import Checkpoint
 from ringserve.backends.llama.config import rotary_table
-from ringserve.backends.llama.engine import Cache
+from ringserve.backends.llama.engine import Cache, cache_planes
 from ringserve.backends.llama.native_engine import NativeEngine, Operation
 from ringserve.backends.llama.torch_engine import TILE_ROWS
+from ringserve.backends.memory import empty_cache
 from ringserve.backends.registry import resolve_model
 
 PRODUCTS = [Operation.PRODUCT, Operation.ADD_PRODUCT, Operation.GATED_PRODUCT]
@@ -50,9 +51,9 @@ def main(model="HuggingFaceTB/SmolLM2-135M-Instruct"):
         for layer in layers
         for matrix in (layer.qkv, layer.output, layer.gate, layer.up, layer.down)
     ]
-    native = NativeEngine(
-        config, layers, None, Cache(config, len(layers), 1), rotary_table(config), 1
-    )
+    arranged = map(NativeEngine.arrange_layer, layers)
+    cache = Cache(config, empty_cache(cache_planes(config, len(layers)), 1))
+    native = NativeEngine(config, arranged, None, cache, rotary_table(config), 1)
     steps = native._layers[np.isin(native._layers[:, 0], PRODUCTS)]
     native._normed[:] = native._mixed[:] = 0.1
     x = torch.randn(256, config.intermediate_size)

@@ -16,3 +16,4 @@ class Footprint(Struct, frozen=True):
     """Where a running slice lives. A stand-in's memory is only counted, so it always fits."""
     device_free_bytes: int = 0
     """What the device has to spare now, if it has memory of its own. 0 if unknown."""
+    device_total_bytes: int = 0

@@ -59,8 +59,6 @@ def test_hosts_give_their_links_speeds_and_running_stages_their_costs(cluster):
         "h1": ["h2"],
         "h2": ["h3"],
     }
-    assert all(
-        host["available_bytes"] > host["needs_bytes"] > 0 for host in checked["memory"].values()
-    )
+    assert all(h["available_bytes"] > 0 and h["devices"] for h in checked["memory"].values())
     text = cluster.run("check", plan, "--hosts").stdout
     assert "with the running stages' costs and the timed links" in text

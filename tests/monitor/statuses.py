@@ -5,6 +5,7 @@ import random
 from msgspec.structs import replace
 
 from ringserve.protocol.operator import (
+    Activity,
     LoadRow,
     NodeRow,
     Problem,
@@ -66,4 +67,15 @@ def fleet(rings, depth, *, reloading=0, trouble=False):
         8,
         f"generation 8: placing {reloading} rings" if reloading else "",
         (TrafficRow(7, 5100, 12, 40, 0, 0, 0.61, 1.4, 0.15, 0.18),),
+        traffic_s=300,
+        token_gap_s=0.15,
     )
+
+
+def takeover():
+    """One ring of Tessaly, whose sick host is being replaced by its standby."""
+    status = fleet(1, 12)
+    why = "rows stop there"
+    moving = Activity(f"moving from h3 to h7 (h3: {why}): 1 of 2 stages loaded", {"h3": "h7"}, 0.5)
+    ring = replace(status.rings[0], standby=("h7",), staged={"h7": (12, 12)}, activity=moving)
+    return replace(status, problems=(Problem("host_sick", f"h3: {why}", "h3"),), rings=(ring,))

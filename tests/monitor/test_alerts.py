@@ -154,7 +154,7 @@ def test_every_alert_fires_for_its_fault_and_none_for_maintenance(cluster, prome
     prometheus.fires("StageFailed", "Stage 2 of east fails on h2")
     cluster.kill("h4", whole_host=True)
     cluster.load(cluster.plan(*RINGS, reload={"place_s": 1}), check=False)
-    prometheus.fires("Problem", "load_failed")
+    prometheus.fires("LoadFailed")
 
     cluster.kill(cluster.role("gateway")[0])
     prometheus.fires("CannotAnswer")

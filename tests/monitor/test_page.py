@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 from ringserve.monitor import tokens
 from ringserve.protocol.operator import Problem
-from tests.monitor.statuses import fleet
+from tests.monitor.statuses import fleet, takeover
 
 MARKUP = '"><img src=x onerror=alert(1)></script>{{x}}&amp;'
 
@@ -112,9 +112,50 @@ def test_a_ring_that_takes_no_request_shows_neither_serving_nor_a_gap(served, pa
     page.goto(served.link)
     heading = page.inner_text(".ring button")
     assert state in heading and "serving" not in heading and "token gap" not in heading
+    assert page.inner_text(".load .chip") == state
     assert f"1 ring {state}" in page.inner_text(".load") and " ms" not in page.inner_text(
         ".figures"
     )
+
+
+def test_a_takeover_shows_which_host_why_where_to_and_how_far(served, page):
+    served.status = takeover()
+    page.goto(served.link)
+    assert "from h3 to h7 (h3: rows stop there): 1 of 2" in page.inner_text("#under-way")
+    assert page.inner_text(".host.sick h4").split() == ["h3", "sick", "→", "h7"]
+    assert "standby h7: staged" in page.inner_text(".ring button")
+    served.status = fleet(1, 12)
+    page.wait_for_selector("#under-way", state="hidden")
+
+
+def test_requests_that_gateways_hold_are_waiting(served, page):
+    status = fleet(1, 12)
+    nodes = (*status.nodes[:-1], replace(status.nodes[-1], held=300))
+    served.status = replace(status, rings=(replace(status.rings[0], waiting=4),), nodes=nodes)
+    page.goto(served.link)
+    assert page.inner_text(".figures div:has-text('Waiting') dd") == "304"
+
+
+@pytest.mark.parametrize("rings", [1, 20])
+def test_long_names_fit_a_phone(served, page, rings):
+    long = "gpu-node-frankfurt-row-12-rack-07.inference.internal.example-"
+    status = fleet(rings, 12, trouble=True)
+    standby = {"standby": (f"{long}a", f"{long}b"), "activity": takeover().rings[0].activity}
+    served.status = replace(
+        status,
+        loader=long,
+        loads=(replace(status.loads[0], name=long, reason=long),),
+        rings=tuple(
+            replace(r, ring=long + r.ring, bottleneck=f"stage 0 on {long}", **standby)
+            for r in status.rings
+        ),
+        stages=tuple(replace(s, ring=long + s.ring, host=long + s.host) for s in status.stages),
+        nodes=tuple(replace(node, name=long + node.name) for node in status.nodes),
+    )
+    page.set_viewport_size({"width": 360, "height": 800})
+    page.goto(served.link)
+    page.wait_for_selector(".stage")
+    assert fits(page)
 
 
 def test_one_lost_host_among_20_rings_takes_one_line_and_hides_no_name(served, page):

@@ -9,6 +9,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from ringserve.errors import RingserveError
 from ringserve.monitor import metrics, server, tokens
+from ringserve.proof.local import wait_for
 from ringserve.protocol.handshake import split_address
 from tests.monitor.statuses import fleet
 
@@ -38,9 +39,10 @@ def test_tokens_rotate_with_no_restart_however_the_file_is_saved(served):
         f"{new} \r\n\r\n# a comment, long enough\r\nshort\r\n{served.token}", "utf-8-sig"
     )
     offers = new, served.token, "short", "# a comment, long enough"
+    wait_for(lambda: get(served, "/metrics", new).status_code == 200, "the new token")
     assert [get(served, "/metrics", t).status_code for t in offers] == [200, 200, 401, 401]
     path.unlink()
-    assert get(served, "/metrics", new).status_code == 401
+    wait_for(lambda: get(served, "/metrics", new).status_code == 401, "the token to lapse")
 
 
 def test_bad_requests_and_idle_connections_do_not_keep_a_scrape_out(served):

@@ -6,8 +6,7 @@ The weights are read in a process of their own, so that a bad file cannot stop t
 import asyncio
 from pathlib import Path
 
-import psutil
-
+from ringserve import host_memory
 from ringserve.agent.children import Children
 from ringserve.protocol.control import Verified, Verify
 from ringserve.protocol.handshake import Identity
@@ -32,9 +31,16 @@ async def verify(
         _inspect(job, children), try_dials(identity, question.dial)
     )
     error = result.error if isinstance(result, Failed) else ""
-    needs_bytes = result.needs_bytes if isinstance(result, Ready) else 0
-    available_bytes = psutil.virtual_memory().available if needs_bytes else 0
-    return Verified(question.question, error, unreachable, needs_bytes, available_bytes)
+    footprints = result.footprints if isinstance(result, Ready) else ()
+    available_bytes, total_bytes = await asyncio.to_thread(host_memory.available_and_total)
+    return Verified(
+        question.question,
+        error,
+        unreachable,
+        available_bytes=available_bytes,
+        total_bytes=total_bytes,
+        footprints=footprints,
+    )
 
 
 async def _inspect(job: Inspect, children: Children) -> StageMessage:

@@ -37,6 +37,7 @@ SWAP_WINDOW_S = 120
 PROMPT_SIZES = (0, 256, 1024, 4096, 16384)
 INTERRUPTED_S = 0.5
 """A stream that is silent from a fault until this long after it counts as interrupted."""
+REFUSALS = ("overloaded", "no_ring", "stalled")
 _PERCENTILES = {"p50": 50, "p90": 90, "p99": 99, "max": 100}
 
 Figures = dict[str, Any]
@@ -51,7 +52,9 @@ def miss(request: Request) -> str | None:
     if request.error == UNFINISHED:
         return UNFINISHED
     if request.error:
-        return "refused" if request.status in (429, 503) else "error"
+        # A stream that waits for long gets its 200 early, and then its refusal as an event.
+        late_refusal = request.error in REFUSALS and not request.tokens
+        return "refused" if request.status in (429, 503) or late_refusal else "error"
     return _missed_limit(request)
 
 

@@ -33,14 +33,17 @@ class Entry(msgspec.Struct):
 def _entries(text: str) -> list[Entry]:
     if text.lstrip().startswith("{"):
         return msgspec.json.Decoder(Entry).decode_lines(text)
-    return [
-        Entry(
-            datetime.fromisoformat(row["TIMESTAMP"]).timestamp() * 1000,
-            int(row["ContextTokens"]),
-            int(row["GeneratedTokens"]),
-        )
-        for row in csv.DictReader(io.StringIO(text, newline=""))
-    ]
+    entries = []
+    reader = csv.DictReader(io.StringIO(text, newline=""), skipinitialspace=True)
+    for row in reader:
+        try:
+            at = datetime.fromisoformat(row["TIMESTAMP"]).timestamp() * 1000
+            entries.append(Entry(at, int(row["ContextTokens"]), int(row["GeneratedTokens"])))
+        except KeyError as error:
+            raise ValueError(f"its first line has no column {error}") from error
+        except (ValueError, TypeError) as error:
+            raise ValueError(f"line {reader.line_num}: {error}") from error
+    return entries
 
 
 def _spread_times(entries: list[Entry]) -> list[float]:
@@ -62,7 +65,7 @@ class TraceTraffic:
         self._seed = seed
         try:
             entries = _entries(path.read_text(encoding="utf-8-sig"))
-        except (OSError, ValueError, KeyError, TypeError, csv.Error, msgspec.DecodeError) as error:
+        except (OSError, ValueError, csv.Error, msgspec.DecodeError) as error:
             raise RingserveError(
                 f"{path} is not a trace in Mooncake's JSON lines, or in CSV with the columns"
                 f" TIMESTAMP, ContextTokens and GeneratedTokens: {error}"

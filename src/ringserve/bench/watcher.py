@@ -33,7 +33,8 @@ class Watcher:
         return status
 
     def standbys_staged(self) -> bool:
-        return not any(ring.get("staging") for ring in self.look().get("rings", ()))
+        staged = (ring.get("staged", {}).values() for ring in self.look().get("rings", ()))
+        return all(ready == total for standbys in staged for ready, total in standbys)
 
     @contextmanager
     def following(self, victim: str) -> Iterator[None]:

@@ -1,22 +1,25 @@
 """`ringserve check`: validate a plan, and say what loading it would do. It changes nothing."""
 
 import argparse
+from functools import cache, partial
 from pathlib import Path
 
 from msgspec import Struct
 from msgspec.structs import asdict
 
 from ringserve.backends.interface import Pin
-from ringserve.cli import changes, options, predictions
+from ringserve.backends.registry import footprint
+from ringserve.cli import changes, memory, options, predictions
 from ringserve.cli.client import Client, NoLoaderError
 from ringserve.cli.terminal import count, listed, show_result, table
 from ringserve.cluster import SETTINGS_FILE
 from ringserve.errors import RingserveError
 from ringserve.plan import diff
 from ringserve.plan.schema import Plan
-from ringserve.protocol.operator import CheckHosts, Fetched, GetLoad, HostMemory, HostsChecked
+from ringserve.protocol.operator import CheckHosts, Fetched, GetLoad, HostsChecked
 
 MAX_ROWS = 24
+OVERLAP_FITS = 'Every host has the memory for strategy = "overlap", which has no outage.'
 SWITCH_S = 2.0
 """A swap's time to start the stages from staged weights, to probe the ring and to try a chat."""
 
@@ -72,26 +75,23 @@ def run(args: argparse.Namespace) -> None:
         comparison.summary,
         *(f"  {line}" for line in _cut(comparison.differences, args.all)),
     ]
-    if comparison.differences:
+    needs = _needs(plan, pin, checked, has_weights=not args.manifest)
+    error = _obstacles(checked, _shortfall(needs, plan, comparison)) if checked else ""
+    if comparison.differences and (comparison.outage_cause or not error):
         cause = comparison.outage_cause
         lines.append(f"Loading it means an OUTAGE: {cause}." if cause else "No outage is expected.")
     lines += comparison.advice
-    memory = checked.memory if checked else {}
-    if not checked and not args.manifest:
-        memory = predictions.memory(plan, pin)
     forecasts, basis = predictions.goodput(args, plan, pin, checked)
-    result |= {"memory": memory, "goodput": forecasts}
+    result |= {"memory": needs, "goodput": forecasts}
     sections = [
-        _cut(predictions.memory_table(memory, plan), args.all),
-        _memory_advice(memory, plan, comparison),
+        _cut(memory.lines(needs, plan), args.all),
+        [OVERLAP_FITS] if comparison.outage_s and memory.overlap_fits(needs) else [],
         [basis, *_cut(predictions.goodput_table(forecasts), args.all)],
     ]
-    error = ""
     if checked:
         result |= {"hosts": checked.errors, "gateways": checked.gateways}
         result |= {"links": checked.speeds, "notes": checked.notes}
         sections += _cut(predictions.links_table(checked), args.all), _verdicts(checked, args.all)
-        error = _obstacles(checked)
     for section in filter(None, sections):
         lines += ["", *section]
     show_result(args.json, result | ({"error": error} if error else {}), *lines)
@@ -109,22 +109,30 @@ def _verdicts(checked: HostsChecked, everything: bool) -> list[str]:
     return lines + [f"Note: {note}." for note in checked.notes]
 
 
-def _obstacles(checked: HostsChecked) -> str:
+def _obstacles(checked: HostsChecked, shortfall: str) -> str:
     unready = [host for host, error in checked.errors.items() if error]
     unready += [f"gateway {name}" for name, error in checked.gateways.items() if error]
     obstacles = [f"not ready for this plan: {listed(unready)}"] if unready else []
-    return "; ".join(filter(None, (*obstacles, checked.refusal)))
+    return "; ".join(filter(None, (*obstacles, checked.refusal, shortfall)))
 
 
-def _memory_advice(memory: dict[str, HostMemory], plan: Plan, comparison: Comparison) -> list[str]:
-    """The running stages keep their memory, so what is available now is what an overlap can use."""
-    short = [host for host, at in memory.items() if at.needs_bytes > at.available_bytes > 0]
-    if short and not (plan.reload.strategy == "swap" and comparison.running_generation):
-        return [f"Full caches would not fit on {listed(short)}: lower cache_rows, or swap."]
-    all_fit = memory and all(0 < at.needs_bytes <= at.available_bytes for at in memory.values())
-    if all_fit and comparison.outage_s:
-        return ['Every host has the memory for strategy = "overlap", which has no outage.']
-    return []
+def _needs(
+    plan: Plan, pin: Pin, checked: HostsChecked | None, *, has_weights: bool
+) -> dict[str, memory.Need]:
+    if checked:
+        return memory.needs(plan, memory.reported(checked.memory), checked.memory)
+    if not has_weights:
+        return {}
+    here = cache(partial(footprint, Path(plan.model), pin))
+    return memory.needs(plan, lambda _, stage: here(stage.layers, stage.device), {})
+
+
+def _shortfall(needs: dict[str, memory.Need], plan: Plan, comparison: Comparison) -> str:
+    overlaps = plan.reload.strategy == "overlap" and bool(comparison.differences)
+    running = comparison.running_generation is not None
+    short = list(memory.shortfalls(needs, lambda need: running and (need.standby or not overlaps)))
+    cures = "lower cache_rows or mirror_rows" + (', or use strategy = "swap"' if overlaps else "")
+    return f"with full caches, {listed(short)}: {cures}" if short else ""
 
 
 def _compare(folder: Path, plan: Plan, pin: Pin) -> Comparison:

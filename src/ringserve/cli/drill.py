@@ -1,6 +1,7 @@
 """`ringserve drill`: inject faults under load, record what outsiders see, and judge it."""
 
 import argparse
+import os
 import secrets
 import shutil
 import signal
@@ -20,7 +21,7 @@ from ringserve.plan.parse import parse_toml
 from ringserve.proof import history, levels, timeline
 from ringserve.proof.check import Slack, Verdict, check
 from ringserve.proof.check.verdict import PROMISES
-from ringserve.proof.drill import Drill
+from ringserve.proof.drill import SOAK_BOUNDS, Drill
 from ringserve.proof.history import Event, LoadCommand
 from ringserve.proof.local import LocalCluster
 from ringserve.proof.mix import Mix
@@ -166,8 +167,9 @@ def _drill(args: argparse.Namespace) -> None:
     plan, pin = given or read_plan(
         cluster.plan(*rings, stand_in={"batch_ms": 2, "row_us": 5, "load_s": 1}).path
     )
-    # A lone gateway fills its memory of conversations sooner.
-    up: list[object] = ["--gateways", 1 if args.soak else 2]
+    if args.soak:
+        os.environ.update(SOAK_BOUNDS)
+    up: list[object] = ["--gateways", 2]
     up += ["--store", args.store, "--loaders", 2] if args.store else []
     kinds = [kind for kind in args.faults if not (args.store and kind == "old-disk-loader")]
 

@@ -1,11 +1,10 @@
-"""What `check` says that a plan will carry, and need of each host's memory. It only advises."""
+"""What `check` says that a plan will carry. It only advises."""
 
 import argparse
 import statistics
 from collections import Counter
 from collections.abc import Callable
 from itertools import pairwise
-from pathlib import Path
 
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import backend_named
@@ -16,8 +15,8 @@ from ringserve.mixes import LONG_PROMPT_TOKENS, MEAN_TURNS, MIXES
 from ringserve.plan.schema import Plan
 from ringserve.plan.values import read_number, suggestion
 from ringserve.protocol.control import LinkSpeed
-from ringserve.protocol.operator import HostMemory, HostsChecked
-from ringserve.rows import BLOCK_ROWS, cache_blocks
+from ringserve.protocol.operator import HostsChecked
+from ringserve.rows import BLOCK_ROWS
 from ringserve.schedule.forecast import Demand, Forecast, forecast
 
 ASSUMED_BITS_PER_S = 10e9
@@ -144,39 +143,3 @@ def links_table(checked: HostsChecked) -> list[str]:
         for receiver, speed in timed.items()
     )
     return table(("LINK", "MB/S", "DELAY"), rows)
-
-
-def memory(plan: Plan, pin: Pin) -> dict[str, HostMemory]:
-    """Each host's needs, from this machine's copy of the model."""
-    backend = backend_named(pin.backend)
-    blocks = cache_blocks(plan.limits.cache_rows)
-    stages = [stage for ring in plan.rings for stage in ring.stages]
-    sizes = {
-        layers: backend.memory_bytes(Path(plan.model), pin, layers, blocks)
-        for layers in {stage.layers for stage in stages}
-    }
-    needs: Counter[str] = Counter()
-    for stage in stages:
-        needs[stage.host] += sizes[stage.layers]
-    return {host: HostMemory(size, 0) for host, size in needs.items()}
-
-
-def memory_table(hosts: dict[str, HostMemory], plan: Plan) -> list[str]:
-    generations = 1 if plan.reload.strategy == "swap" else 2
-    rows = (
-        (
-            host,
-            _size(at.needs_bytes),
-            _size(at.needs_bytes * generations),
-            _size(at.available_bytes),
-        )
-        for host, at in hosts.items()
-        if at.needs_bytes
-    )
-    return table(("HOST", "MEMORY", "DURING A RELOAD", "AVAILABLE NOW"), rows)
-
-
-def _size(size: int) -> str:
-    if size >= 2**30:
-        return f"{size / 2**30:,.1f} GiB"
-    return f"{size / 2**20:.1f} MiB" if size else ""

@@ -13,7 +13,6 @@ from ringserve.cli.client import Client, NoLoaderError
 from ringserve.cli.terminal import count, listed, show, show_result, table, when
 from ringserve.errors import RingserveError
 from ringserve.protocol.operator import GetStatus, LoadRow, NodeRow, RingRow, StageRow, Status
-from ringserve.protocol.traffic import LONG_S
 
 MAX_ROWS = 24
 """A longer table shows only the rows that need attention."""
@@ -98,7 +97,15 @@ def _problems(status: Status, everything: bool) -> list[str]:
         lines.append(f"  and {left:,} more (--all lists them)")
     if status.progress:
         lines.append(f"Under way: {status.progress}")
-    return lines
+    busy = [
+        f"Under way: generation {row.generation} ring {row.ring} {row.activity.text}"
+        for row in status.rings
+        if row.activity
+    ]
+    lines += busy[: None if everything else MAX_PROBLEMS]
+    if held := sum(node.held for node in status.nodes):
+        lines.append(f"Gateways hold {count(held, 'request')} until a ring can answer.")
+    return lines + [f"Note: {note.text}" for note in status.notes]
 
 
 def _loads(status: Status, everything: bool) -> list[str]:
@@ -132,7 +139,7 @@ def _traffic(status: Status) -> list[str]:
             for row in status.traffic
         ),
     )
-    title = f"Requests that ended in the last {LONG_S // 60} minutes (times are p50 / p95):"
+    title = f"Requests that ended in the last {status.traffic_s:.0f} s (times are p50 / p95):"
     return [title, *lines] if lines else []
 
 
@@ -197,11 +204,21 @@ def _placements(rings: list[RingRow], stages: list[StageRow], everything: bool) 
         (
             (
                 *(row.ring, row.generation, row.placement),
-                *(" ".join(hosts[row.generation, row.ring]), " ".join(row.standby)),
+                *(" ".join(hosts[row.generation, row.ring]), _standbys(row)),
             )
             for row in (shown if everything else shown[: MAX_ROWS // 2])
         ),
     )
+
+
+def _standbys(row: RingRow) -> str:
+    def staging(ready: int, total: int) -> str:
+        return " (staged)" if ready == total else f" (staging, {ready} of {total})"
+
+    hosts = ", ".join(
+        host + (staging(*row.staged[host]) if host in row.staged else "") for host in row.standby
+    )
+    return hosts + (f", cache {row.mirrored:.0%} mirrored" if row.mirrored else "")
 
 
 def _stages(stages: list[StageRow], everything: bool) -> list[str]:

@@ -6,13 +6,14 @@ from typing import Any
 from msgspec.structs import replace
 
 from ringserve import __version__
-from ringserve.loader import symptoms, troubles
+from ringserve.loader import moves, symptoms, troubles
 from ringserve.loader.fleet import UNSIGNED, Fleet
 from ringserve.loader.review import Review, listed, place, trouble
 from ringserve.loader.rollout import Outlook
-from ringserve.loader.state import LiveRing, State
+from ringserve.loader.state import LiveLoad, LiveRing, State
 from ringserve.protocol.control import SILENT_S, RingState
 from ringserve.protocol.operator import (
+    Activity,
     History,
     LoadRow,
     NodeRow,
@@ -23,8 +24,10 @@ from ringserve.protocol.operator import (
 )
 
 PAST_LOADS_SHOWN = 20
+AFTERMATH_S = 120
+"""A ring that recovers within this long of a move is taken to be finishing that move."""
 FAILURE_SHOWN_S = 3600
-"""For how long the latest load counts as a problem if it failed and left nothing."""
+"""For how long the latest load gets a note if it failed and left nothing."""
 
 
 def history(state: State) -> History:
@@ -57,6 +60,9 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
         state.highest_generation,
         _progress(state, outlooks),
         tuple(symptoms.traffic(fleet)),
+        symptoms.traffic_s(fleet),
+        symptoms.token_gap_s(fleet),
+        tuple(_notes(review)),
     )
 
 
@@ -79,6 +85,9 @@ def _loads(state: State, past: list[int]) -> tuple[LoadRow, ...]:
 def _ring(review: Review, ring: LiveRing) -> RingRow:
     name: Any = ring.state.name.lower()
     checks = review.standby_checks.get(ring.id.generation)
+    standby = tuple(host for host in ring.ring.standby if checks and host in checks.idle)
+    agents = [review.fleet.agents[host] for host in standby if host in review.fleet.agents]
+    staged = ((agent.name, agent.staged.get(ring.id.generation)) for agent in agents)
     row = RingRow(
         ring.id.generation,
         ring.id.ring,
@@ -86,7 +95,9 @@ def _ring(review: Review, ring: LiveRing) -> RingRow:
         review.fleet.healthy(ring),
         review.state.rests(ring),
         placement=ring.id.placement,
-        standby=tuple(host for host in ring.ring.standby if checks and host in checks.idle),
+        standby=standby,
+        staged={host: (each.ready, each.total) for host, each in staged if each},
+        activity=_activity(review, ring),
     )
     if report := review.fleet.report(ring):
         return replace(
@@ -96,11 +107,56 @@ def _ring(review: Review, ring: LiveRing) -> RingRow:
             wait_s=report.wait_s,
             lap_s=report.lap_s,
             cache_used=report.cache_used,
+            mirrored=report.mirrored,
             tokens_per_s=report.tokens_per_s,
             capacity_used=report.capacity_used,
             bottleneck=symptoms.bottleneck(ring, report),
         )
     return row
+
+
+def _activity(review: Review, ring: LiveRing) -> Activity | None:
+    if ring.move:
+        return _before_the_move(review, ring, ring.move.reason)
+    report = review.fleet.report(ring)
+    moved = _latest_move(review, ring)
+    recovering = report and report.recovering
+    if report and report.replaying:
+        step = f"answers to replay: {report.replaying:,}, with {report.replay_rows:,} rows to go"
+    elif ring.outgoing:
+        old = review.fleet.report(ring.outgoing)
+        step = f"answers to finish on the old host: {old.running + old.waiting if old else 0:,}"
+    elif ring.served and not review.fleet.healthy(ring) and (moved or recovering):
+        step = "rejoining its stages"
+    else:
+        return None
+    return Activity(f"{moved}: {step}" if moved else f"recovering: {step}")
+
+
+def _before_the_move(review: Review, ring: LiveRing, reason: str) -> Activity:
+    stages = [stage for _, stage in review.fleet.incoming_stages(ring)]
+    loaded = sum(bool(stage and stage.state in moves.LOADED) for stage in stages)
+    step = f"{loaded} of {len(stages)} stages loaded"
+    if waits_for := review.move_progress.get(ring.id):
+        step += f"; {waits_for}"
+    hosts = ring.substitutions()
+    text = f"moving {moves.described(hosts)}{_because(reason)}: {step}"
+    return Activity(text, hosts, loaded / max(1, len(stages)))
+
+
+def _latest_move(review: Review, ring: LiveRing) -> str:
+    prefix = f"ring {ring.id.ring} "
+    for event in reversed(review.state.events if ring.id.placement else ()):
+        if review.journal.unix_time - event.at > AFTERMATH_S and not ring.outgoing:
+            break
+        own = event.generation == ring.id.generation and event.detail.startswith(prefix)
+        if own and event.action == "move":
+            return f"moved {event.detail.removeprefix(prefix)}{_because(event.reason)}"
+    return ""
+
+
+def _because(reason: str) -> str:
+    return f" ({reason})" if reason else ""
 
 
 def _stages(fleet: Fleet, ring: LiveRing) -> Iterator[StageRow]:
@@ -148,7 +204,8 @@ def _nodes(state: State, fleet: Fleet) -> Iterator[NodeRow]:
         address = state.roster(role)[name]
         drained = role == "agent" and name in state.resting_hosts
         if node := fleet.nodes[role].get(name):
-            yield NodeRow(role, name, address, True, node.hello.software, drained, node.requests)
+            work = node.requests, node.held, node.device_bytes, node.host_bytes
+            yield NodeRow(role, name, address, True, node.hello.software, drained, *work)
         else:
             yield NodeRow(role, name, address, False, drained=drained)
 
@@ -167,18 +224,25 @@ def _load_problems(review: Review) -> Iterator[Problem]:
         yield Problem("no_ring", f"no ring can answer: {why}")
     elif serving and all(live.held for live in serving):
         yield Problem("no_ring", "only a held load serves, and only its share; promote it")
-    latest = state.recent.get(state.highest_generation)
-    fresh = latest and review.journal.unix_time - latest.load.saved_at < FAILURE_SHOWN_S
-    for live in [*state.live.values(), *([latest] if latest and fresh else [])]:
-        if live.failed:
-            names = [ring.id.ring for ring in live.within(RingState.SERVING)]
-            left = f"; still serving: {listed('ring', names)}" if names else ""
-            text = f"generation {live.generation} failed: {live.outcome}{left}"
-            yield Problem("load_failed", text)
+    yield from (_failure(live) for live in state.live.values() if live.failed)
     for live in state.live.values():
         if unknown := state.undescribed(live):
             text = f"no node has yet described {listed('ring', unknown)}"
             yield Problem("ring_unknown", f"generation {live.generation}: {text}")
+
+
+def _notes(review: Review) -> Iterator[Problem]:
+    """A load that was rejected, and left nothing behind, harms no client."""
+    latest = review.state.recent.get(review.state.highest_generation)
+    fresh = latest and review.journal.unix_time - latest.load.saved_at < FAILURE_SHOWN_S
+    if latest and fresh and latest.failed:
+        yield _failure(latest)
+
+
+def _failure(live: LiveLoad) -> Problem:
+    names = [ring.id.ring for ring in live.within(RingState.SERVING)]
+    left = f"; still serving: {listed('ring', names)}" if names else ""
+    return Problem("load_failed", f"generation {live.generation} failed: {live.outcome}{left}")
 
 
 def _node_problems(review: Review) -> Iterator[Problem]:

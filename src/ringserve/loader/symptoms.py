@@ -27,6 +27,8 @@ SLOW_LINK_RATIO = 4
 def traffic(fleet: Fleet) -> Iterator[TrafficRow]:
     for generation, reports in _by_generation(fleet):
         window = merged(each.long for each in reports)
+        if not window.endings:
+            continue
         names = "completed", "late", "cancelled", "refused", "cut"
         yield TrafficRow(
             generation,
@@ -36,6 +38,14 @@ def traffic(fleet: Fleet) -> Iterator[TrafficRow]:
             token_gap_p50_s=percentile(window.token_gap, 0.5),
             token_gap_p95_s=percentile(window.token_gap, 0.95),
         )
+
+
+def traffic_s(fleet: Fleet) -> float:
+    return max((each.long_s for each in _reports(fleet)), default=0)
+
+
+def token_gap_s(fleet: Fleet) -> float | None:
+    return percentile(merged(each.short for each in _reports(fleet)).token_gap, 0.5)
 
 
 def bottleneck(ring: LiveRing, report: RingReport) -> str:
@@ -61,33 +71,45 @@ def problems(review: Review) -> Iterator[Problem]:
         yield Problem("no_gateway", "no gateway is connected, so clients may have no way in")
     for ring, report in reports:
         yield from _slow_link(ring, report)
+    # Some requests are refused before they have a generation, so refusals are added up over all.
+    everywhere = merged(each.short for each in _reports(fleet))
+    if refused := everywhere.endings["refused"]:
+        text = f"{_were(refused, 'request')} refused in the last {SHORT_S} s"
+        text += f" ({_codes(everywhere, 'refused')}), while {everywhere.endings['completed']:,}"
+        text += f" completed and {sum(n.requests for n in fleet.gateways.values()):,} are open"
+        yield Problem("requests_refused", text + _fullest(reports))
     for generation, among in _by_generation(fleet):
         own = [each for each in reports if generation in (0, each[0].id.generation)]
-        fullest = max(own, key=lambda each: each[1].capacity_used, default=None)
-        why = ""
-        if fullest and fullest[1].capacity_used >= NEARLY_FULL:
-            ring, report = fullest
-            why = f"; ring {ring.id.ring} is at {report.capacity_used:.0%} of its capacity"
-            why += f", limited by {bottleneck(ring, report)}"
-        yield from _bad_endings(generation, merged(each.short for each in among), why)
+        yield from _bad_answers(generation, merged(each.short for each in among), _fullest(own))
 
 
-def _bad_endings(generation: int, window: Window, why: str) -> Iterator[Problem]:
+def _fullest(reports: list[tuple[LiveRing, RingReport]]) -> str:
+    fullest = max(reports, key=lambda each: each[1].capacity_used, default=None)
+    if not fullest or fullest[1].capacity_used < NEARLY_FULL:
+        return ""
+    ring, report = fullest
+    share = f"{report.capacity_used:.0%} of its capacity"
+    return f"; ring {ring.id.ring} is at {share}, limited by {bottleneck(ring, report)}"
+
+
+def _bad_answers(generation: int, window: Window, why: str) -> Iterator[Problem]:
     endings = window.endings
     where = f"generation {generation}: " if generation else ""
-    total = sum(endings.values()) - endings["late"]
-    for kind, ending, what in (
-        ("requests_refused", "refused", "were refused"),
-        ("streams_cut", "cut", "were cut in mid-answer"),
-    ):
-        if count := endings[ending]:
-            codes = [name.split()[1] for name in window.errors if name.startswith(ending)]
-            text = f"{count:,} of {total:,} requests {what} in the last {SHORT_S} s"
-            yield Problem(kind, f"{where}{text} ({', '.join(sorted(codes))}){why}")
+    if cut := endings["cut"]:
+        text = f"{_were(cut, 'stream')} cut in mid-answer in the last {SHORT_S} s"
+        yield Problem("streams_cut", f"{where}{text} ({_codes(window, 'cut')}){why}")
     late = endings["late"]
     if late >= FEWEST_LATE and late > LATE_SHARE * endings["completed"]:
         text = f"{late:,} of {endings['completed']:,} answers missed the plan's latency aims"
         yield Problem("latency_missed", f"{where}{text} in the last {SHORT_S} s{why}")
+
+
+def _were(count: int, noun: str) -> str:
+    return f"1 {noun} was" if count == 1 else f"{count:,} {noun}s were"
+
+
+def _codes(window: Window, ending: str) -> str:
+    return ", ".join(sorted(name.split()[1] for name in window.errors if name.startswith(ending)))
 
 
 def _slow_link(ring: LiveRing, report: RingReport) -> Iterator[Problem]:
@@ -112,7 +134,10 @@ def _link(ring: LiveRing, index: int) -> str:
 
 def _by_generation(fleet: Fleet) -> list[tuple[int, list[Traffic]]]:
     reports: defaultdict[int, list[Traffic]] = defaultdict(list)
-    for gateway in fleet.gateways.values():
-        for each in gateway.traffic:
-            reports[each.generation].append(each)
+    for each in _reports(fleet):
+        reports[each.generation].append(each)
     return sorted(reports.items())
+
+
+def _reports(fleet: Fleet) -> Iterator[Traffic]:
+    return (each for gateway in fleet.gateways.values() for each in gateway.traffic)

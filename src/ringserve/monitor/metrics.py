@@ -19,6 +19,10 @@ def _failed(stage: StageRow) -> bool:
     return stage.state in ("failed", "hung") or (stage.state == "starting" and bool(stage.error))
 
 
+def _staged(ring: RingRow) -> int:
+    return sum(ready == total for ready, total in ring.staged.values())
+
+
 LOAD: Gauges[LoadRow] = {
     "serving": ("1 while the generation serves.", lambda load: load.state == "serving"),
     "placing": ("1 while it is being placed.", lambda load: load.state == "placing"),
@@ -39,6 +43,9 @@ RING: Gauges[RingRow] = {
     "capacity_used_ratio": ("1 is where latency aims begin to fail.", lambda r: r.capacity_used),
     "placement": ("How many times its stages have moved.", lambda ring: ring.placement),
     "standbys": ("Standby hosts that are not in use.", lambda ring: len(ring.standby)),
+    "standbys_staged": ("Those of them that hold all its weights.", _staged),
+    "mirrored_ratio": ("The running cache that the standby holds.", lambda ring: ring.mirrored),
+    "recovering": ("1 while it moves or replays.", lambda ring: ring.activity is not None),
 }
 STAGE: Gauges[StageRow] = {
     "ready": ("1 while it has its weights and a lease.", lambda stage: stage.state == "ready"),
@@ -50,6 +57,8 @@ STAGE: Gauges[StageRow] = {
 NODE: Gauges[NodeRow] = {
     "connected": ("1 while the loader hears from the node.", lambda node: node.connected),
     "drained": ("1 while it is out for maintenance.", lambda node: node.drained),
+    "device_bytes": ("What its fullest device holds.", lambda node: node.device_bytes),
+    "host_bytes": ("Staged weights and mirrors in host memory.", lambda node: node.host_bytes),
 }
 
 
@@ -75,6 +84,8 @@ def _cluster(status: Status) -> Iterator[Metric]:
     yield _gauge("loader_term", "Rises with each change of leader.", (), {(): status.term})
     kinds: Counter[tuple[object, ...]] = Counter((problem.kind,) for problem in status.problems)
     yield _gauge("problems", "The problems that `status` lists.", ("kind",), dict(kinds))
+    notes = {(note.kind,): 1.0 for note in status.notes}
+    yield _gauge("notes", "The notes that `status` shows.", ("kind",), notes)
     hosts = {(each.kind, each.subject): 1.0 for each in status.problems if each.subject}
     yield _gauge("problem_hosts", "The hosts that cause problems.", ("kind", "host"), hosts)
     live = [load for load in status.loads if load.state not in ("retired", "failed")]

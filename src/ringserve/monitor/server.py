@@ -22,6 +22,7 @@ import msgspec
 from ringserve import clock
 from ringserve.api.errors import ApiError
 from ringserve.errors import RingserveError
+from ringserve.files import keep_reading
 from ringserve.monitor import metrics, tokens
 from ringserve.protocol.operator import Status
 from ringserve.web import https
@@ -47,6 +48,8 @@ Reply = tuple[int, bytes, bytes]
 
 
 class Monitor:
+    """The site that `web.connection` serves on the monitor's port."""
+
     def __init__(
         self,
         listener: socket.socket,
@@ -57,13 +60,19 @@ class Monitor:
         """`accepted` gives the tokens, and `status` gives None while there is no leader here."""
         self._listener = listener
         self._accepted = accepted
+        self._tokens: list[str] = []
         self._status = status
         self._tls = _secure(listener, certificate)
         self._page_headers, self._page = _assemble_page()
         self._connections: dict[Connection, None] = {}
         self._replies: dict[bytes, tuple[float, asyncio.Task[Reply]]] = {}
 
+    def _read_tokens(self) -> None:
+        self._tokens = self._accepted()
+
     async def run(self) -> NoReturn:
+        await asyncio.to_thread(self._read_tokens)
+        keep_reading(self._read_tokens)
         server = await asyncio.get_running_loop().create_server(
             partial(Connection, self, Flusher()),
             sock=self._listener,
@@ -114,7 +123,7 @@ class Monitor:
         scheme, _, offered = exchange.headers.get(b"authorization", b"").partition(b" ")
         if scheme.lower() != b"bearer":
             offered = parse_qs(query.decode("latin-1")).get("token", [""])[0].encode()
-        known = tokens.opens(offered.strip(), self._accepted())
+        known = tokens.opens(offered.strip(), self._tokens)
         if exchange.error:
             allowed = b"Allow: GET, HEAD\r\n" if exchange.error.status == 405 else b""
             respond(exchange.error.status, allowed + TEXT, f"{exchange.error}\n".encode())

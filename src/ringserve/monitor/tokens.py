@@ -1,6 +1,6 @@
 """The tokens that open the page and the metrics. They give no other right.
 
-The file has one token a line, and is read for every request. So a token is rotated with no outage
+The file has one token a line, and is read twice a second. So a token is rotated with no outage
 by adding a line, moving the readers over, and deleting the old line.
 """
 

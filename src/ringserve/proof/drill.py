@@ -37,7 +37,9 @@ AUDIT_S = 5.0
 LONGEST_ANSWER_S = 180
 SOAK_RELOADS = 16
 SOAK_MIX = Mix(keyed=0.01, pause_s=0.2)
-"""Few keys, since each is kept for a day, and enough conversations to fill a gateway's memory."""
+"""Few keys, since each is kept for a day."""
+SOAK_BOUNDS = {"RINGSERVE_CONVERSATIONS": "2048", "RINGSERVE_USAGE_LOG_GIB": "0.00025"}
+"""The nodes' environment. With the default bounds, these would take days to level off."""
 TENANTS = ("north", "south", "west")
 
 

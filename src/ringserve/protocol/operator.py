@@ -13,6 +13,7 @@ from typing import Literal
 from msgspec import Struct
 
 from ringserve.backends.interface import Pin
+from ringserve.footprint import Footprint
 from ringserve.plan.schema import Plan
 from ringserve.protocol.control import LinkSpeed, Load, Verified
 
@@ -174,14 +175,14 @@ class CheckHosts(Struct, frozen=True, tag=True):
 class HostMemory(Struct, frozen=True):
     """A 0 means that the host could not tell."""
 
-    needs_bytes: int
-    """For its stages of the plan, with full caches."""
     available_bytes: int
     """Beside what runs there now."""
+    total_bytes: int
+    footprints: tuple[Footprint, ...]
 
     @staticmethod
     def of(answer: Verified) -> "HostMemory":
-        return HostMemory(answer.needs_bytes, answer.available_bytes)
+        return HostMemory(answer.available_bytes, answer.total_bytes, answer.footprints)
 
 
 class HostsChecked(Struct, frozen=True, tag=True):
@@ -241,6 +242,16 @@ class LoadRow(Struct, frozen=True):
     """Why it failed or ended."""
 
 
+class Activity(Struct, frozen=True):
+    """A move or a recovery that is under way."""
+
+    text: str
+    moving: dict[str, str] = {}
+    """Each host that is about to give up its stages, and the host that loads them."""
+    done: float | None = None
+    """The share of those stages that is loaded."""
+
+
 class RingRow(Struct, frozen=True):
     generation: int
     ring: str
@@ -260,6 +271,11 @@ class RingRow(Struct, frozen=True):
     tokens_per_s: float = 0
     capacity_used: float = 0
     bottleneck: str = ""
+    staged: dict[str, tuple[int, int]] = {}
+    """For each standby that has begun: how many slices' weights it holds, and of how many."""
+    activity: Activity | None = None
+    mirrored: float = 0
+    """The share of the running sessions' cache that the standby holds."""
 
 
 class TrafficRow(Struct, frozen=True):
@@ -300,6 +316,12 @@ class NodeRow(Struct, frozen=True):
     version: str = ""
     drained: bool = False
     requests: int = 0
+    held: int = 0
+    """A gateway's requests that wait for a ring."""
+    device_bytes: int = 0
+    """What an agent's fullest device holds, as the back end counts it."""
+    host_bytes: int = 0
+    """Staged weights and mirrors in an agent's host memory, likewise."""
 
 
 class Status(Struct, frozen=True, tag=True):
@@ -316,6 +338,12 @@ class Status(Struct, frozen=True, tag=True):
     progress: str = ""
     """What a reload under way is doing."""
     traffic: tuple[TrafficRow, ...] = ()
+    traffic_s: float = 0
+    """How far back `traffic` goes."""
+    token_gap_s: float | None = None
+    """The median of the mean gaps of the answers that have just ended, in all generations."""
+    notes: tuple[Problem, ...] = ()
+    """Worth knowing, though nothing is wrong with what runs."""
 
 
 class GetHistory(Struct, frozen=True, tag=True):

@@ -3,6 +3,8 @@
 - Counts and histograms add up across gateways. Percentiles would not, so the loader takes those.
 - Problems come from the short window, so that they show and clear within seconds. A canary is
   judged by the long one, which holds enough of its few requests.
+- The long window begins no earlier than the newest generation's first request ended, so that
+  generations are compared over the same time.
 """
 
 import math
@@ -36,14 +38,17 @@ class Traffic(Struct, frozen=True):
     """0 for requests that were refused before they had one."""
     short: Window
     long: Window
+    long_s: float = LONG_S
 
 
 class RecentTraffic:
     def __init__(self) -> None:
         self._slices: defaultdict[tuple[int, int], Window] = defaultdict(Window)
+        self._newest = 0
+        self._newest_since_s = -math.inf
 
     def ended(self, now: float, generation: int, ending: Ending, code: str = "") -> None:
-        window = self._slices[generation, int(now // SLICE_S)]
+        window = self._window(now, generation)
         window.endings[ending] += 1
         if code:
             window.errors[f"{ending} {code}"] += 1
@@ -52,12 +57,20 @@ class RecentTraffic:
         self, now: float, generation: int, first_token_s: float, token_gap_s: float, *, late: bool
     ) -> None:
         """`token_gap_s` is the answer's mean gap, or 0 if it had one token."""
-        window = self._slices[generation, int(now // SLICE_S)]
+        window = self._window(now, generation)
         window.endings["completed"] += 1
         window.endings["late"] += late
         window.first_token[_bin(first_token_s)] += 1
         if token_gap_s:
             window.token_gap[_bin(token_gap_s)] += 1
+
+    def _window(self, now: float, generation: int) -> Window:
+        number = int(now // SLICE_S)
+        if generation > self._newest:
+            if self._newest:
+                self._newest_since_s = number * SLICE_S
+            self._newest = generation
+        return self._slices[generation, number]
 
     def report(self, now: float) -> tuple[Traffic, ...]:
         ages: defaultdict[int, list[tuple[float, Window]]] = defaultdict(list)
@@ -67,11 +80,13 @@ class RecentTraffic:
                 del self._slices[generation, number]
             else:
                 ages[generation].append((age_s, window))
+        long_s = min(LONG_S, now - self._newest_since_s)
         return tuple(
             Traffic(
                 generation,
                 merged(window for age_s, window in windows if age_s <= SHORT_S),
-                merged(window for _, window in windows),
+                merged(window for age_s, window in windows if age_s <= long_s),
+                long_s,
             )
             for generation, windows in sorted(ages.items())
         )

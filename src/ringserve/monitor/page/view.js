@@ -7,7 +7,7 @@ const MAX_PROBLEMS = 6;
 const MAX_NOTES = 8;
 const QUEUE_FULL_ROWS = 2048;
 const HUES = [262, 305, 200];
-const MILD = ["stage_slow", "link_slow", "latency_missed", "versions_differ"];
+const MILD = ["stage_slow", "link_slow", "latency_missed", "versions_differ", "no_standby"];
 const OUT_OF_RING = ["incoming", "outgoing", "stopping"];
 const FAULTS = ["failed", "hung", "unknown"];
 
@@ -35,11 +35,13 @@ function view(status, choices) {
     if (!OUT_OF_RING.includes(stage.state)) rings.get(keyOf(stage))?.stages.push(stage);
   }
   const all = [...rings.values()];
+  const sick = new Set(status.problems.filter((p) => p.kind === "host_sick").map((p) => p.subject));
   return [
     problems(status),
+    underWay(status),
     figures(status, all),
     loads(status, all),
-    ringList(all, choices),
+    ringList(all, choices, sick),
     nodes(status),
   ];
 }
@@ -68,6 +70,25 @@ function problems({ problems }) {
   );
 }
 
+function underWay({ rings, notes }) {
+  const busy = rings.filter((ring) => ring.activity);
+  const item = ({ ring, generation, activity: { text, done } }) =>
+    h(
+      "li",
+      { "--hue": hue(generation) },
+      h("b", {}, `Ring ${ring}`),
+      ` of generation ${generation} ${text}`,
+      done !== null && h("div", "meter", h("i", { class: "placing", "--size": 1, "--done": done })),
+    );
+  return h(
+    "ul",
+    { id: "under-way", class: "card", hidden: busy.length + notes.length ? undefined : "" },
+    busy.slice(0, MAX_PROBLEMS).map(item),
+    busy.length > MAX_PROBLEMS && h("li", "quiet", `and ${plural(busy.length - MAX_PROBLEMS, "more ring")}`),
+    notes.map((note) => h("li", "quiet", `Note: ${note.text}`)),
+  );
+}
+
 function figures(status, rings) {
   const figure = (name, value, of) =>
     h(
@@ -86,11 +107,8 @@ function figures(status, rings) {
     "figures card",
     figure("Tokens/s", number(Math.round(sum(answering, (ring) => ring.tokens_per_s)))),
     figure("Sessions running", number(running)),
-    figure("Waiting", number(sum(rings, (ring) => ring.waiting))),
-    figure(
-      "Token gap",
-      running ? duration(sum(answering, (ring) => ring.lap_s * ring.running) / running) : "–",
-    ),
+    figure("Waiting", number(sum(rings, (r) => r.waiting) + sum(status.nodes, (n) => n.held))),
+    figure("Token gap", running && status.token_gap_s ? duration(status.token_gap_s) : "–"),
     share("Rings serving", inService, (ring) => ring.healthy && !ring.drained),
     share(
       "Stages ready",
@@ -109,6 +127,7 @@ function loads(status, rings) {
       load,
       rings.filter((r) => r.generation === load.generation),
       status.traffic.find((row) => row.generation === load.generation),
+      status.traffic_s,
     ),
   );
   return h(
@@ -125,15 +144,24 @@ function loads(status, rings) {
   );
 }
 
-function endings(row) {
+function endings(row, seconds) {
   const words = ["completed", "late", "refused", "cut"].map((n) => `${number(row[n])} ${n}`);
   const p95 = (name, seconds) => seconds && words.push(`p95 ${name} ${duration(seconds)}`);
   p95("first token", row.first_token_p95_s);
   p95("token gap", row.token_gap_p95_s);
-  return h("p", "quiet endings", `Last 5 minutes: ${words.join(" · ")}`);
+  const span = seconds < 120 ? `${Math.round(seconds)} s` : `${Math.round(seconds / 60)} minutes`;
+  return h("p", "quiet endings", `Last ${span}: ${words.join(" · ")}`);
 }
 
-function loadCard(load, rings, traffic) {
+// A generation that should serve is no better off than its best ring.
+function loadState(load, rings) {
+  const states = rings.map(stateOf);
+  if (load.state === "placing" || states.includes(load.state)) return load.state;
+  return ["down", "drained"].find((state) => states.includes(state)) ?? load.state;
+}
+
+function loadCard(load, rings, traffic, trafficSeconds) {
+  const state = loadState(load, rings);
   const counts = ["serving", "draining", "placing", "waiting", "drained", "down"]
     .map((state) => [state, rings.filter((ring) => stateOf(ring) === state).length])
     .filter(([, count]) => count);
@@ -154,7 +182,7 @@ function loadCard(load, rings, traffic) {
       "h3",
       {},
       h("b", {}, `Generation ${load.generation}`),
-      chip("own", load.state),
+      chip(state === "down" ? "fault" : "own", state),
       load.share !== null && chip("own", `canary at ${+(load.share * 100).toFixed(2)}%`),
       h(
         "span",
@@ -170,17 +198,17 @@ function loadCard(load, rings, traffic) {
       ),
     ),
     h("p", "quiet", words.join(" · ")),
-    traffic && endings(traffic),
+    traffic && endings(traffic, trafficSeconds),
   );
 }
 
 function urgency(ring) {
   if (ring.drained) return 0;
   if (isDown(ring) || ring.stages.some(isAtFault)) return 2;
-  return ring.stages.some((stage) => stage.slow) ? 1 : 0;
+  return ring.activity || ring.stages.some((stage) => stage.slow) ? 1 : 0;
 }
 
-function ringList(rings, { filter, opened }) {
+function ringList(rings, { filter, opened }, sick) {
   const matches = (name) => name.toLowerCase().includes(filter);
   const found = rings.filter(
     (ring) => matches(ring.ring) || ring.stages.some((stage) => matches(stage.host)),
@@ -194,7 +222,7 @@ function ringList(rings, { filter, opened }) {
   const few = sum(drawn, (ring) => ring.stages.length) <= FEW_STAGES;
   const cards = drawn.map((ring, index) => {
     const urgent = urgency(ring) > 0 && index < MAX_UNFOLDED && ring.stages.length <= FEW_STAGES;
-    return ringCard(ring, opened.get(keyOf(ring)) ?? (few || urgent), filter);
+    return ringCard(ring, opened.get(keyOf(ring)) ?? (few || urgent), filter, sick);
   });
   const key = (kind, text) => h("span", {}, h("i", kind), text);
   return h(
@@ -210,7 +238,7 @@ function ringList(rings, { filter, opened }) {
         key("busy", "capacity in use"),
         key("queued", "queued rows"),
         key("slow", "slow"),
-        key("fault", "failed or silent"),
+        key("fault", "failed, sick or silent"),
       ),
     ),
     h(
@@ -221,7 +249,12 @@ function ringList(rings, { filter, opened }) {
   );
 }
 
-function ringCard(ring, open, filter) {
+function standbyChip(host, [ready, total] = []) {
+  const staging = ready === total ? "staged" : `staging ${ready} of ${total}`;
+  return chip("", `standby ${host}${total ? `: ${staging}` : ""}`);
+}
+
+function ringCard(ring, open, filter, sick) {
   const hosts = [];
   for (const stage of ring.stages) {
     if (hosts.at(-1)?.[0].host !== stage.host) hosts.push([]);
@@ -253,8 +286,9 @@ function ringCard(ring, open, filter) {
       chip("own", `${wide ? "generation" : "gen"} ${ring.generation}`),
       (wide || state !== "serving") && chip(state === "down" ? "fault" : "", state),
       wide && ring.placement && chip("", `placement ${ring.placement}`),
-      wide && ring.standby.length && chip("", `standby ${ring.standby.join(", ")}`),
-      !open && urgency(ring) === 1 && chip("slow", "slow"),
+      wide && ring.standby.map((host) => standbyChip(host, new Map(Object.entries(ring.staged)).get(host))),
+      wide && ring.mirrored && chip("", `cache ${percent(ring.mirrored)} mirrored`),
+      !open && urgency(ring) === 1 && chip("slow", ring.activity ? "recovering" : "slow"),
       h(
         "span",
         "facts",
@@ -273,7 +307,7 @@ function ringCard(ring, open, filter) {
       h(
         "ol",
         "hosts",
-        hosts.map((stages) => hostBox(stages, open, filter)),
+        hosts.map((stages) => hostBox(stages, open, filter, sick, ring.activity?.moving ?? {})),
       ),
       open && h("span", "back", "◂ next tokens"),
     ),
@@ -286,13 +320,21 @@ function ringCard(ring, open, filter) {
   );
 }
 
-function hostBox(stages, open, filter) {
+function hostBox(stages, open, filter, sick, moving) {
   const { host, index } = stages[0];
   const marked = filter && host.toLowerCase().includes(filter);
   return h(
     "li",
-    { class: `host ${marked ? "marked" : ""}`, "--size": stages.length },
-    open && h("h4", { title: host }, h("span", {}, host), index === 0 && h("small", {}, "head")),
+    { class: `host ${marked ? "marked" : ""} ${sick.has(host) ? "sick" : ""}`, "--size": stages.length },
+    open &&
+      h(
+        "h4",
+        { title: host },
+        h("span", {}, host),
+        index === 0 && h("small", {}, "head"),
+        sick.has(host) && chip("fault", "sick"),
+        Object.hasOwn(moving, host) && h("span", "to", `→ ${moving[host]}`),
+      ),
     h(
       "div",
       "stages",

@@ -1,0 +1,146 @@
+"""What `check` says that a plan needs of each host's memory and devices, and whether that fits.
+
+- Caches count as full. An overlap holds two generations, and a swap stages the next weights.
+- A standby stages every slice of its rings, mirrors their caches, and must run one host's stages.
+- A need is compared with what is free now if all that runs there stays. If a running generation
+  would give way, it is compared with all the memory there is.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping
+
+from msgspec import Struct
+
+from ringserve.cli.terminal import table
+from ringserve.footprint import Footprint
+from ringserve.plan.schema import Plan, Stage
+from ringserve.protocol.operator import HostMemory
+from ringserve.rows import cache_blocks
+
+Footprints = Callable[[str, Stage], Footprint | None]
+"""What a stage would take on a host, if that is known."""
+
+
+class Need(Struct):
+    """One host's. The sizes of what it has are 0 where they are unknown."""
+
+    needs_bytes: int = 0
+    """Of host memory, for running stages."""
+    staged_bytes: int = 0
+    """Of host memory, for weights that wait: a standby's always, and others' during a swap."""
+    mirror_bytes: int = 0
+    devices: dict[str, int] = {}
+    standby: bool = False
+    counted: bool = False
+    """The back end only counts its memory, so everything fits."""
+    available_bytes: int = 0
+    total_bytes: int = 0
+    device_room: dict[str, tuple[int, int]] = {}
+    """Each device's free and total bytes."""
+
+    @property
+    def host_bytes(self) -> int:
+        return self.needs_bytes + self.staged_bytes + self.mirror_bytes
+
+
+def reported(hosts: Mapping[str, HostMemory]) -> Footprints:
+    known = {
+        (host, each.first_layer, each.last_layer, each.device): each
+        for host, memory in hosts.items()
+        for each in memory.footprints
+    }
+    return lambda host, stage: known.get((host, stage.first_layer, stage.last_layer, stage.device))
+
+
+def needs(plan: Plan, footprints: Footprints, hosts: Mapping[str, HostMemory]) -> dict[str, Need]:
+    stages: dict[str, list[Stage]] = {}
+    for ring in plan.rings:
+        for stage in ring.stages:
+            stages.setdefault(stage.host, []).append(stage)
+    found = {host: _running(plan, footprints, host, own) for host, own in stages.items()}
+    for host in dict.fromkeys(h for ring in plan.rings for h in ring.standby if h not in stages):
+        found[host] = _standing_by(plan, footprints, host, stages)
+    for host in found.keys() & hosts.keys():
+        found[host].available_bytes = hosts[host].available_bytes
+        found[host].total_bytes = hosts[host].total_bytes
+    return {host: need for host, need in found.items() if need.host_bytes or need.devices}
+
+
+def _running(plan: Plan, footprints: Footprints, host: str, stages: list[Stage]) -> Need:
+    need = Need()
+    devices: Counter[str] = Counter()
+    for number, each in enumerate(filter(None, (footprints(host, stage) for stage in stages))):
+        size = each.weight_bytes + cache_blocks(plan.limits.cache_rows) * each.block_bytes
+        need.counted = each.memory == "counted"
+        if plan.reload.strategy == "swap":
+            need.staged_bytes += each.weight_bytes
+        if each.memory == "host":
+            need.needs_bytes += size
+        elif need.counted:
+            devices[each.device or str(number)] += size
+        else:
+            devices[each.device] += size
+            need.device_room[each.device] = each.device_free_bytes, each.device_total_bytes
+    need.devices = dict(devices)
+    return need
+
+
+def _standing_by(
+    plan: Plan, footprints: Footprints, standby: str, stages: Mapping[str, list[Stage]]
+) -> Need:
+    rings = [ring for ring in plan.rings if standby in ring.standby]
+    need = Need(standby=True)
+    for host in {host for ring in rings for host in ring.hosts}:
+        taken = _running(plan, footprints, standby, stages[host])
+        need.needs_bytes = max(need.needs_bytes, taken.needs_bytes)
+        need.devices = dict(Counter(need.devices) | Counter(taken.devices))
+        need.device_room |= taken.device_room
+        need.counted |= taken.counted
+    slices = list(filter(None, (footprints(standby, s) for ring in rings for s in ring.stages)))
+    need.staged_bytes = sum(
+        {(e.first_layer, e.last_layer): e.weight_bytes for e in slices}.values()
+    )
+    blocks = cache_blocks(plan.limits.mirrored_rows)
+    need.mirror_bytes = blocks * sum(each.block_bytes for each in slices)
+    return need
+
+
+def shortfalls(found: Mapping[str, Need], gives_way: Callable[[Need], bool]) -> Iterator[str]:
+    """`gives_way` says whether what a host holds now would make room."""
+    for host, need in found.items():
+        if need.counted:
+            continue
+        memories = {host: (need.host_bytes, need.available_bytes, need.total_bytes)}
+        for device, size in need.devices.items():
+            memories[f"{host}'s device {device}".rstrip()] = size, *need.device_room[device]
+        for name, (size, free, total) in memories.items():
+            room, state = (total, "in all") if gives_way(need) else (free, "free")
+            if total and size > room:
+                yield f"{name} needs {_size(size)} and has {_size(room) or 'none'} {state}"
+
+
+def overlap_fits(found: Mapping[str, Need]) -> bool:
+    known = all(need.total_bytes for need in found.values())
+    return bool(found) and known and not any(shortfalls(found, lambda need: need.standby))
+
+
+def lines(found: Mapping[str, Need], plan: Plan) -> list[str]:
+    generations = 1 if plan.reload.strategy == "swap" else 2
+    rows = []
+    for host, need in found.items():
+        device = max(need.devices.values(), default=0)
+        copies = 1 if need.standby else generations
+        sizes = device, need.needs_bytes, need.staged_bytes, need.mirror_bytes
+        peaks = copies * device, need.host_bytes + (copies - 1) * need.needs_bytes
+        rows.append((host, *map(_size, (*sizes, *peaks, need.available_bytes))))
+    header = ("HOST", "A DEVICE", "STAGES IN RAM", "STAGED", "MIRROR", "DEVICE PEAK", "RAM PEAK")
+    found_lines = table((*header, "RAM FREE NOW"), rows)
+    if any(need.counted for need in found.values()):
+        return ["Memory that a real model of this size would take:", *found_lines]
+    return found_lines
+
+
+def _size(size: int) -> str:
+    if size >= 2**30:
+        return f"{size / 2**30:,.1f} GiB"
+    return f"{size / 2**20:.1f} MiB" if size else ""
