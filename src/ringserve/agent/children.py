@@ -77,6 +77,7 @@ class Child:
                 file.write(msgspec.msgpack.encode(job))
                 file.seek(0)
                 jobs = socket.socket(fileno=os.dup(self._jobs.number))
+                jobs.setblocking(False)
                 with jobs, suppress(ConnectionError):  # Its end will be heard of.
                     socket.send_fds(jobs, [b"+"], [theirs.fileno(), file.fileno(), *shared])
             on_failure.pop_all()

@@ -7,6 +7,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+import numpy as np
+
 from ringserve.backends.interface import ModelError
 from ringserve.keeper.holdings import ORPHAN_S, Holdings, StageId, WeightsId
 from ringserve.keeper.staging import Shelf
@@ -15,6 +17,7 @@ from ringserve.proof.simulator.stage import Stage, read_weights
 from ringserve.proof.simulator.world import Action, Process, World
 from ringserve.protocol.control import Load
 from ringserve.stage.messages import Failed, Source
+from ringserve.stage.seals import seals_bytes
 
 DAMAGE_SHARE = 0.3
 
@@ -64,12 +67,13 @@ class Keeper:
         self.holdings.ended(stage, failed, self._world.now)
         if failed:
             self.shelf.doubt(stage.weights)
-        self._damage(memory)
+        if stage in self.holdings.kept:
+            self._damage(stage, memory)
 
     def agent_died(self) -> None:
         for kept in self.holdings.kept.values():
             kept.expires_at = kept.expires_at or self._world.now + ORPHAN_S
-            self._damage(kept.memory)
+            self._damage(kept.note.id, kept.memory)
         for held in self.shelf.held.values():
             held.expires_at = held.expires_at or self._world.now + ORPHAN_S
             if self._world.chance(DAMAGE_SHARE / 10):
@@ -91,15 +95,18 @@ class Keeper:
         while weights := self.shelf.next_read(self._world.now):
             begin(weights, self.shelf.wanted[weights])
 
-    def _damage(self, memory: Memory) -> None:
+    def _damage(self, stage: StageId, memory: Memory) -> None:
         if self._world.chance(DAMAGE_SHARE):
             self._world.reached["kept memory damaged"] += 1
-            for _ in range(self._world.random.choice([1, 30])):
-                self._flip(memory.weights if self._world.chance(0.02) else memory.cache)
+            # A damaged stamp already fails the survey, so only sound seals test the checksums.
+            contents = memoryview(memory.cache)[seals_bytes(stage.blocks) :]
+            parts = [memoryview(memory.weights), memoryview(memory.cache), contents]
+            [victim] = self._world.random.choices(parts, [1, 3, 6])
+            self._flip(victim, self._world.random.choice([1, 30, 300]))
 
-    def _flip(self, memory: bytearray) -> None:
+    def _flip(self, memory: bytearray | memoryview, bits: int = 1) -> None:
         """Aim at bytes that are in use, since most of a cache is empty."""
-        start = self._world.random.randint(0, len(memory))
-        rest = memory[start:].lstrip(b"\0")
-        if rest:
-            memory[-len(rest)] ^= 1 << self._world.random.randrange(8)
+        random = self._world.random
+        if len(in_use := np.flatnonzero(np.frombuffer(memory, np.uint8))):
+            for _ in range(bits):
+                memory[in_use[random.randrange(len(in_use))]] ^= 1 << random.randrange(8)
