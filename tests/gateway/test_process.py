@@ -12,7 +12,17 @@ import pytest
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from tests.certificates import certificate
-from tests.gateway.wire import ANSWER, HELLO, connect, content, events, post, receive, streamed
+from tests.gateway.wire import (
+    ANSWER,
+    HELLO,
+    connect,
+    content,
+    events,
+    metric,
+    post,
+    receive,
+    streamed,
+)
 
 ENDLESS = {**HELLO, "max_tokens": 30_000, "stream": True}
 
@@ -171,6 +181,17 @@ def test_a_balancers_failed_probes_count_as_no_errors(served, start):
         assert not any(map(float, errors))
     finally:
         served.run("undrain", "--ring", "east")
+
+
+def test_log_probabilities_that_an_answer_would_hold_count_against_the_memory(served, start):
+    _, url = start()
+    body = {**HELLO, "max_tokens": 30_000, "logprobs": True, "top_logprobs": 20}
+    with served.paused("h1"), ExitStack() as stack:
+        wait_for(lambda: httpx.get(f"{url}/health").is_error, "the ring to break")
+        for _ in range(8):
+            stack.enter_context(connect(url)).sendall(post(body))
+        wait_for(lambda: metric(url, "ringserve_gateway_requests_without_ring") == 8, "requests")
+        assert httpx.post(f"{url}/v1/chat/completions", json=body).status_code == 429
 
 
 def test_a_named_origin_s_page_can_ask_stream_and_read_errors(start, tmp_path):

@@ -348,9 +348,8 @@ def test_a_generation_that_is_gone_frees_its_tokenizer_with_no_collection():
         gc.enable()
 
 
-def test_only_the_newest_conversations_are_remembered(monkeypatch):
-    monkeypatch.setattr("ringserve.gateway.balance.MAX_CONVERSATIONS", 10)
-    homes = Homes()
+def test_only_the_newest_conversations_are_remembered():
+    homes = Homes(10)
     for key in range(35):
         homes.note(key, RING, 1)
     assert [key for key in range(35) if homes.find(key)] == list(range(20, 35))

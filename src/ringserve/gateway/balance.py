@@ -15,8 +15,7 @@ from ringserve.gateway.requests import Request
 from ringserve.gateway.rings import RingView
 from ringserve.protocol.fence import RingId
 
-MAX_CONVERSATIONS = 131_072
-"""At least this many of the newest are remembered, and at most twice as many."""
+CONVERSATIONS = 131_072
 SLOTS = 4096
 """Conversations hash to slots, and a pool works out each slot's home only once."""
 WAIT_SHARE = 0.25
@@ -36,7 +35,9 @@ shorter by the first factor, and later turns by the second."""
 class Homes:
     """The ring and the cached rows of each recent conversation, by its key."""
 
-    def __init__(self) -> None:
+    def __init__(self, least: int) -> None:
+        """At least so many of the newest are remembered, and at most twice as many."""
+        self._least = least
         self._newer: dict[int, tuple[RingId, int]] = {}
         self._older: dict[int, tuple[RingId, int]] = {}
 
@@ -46,7 +47,7 @@ class Homes:
         if known and known[0].generation > ring.generation and known[1] >= rows:
             return
         self._newer[key] = ring, rows
-        if len(self._newer) >= MAX_CONVERSATIONS:
+        if len(self._newer) >= self._least:
             self._older = self._newer
             self._newer = {}
 

@@ -17,6 +17,7 @@ from ringserve.api.errors import ApiError
 from ringserve.api.prompt import Prompt
 from ringserve.backends.interface import Tokenizer
 from ringserve.gateway.answers import Answers
+from ringserve.gateway.balance import CONVERSATIONS
 from ringserve.gateway.instructions import Dial, Instruction, LoadTokenizer, ToHead, ToLoader
 from ringserve.gateway.requests import Arrival
 from ringserve.gateway.rings import Rings, RingView
@@ -55,11 +56,17 @@ STOPPING_WAIT_S = 5.0
 class Gateway:
     """Takes a gateway's events, and hands each to the part that decides on it."""
 
-    def __init__(self, now: float, random: Random, remembered: Assignment | None = None) -> None:
+    def __init__(
+        self,
+        now: float,
+        random: Random,
+        remembered: Assignment | None = None,
+        conversations: int = CONVERSATIONS,
+    ) -> None:
         self.out: list[Instruction] = []
         self.rings = Rings(remembered)
         self.tally = Tally()
-        self.router = Router(self.rings, random)
+        self.router = Router(self.rings, random, conversations)
         self.trials = Trials(self.rings, random, self.out)
         self.warming = Warming(self.rings, random, self.out)
         self.answers = Answers(self.rings, self.router, self.tally, random, self.out)

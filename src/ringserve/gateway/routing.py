@@ -26,13 +26,13 @@ HOLD_S = 1.5
 class Router:
     """Keeps its pools of rings from one `reset` to the next."""
 
-    def __init__(self, rings: Rings, random: Random) -> None:
+    def __init__(self, rings: Rings, random: Random, conversations: int) -> None:
         self._rings = rings
         self._random = random
         self._pools: dict[tuple[int | None, str | None], Pool] = {}
         self._names: list[str] | None = None
         self._drains = Drains(rings)
-        self.homes = Homes()
+        self.homes = Homes(conversations)
 
     def reset(self) -> None:
         """Call whenever a ring's state or health has changed."""

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+import os
 import socket
 import ssl
 import sys
@@ -21,6 +22,7 @@ from ringserve.backends.interface import Pin, Tokenizer
 from ringserve.backends.registry import backend_named
 from ringserve.errors import RingserveError
 from ringserve.files import keep_reading
+from ringserve.gateway.balance import CONVERSATIONS
 from ringserve.gateway.core import PAUSE_S, TICK_S, Gateway
 from ringserve.gateway.instructions import (
     Announce,
@@ -98,6 +100,13 @@ class Settings:
     state_dir: Path
 
 
+def _conversations() -> int:
+    text = os.environ.get("RINGSERVE_CONVERSATIONS") or str(CONVERSATIONS)
+    if not text.isdecimal():
+        raise RingserveError(f"RINGSERVE_CONVERSATIONS must be a whole number, not {text!r}")
+    return int(text)
+
+
 def _stored(known: Assignment, problem: str) -> None:
     if problem:
         log.warning("%s", problem)
@@ -109,7 +118,7 @@ class Shell:
     def __init__(self, identity: Identity, settings: Settings) -> None:
         self._identity = identity
         self._settings = settings
-        self._core = Gateway(clock.now(), Random(), settings.state.read())
+        self._core = Gateway(clock.now(), Random(), settings.state.read(), _conversations())
         files = raise_file_limit()
         connections = min(MAX_CONNECTIONS, files - min(SPARE_FILES, files // 2))
         if connections < MAX_CONNECTIONS:

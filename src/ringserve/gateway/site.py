@@ -23,7 +23,7 @@ from ringserve import clock
 from ringserve.api.errors import ApiError
 from ringserve.api.ids import CompletionId
 from ringserve.api.prompt import Prompt, prepare
-from ringserve.api.request import parse
+from ringserve.api.request import Ask, parse
 from ringserve.api.response import Events, Heading, error_event, whole
 from ringserve.api.tokenize import Job
 from ringserve.api.tokenize import parse as parse_job
@@ -44,6 +44,10 @@ INLINE_BYTES = 64 << 10
 """A larger body is parsed away from the streams."""
 FREE_HEAD_BYTES = 1024
 """A small request for a page costs no budget, so probes are answered under any load."""
+LOGPROB_BYTES = 80
+USUAL_TOKENS = 4096
+MOST_TOKENS = 32_768
+"""Log probabilities are charged for `max_tokens` up to this, or for `USUAL_TOKENS` with none."""
 ERROR_LOG_S = 1.0
 """Each error code is logged at most this often, so that a flood cannot fill the disk."""
 KEEP_ALIVE_S = 10.0
@@ -318,11 +322,14 @@ class Site:
         share = self._keys.shares.get(tenant, Share()) if self._keys else Share()
         work = partial(_read, next(self._numbers), exchange, share)
         if len(exchange.body) <= INLINE_BYTES:
-            self._submit(connection, tenant, work())
+            self._submit(connection, exchange, work())
         else:
-            self.parse_pool.add(tenant, exchange, work, partial(self._submit, connection, tenant))
+            self.parse_pool.add(tenant, exchange, work, partial(self._submit, connection, exchange))
 
-    def _submit(self, connection: Connection, tenant: str, arrival: Arrival | ApiError) -> None:
+    def _submit(
+        self, connection: Connection, exchange: Exchange, arrival: Arrival | ApiError
+    ) -> None:
+        tenant = exchange.tenant
         if connection not in self.connections:
             return
         try:
@@ -330,6 +337,8 @@ class Site:
                 raise arrival
             if self._core.left:
                 raise stopping()
+            if size := _logprob_bytes(arrival.ask):
+                self.charge(exchange, size)
             self._busy_connections.take(tenant, 1)
         except ApiError as error:
             self._refuse(connection, error.with_traceback(None), tenant)
@@ -417,6 +426,14 @@ def _read(client: int, exchange: Exchange, share: Share) -> Arrival:
         _generation(exchange.headers.get(b"ringserve-generation", b"")),
         share,
     )
+
+
+def _logprob_bytes(ask: Ask) -> int:
+    """What an unstreamed answer's log probabilities will hold until it is complete."""
+    alternatives = ask.extras.sampling.logprobs
+    if ask.stream or alternatives is None:
+        return 0
+    return LOGPROB_BYTES * (1 + alternatives) * min(ask.max_tokens or USUAL_TOKENS, MOST_TOKENS)
 
 
 def _begin_stream(client: _Client, name: CompletionId | None) -> None:
