@@ -97,6 +97,15 @@ def test_a_stage_that_ends_in_time_does_not_even_begin_a_move(world):
     assert world.disk == written
 
 
+@pytest.mark.parametrize(("crashes", "hosts"), [(2, HOSTS), (6, "h1 h2 h7 h4")])
+def test_a_host_goes_if_its_stage_keeps_crashing(world, crashes, hosts):
+    for _ in range(crashes):
+        for state, seconds in ("starting", 0.5), ("ready", 10):
+            world["h3"].stage_state = state
+            world.run(seconds)
+    assert in_force(world)[1] == hosts
+
+
 def test_a_cut_that_all_share_moves_nothing_even_if_one_host_comes_back_last(world):
     for host in HOSTS.split():
         world[host].unreachable.update(HOSTS.split())

@@ -6,6 +6,7 @@ import pytest
 
 from ringserve.health.watch import Watch
 from ringserve.protocol.health import Intake, Pulse
+from tests.safeguards.rig import Follower
 
 TICK_S = 0.25
 _records = map(Intake, count(1))
@@ -61,3 +62,13 @@ def test_an_idle_host_sends_a_pulse_a_second(watch):
         watch.pulsed("h1", Pulse(TICK_S), next(_records))
         pulses.append(watch.tick(TICK_S, False, {}))
     assert [each.next_s for each in pulses[-16:] if each] == [1] * 4
+
+
+def test_a_host_that_gets_pulses_but_no_rows_withholds_heartbeats_until_rows_come():
+    agent = Follower()
+    for _ in range(8):
+        agent.call("pulsed", "h1", Pulse(TICK_S), Intake(1))
+        agent.tick()
+    assert not agent.heartbeat()
+    agent.call("pulsed", "h1", Pulse(TICK_S), Intake(2))
+    assert agent.heartbeat()

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import errno
+import fcntl
 import socket
 import threading
 import time
@@ -241,3 +243,14 @@ def test_timing_a_link_disturbs_no_live_one_and_leaves_out_a_failure(connect):
     assert list(speeds) == ["h2"] and 0 < speeds["h2"].bytes_per_s < 40e6
     hop.send(1)
     assert hop.next().batch.rows == 1 and hop.far.changes.empty()
+
+
+def test_rows_cross_where_the_kernel_does_not_report_a_backlog(connect, monkeypatch):
+    def unsupported(*arguments):
+        raise OSError(errno.ENOTTY, "as under gVisor")
+
+    monkeypatch.setattr(fcntl, "ioctl", unsupported)
+    hop = connect(bytes)
+    for _ in range(3):
+        hop.send(200)
+        assert (hop.rows(hop.next()) == ord("r")).all()

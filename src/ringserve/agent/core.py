@@ -276,6 +276,7 @@ class AgentCore:
         match message:
             case Returned():
                 pipeline.receive_returned(message, now)
+            # Safeguard: a host that gets no rows withholds heartbeats
             case Heartbeat() if self._lacks_rows(pipeline.member):
                 pass  # So the lease lapses, and the ring says that it cannot answer.
             case Heartbeat():

@@ -139,7 +139,9 @@ class Judge:
             if self._lasted("links", ends) >= (0 if clear else UNCLEAR_S):
                 where = _between(ends) if len(ends) == 2 else "between it and both its neighbours"
                 found.append(Suspicion(ends, f"full-size probes fail {where}", stops=True))
-        return found, {*map(frozenset, bad), *(frozenset([host]) for host in reasons)}
+        stages = zip(ring.stage_hosts, evidence.stages, strict=False)
+        down = {host for host, stage in stages if stage and stage.state in ("failed", "starting")}
+        return found, {*map(frozenset, bad), *(frozenset([host]) for host in (*reasons, *down))}
 
     def _stuck_stages(self, evidence: Evidence) -> Iterator[tuple[str, str]]:
         for host, stage in zip(evidence.ring.stage_hosts, evidence.stages, strict=False):

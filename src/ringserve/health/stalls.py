@@ -1,7 +1,7 @@
 """Adds up the short stops of a ring's rows, for each host and link.
 
-- A stop is the time for which a neighbour was unheard or a stage was stuck, or for which a link's
-  receiver waited for rows that were due. A link that loses packets has several each second.
+- A stop is the time for which a neighbour was unheard or a stage was stuck or down, or for which a
+  link's receiver waited for rows that were due. A link that loses packets has several each second.
 - A place keeps stalling once its stops are many, long in all, and a fair share of the time since
   the first. So one long pause does not count, and nor do a few hiccups an hour.
 - It is then compared with all other places over that same time, since a fault that they share

@@ -1,0 +1,67 @@
+# A host that is sick but not dead
+
+## The problem
+
+The loader moved a host only when it had lost contact with it, after 3 s of silence and 5 s more. A
+host that was cut off from its ring, lost large packets, had a stage that outlived SIGKILL, or was five
+times slower kept its stages beside an idle standby. With large packets lost, `/health` said 200 and
+`status` had no problems. And the 8 s were more than the whole allowance for a takeover, once the
+standby had its weights in memory.
+
+## Who notices
+
+| Option | Verdict |
+|---|---|
+| Shorten the loader's own timeout | It needs four times the statuses from every host, sees nothing between hosts, and makes a busy loader dangerous. |
+| Probe only once the head finds rows overdue | Nothing is sent while all is well, but two waits in a row take about 1 s, and the head's own host may be the one that is lost. |
+| Probes with echoes, timed by the sender | A probe that waits behind rows on a slow link looks lost. |
+| **One-way pulses, and a count of the records that arrive** | Any progress counts, so a queue is no evidence. Each host says only what it hears. |
+
+The first three were rejected on paper. Hosts form no opinion. The loader's judge has one rule, that the
+evidence must single out one host, and every kind of evidence goes through it.
+
+The ring's own health needed no new rule. A pulse is full-size and shares the heartbeats' connection, so a
+path that drops large packets holds heartbeats up too, and the lease lapses. A host that gets pulses but no
+rows withholds heartbeats, as one with a hung stage does.
+
+## How long to wait
+
+A closed connection comes from a machine that answers, whose stages and caches may well be back in 2 s.
+That is worth 3.5 s, since a move costs a replay. Silence says nothing of the kind, so the standby starts
+after two missed pulses, and its start is the host's time to come back. The price is that a pause of over
+about 1.6 s now costs a move. That is bearable only because the paused host becomes the spare a minute later,
+which is therefore the default.
+
+## Slowness
+
+The head already named a stage whose cost for a layer was far above the others'. That is no ground for a
+move: a last stage also samples, devices differ, and the standby would be no better. So each stage and link
+is compared with its own past, and that ratio with the other hosts'.
+
+## Measured
+
+One ring of 12 stages on 6 shaped hosts at 10 Gbit/s, with a nominal 3,000 tokens/s after 25 s of warming, of
+which about 2,100 were offered. One run each, on a machine that was doing other work. No stream was lost, and no
+answer was wrong.
+
+| Fault | Named | Longest gap, p99 | Trouble | Refused |
+|---|---|---|---|---|
+| A host falls silent | 1.0 s | 5.8 s; median 3.2 s | 10 s | 0 |
+| A link is 5x slow | 3.5 s; as sick, 8.3 s | 0.4 s | 10 s | 0 |
+| A stage is 5x slow, and both placements share a timetable | 1.2 s; as sick, 6.1 s | 2.0 s | Over 45 s | 229 |
+| ... and the draining one has its own | 1.6 s | 0.5 s | 30 s | 36 |
+| Bursts of loss, found by the link's speed | 22 s | 10.8 s | 30 s | 250 |
+| ... found by their stalls, with the machine 96% busy | 4.3 s; moved within 6.8 s | 9.7 s | 20 s, and again at the end | 9 |
+
+## Wrong guesses
+
+- "A link that loses packets is a slow link, so the meter will find it." The meter takes an upper quartile of
+  busy periods, precisely so that pauses do not count, and a link that mostly waits for retransmissions gives it
+  few samples. One run moved nothing, and two moved the healthy neighbour. The receiver now adds up each gap of
+  over 190 ms, and senders pad every 50 ms so that such a gap has no other cause.
+- "If the sender can reach the standby faster than the bad link, the receiver is at fault." A lossy sender passed
+  that test by chance. Both ends are now timed against the standby, which needs no threshold.
+- "A host at the end of two bad links is the culprit." When its two neighbours die together, its own word is the
+  only news for a moment. Without another host's word, it now has 2 s.
+- "The live move costs nothing." Both placements were planned by the costs of the busier one, which was the
+  slow one, so the new placement starved.
