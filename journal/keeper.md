@@ -70,3 +70,4 @@ A forked Python that only waits still has 1.5 MB of pages of its own, and a stag
 The simulator first damaged the next non-zero byte after a random offset. With verification taken out,
 100 runs still passed. That byte was nearly always in a probe's block, and wider damage hit stamps,
 which the head's survey catches anyway. It now mostly damages blocks' contents and spares their seals.
+With every death doing damage, 9 of 40 runs then gave wrong answers without verification, and none with it.

@@ -79,7 +79,7 @@ def room_for(files):
 def test_a_start_that_runs_out_of_descriptors_keeps_none(files):
     before = psutil.Process().num_fds()
     with pytest.raises(OSError, match="Too many open files"), room_for(files):
-        Children(None, None).spawn(Inspect("", PIN, [], 0), [0], print, print, print)
+        Children(None, None).spawn(Inspect("", PIN, []), [0], print, print, print)
     assert psutil.Process().num_fds() <= before
 
 

@@ -9,6 +9,7 @@ import pytest
 from ringserve.backends import registry
 from ringserve.backends.conformance import Conformance, ConformanceError
 from ringserve.backends.folder import WEIGHTS, open_tensors
+from ringserve.backends.interface import Layout
 from ringserve.backends.registry import resolve_model
 from ringserve.backends.stand_in import backend, layers, write_model
 
@@ -108,4 +109,4 @@ def test_a_plug_in_gets_defaults_for_what_it_leaves_out():
     backend.check_device("cuda:0")
     tokenizer = backend.tokenizer(None, None)
     assert (tokenizer.has_chat, tokenizer.features) == (True, None)
-    assert backend.memory_bytes(None, None, range(1), 1) == 0
+    assert backend.layout(None, None, range(1)) == Layout((), 0, 0)

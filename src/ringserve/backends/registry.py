@@ -53,7 +53,7 @@ def footprint(folder: Path, pin: Pin, layers: range, device: str) -> Footprint:
     layout = backend.layout(folder, pin, layers)
     sizes = layers.start, layers.stop - 1, device, layout.weight_bytes, layout.block_bytes
     if free_and_total := backend.device_memory(device):
-        return Footprint(*sizes, "device", free_and_total[0])
+        return Footprint(*sizes, "device", *free_and_total)
     return Footprint(*sizes, "counted" if backend.simulated else "host")
 
 

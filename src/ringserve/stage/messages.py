@@ -64,7 +64,7 @@ class Inspect(Struct, frozen=True, tag=True):
     pin: Pin
     slices: list[tuple[int, int, str]]
     """First layer, last layer and device."""
-    blocks: int
+    blocks: int = 0
 
 
 class SendRows(Struct, frozen=True, tag=True):
@@ -99,8 +99,6 @@ class Run(Struct, frozen=True, array_like=True):
 
 class Ready(Struct, frozen=True, tag=True, array_like=True):
     layout: Layout | None = None
-    needs_bytes: int = 0
-    """In the answer to `Inspect`: the memory that the slices would take, with full caches."""
     footprints: tuple[Footprint, ...] = ()
     """In the answer to `Inspect`: one for each slice."""
 

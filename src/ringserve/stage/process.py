@@ -126,8 +126,7 @@ def _inspect(job: Inspect) -> Ready:
     for layers, device in dict.fromkeys(slices):
         backend.check_device(device)
         backend.verify(folder, job.pin, layers)
-    needs = sum(backend.memory_bytes(folder, job.pin, layers, job.blocks) for layers, _ in slices)
-    return Ready(None, needs, tuple(footprint(folder, job.pin, *each) for each in slices))
+    return Ready(footprints=tuple(footprint(folder, job.pin, *each) for each in slices))
 
 
 def _be_stage(

@@ -19,7 +19,7 @@ from ringserve.protocol.control import Load
 from ringserve.stage.messages import Failed, Source
 from ringserve.stage.seals import seals_bytes
 
-DAMAGE_SHARE = 0.3
+DAMAGE_SHARE = 0.5
 
 
 @dataclass
