@@ -95,11 +95,11 @@ def test_a_failed_overlap_never_answers_and_leaves_nothing(world, node, fault, w
     assert words in world.status().problems[0].text
 
 
-def test_a_swap_retires_no_ring_whose_successor_has_bad_weights(world):
+def test_a_swap_drains_no_ring_while_any_host_has_bad_weights(world):
     world["h4"].bad_models.add("b")
     assert "host h4: bad bytes" in world.load(plan("b", strategy="swap")).message
     world.run(300)
-    assert world.routes() == {(2, "east"), (1, "west")}
+    assert world.routes() == {(1, "east"), (1, "west")}
     world["h4"].bad_models.clear()
     assert world.load(plan("b", strategy="swap")) == Settled(3)
     assert world.placed() == placement(3, plan("b"))

@@ -8,7 +8,8 @@ Each review starts again from the journal and the nodes' reports, so a new loade
   costs its hosts memory, and a share of every step. A rollback cannot wait, and may be the third.
 - overlap: an old ring drains only when its successor serves. If all rings move at once, they all
   start to serve at once too, so that a load which fails has answered nothing.
-- swap: old rings that share a host with a new one drain first, once its hosts have been verified.
+- swap: old rings that share a host with a new one drain first, once every host has staged
+  the new weights and all else has been verified. So a bad checkpoint costs clients nothing.
   After a failure no more are drained, but rings that have had room made for them still start.
 - A rollback takes all new requests once its first ring serves, so the others do not take turns.
 - A ring whose host is silent holds the rollout up until its deadline, unless it is drained for
@@ -22,7 +23,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from ringserve.loader import moves, preflight, records, trials
+from ringserve.loader import moves, preflight, records, staging, trials
 from ringserve.loader.retirement import unfenced_gateways, witnesses
 from ringserve.loader.review import (
     STOP_S,
@@ -129,7 +130,7 @@ class _Rollout:
         moving = self._moving(needed)
         # Safeguard: only a healthy ring serves
         ready = [ring for ring in moving if ring.state == RingState.PLACING and self._ready(ring)]
-        self._place([ring for ring in moving if ring.state == RingState.WAITING])
+        self._place([ring for ring in moving if ring.state == RingState.WAITING], needed)
         self._serve(moving, ready)
         if self.error and not self.live.complete:
             if under_way := [ring.id.ring for ring in moving if self._must_finish(ring)]:
@@ -260,11 +261,13 @@ class _Rollout:
         occupants = self._occupants(ring)
         return bool(occupants), any(map(self._in_use, occupants))
 
-    def _place(self, waiting: list[LiveRing]) -> None:
+    def _place(self, waiting: list[LiveRing], needed: list[LiveRing]) -> None:
         if self.swap:
+            # Safeguard: a swap stages its weights first
+            staged = self._are_staged(needed)
             # Safeguard: a swap verifies weights first
             verified = [ring for ring in waiting if self._occupants(ring) and self._verified(ring)]
-            if not self.error and not self.only_drained:
+            if staged and not self.error and not self.only_drained:
                 occupants = [old for ring in verified for old in self._occupants(ring)]
                 self.journal.move(occupants, RingState.DRAINING)
             waiting = [ring for ring in waiting if self._has_room(ring)]
@@ -299,6 +302,25 @@ class _Rollout:
         else:
             return True
         return False
+
+    def _are_staged(self, rings: list[LiveRing]) -> bool:
+        """Whether the hosts in contact hold the weights of all rings that have others to displace."""
+        due = [r for r in rings if staging.swaps_in(self.live, r) and self._occupants(r)]
+        hosts = {host: ring for ring in due for host in ring.hosts if host in self.fleet.agents}
+        done = True
+        for host, ring in hosts.items():
+            staged = self.fleet.agents[host].staged.get(self.live.generation)
+            if staged and staged.ready == staged.total:
+                continue
+            done = False
+            why = f"reading the weights on host {host}"
+            if staged and staged.bad_model:
+                self._fail(f"{ring.id} on host {host}: {staged.error}", ring.id, host)
+            elif staged:
+                why += f", {staged.error or f'{staged.ready} of {staged.total} slices done'}"
+            # Each slice has a deadline of its own, since a host reads only a few at a time.
+            self._wait(why, f"stage {host} {staged.ready if staged else 0}", ring.id)
+        return done
 
     def _verified(self, ring: LiveRing) -> bool:
         """A swap cannot try a ring before it stops the old one, so it asks all that it can."""

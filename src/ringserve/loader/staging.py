@@ -15,8 +15,9 @@ from ringserve.protocol.control import RingState, Staging
 
 def swaps_in(live: LiveLoad, ring: LiveRing) -> bool:
     """Whether the ring is to start from staged weights."""
-    swap = live.load.plan.reload.strategy == "swap" and live.load.follows > 0
-    return swap and ring.state == RingState.WAITING
+    load = live.load
+    replaces = load.follows or load.revision
+    return bool(replaces) and load.plan.reload.strategy == "swap" and ring.state == RingState.WAITING
 
 
 def by_host(state: State) -> dict[str, Staging]:

@@ -108,7 +108,8 @@ def _model(plan: Plan, pin: Pin) -> dict[str, object]:
 def _changed(prefix: str, old: Mapping[str, Any], new: Mapping[str, Any]) -> Iterator[str]:
     for key in {**old, **new}:
         if old.get(key) != new.get(key):
-            yield f"{prefix}{key}: {old.get(key, 'not set')} -> {new.get(key, 'not set')}"
+            before, after = ("not set" if at.get(key) is None else at[key] for at in (old, new))
+            yield f"{prefix}{key}: {before} -> {after}"
 
 
 def _moved(old: Ring, new: Ring) -> Iterator[str]:

@@ -3,7 +3,7 @@
 import re
 import tomllib
 from collections.abc import Mapping
-from typing import Any, TypeVar, get_args
+from typing import Any, Literal, TypeVar, get_args, get_origin
 
 import msgspec
 
@@ -114,7 +114,8 @@ def _settings(kind: type[S], value: object, where: str) -> S:
     fields = {field.name: field.type for field in msgspec.structs.fields(kind)}
     settings: dict[str, Any] = {}
     for key, given in read_table(value, where, (), fields).items():
-        if choices := get_args(fields[key]):
+        if get_origin(fields[key]) is Literal:
+            choices = get_args(fields[key])
             settings[key] = choice = read_text(given, f"{where}.{key}", 200).lower()
             if choice not in choices:
                 raise PlanError(
@@ -122,7 +123,8 @@ def _settings(kind: type[S], value: object, where: str) -> S:
                 )
         else:
             low, high = BOUNDS.get(key, POSITIVE)
-            settings[key] = read_number(given, f"{where}.{key}", fields[key], low, high)
+            number = int if fields[key] is int else float
+            settings[key] = read_number(given, f"{where}.{key}", number, low, high)
     return kind(**settings)
 
 

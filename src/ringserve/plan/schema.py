@@ -68,7 +68,8 @@ class Ring(Struct, frozen=True):
 
 class Reload(Struct, frozen=True):
     strategy: Literal["overlap", "swap"] = "overlap"
-    drain_s: float = 180
+    drain_s: float | None = None
+    """A hard limit on a drain. With none, every answer that makes progress finishes."""
     place_s: float = 60
     """How long a ring may take to serve, on top of twice the model's expected load time."""
     rings_at_a_time: int = 0

@@ -1,0 +1,82 @@
+"""Which hosts are told to read weights ahead, and what waits for them, on the core alone."""
+
+from msgspec.structs import replace
+
+from ringserve.plan.schema import Limits
+from ringserve.protocol.operator import Amend, Drain, Replace, Settled, Wait
+from tests.loader.world import PIN, World, plan
+
+EAST = {"east": "h1 h1 h2 h3"}
+SLICES = ((0, 2), (3, 5), (6, 8), (9, 11))
+
+
+def loaded(standby="h7"):
+    world = World("h1 h2 h3 h7 h8")
+    assert world.load(plan("a", EAST, standby)) == Settled(1)
+    return world
+
+
+def staged(world, host):
+    return {each.load.generation: each.slices for each in world[host].known.staging}
+
+
+def mirrors(world):
+    return {each.load.generation: each.mirrors for each in world["h1"].known.loads if each.mirrors}
+
+
+def test_an_idle_standby_stages_the_whole_ring_and_the_first_has_the_mirror():
+    world = loaded("h9 h7 h8")
+    assert staged(world, "h7") == staged(world, "h8") == {1: SLICES}
+    assert staged(world, "h1") == {}
+    assert mirrors(world) == {1: {"east": "h7"}}
+    assert "h7" in world["h1"].known.addresses and "h1" in world["h7"].known.addresses
+    world.ask(Replace("h2", "h7"))
+    assert (staged(world, "h7"), mirrors(world)) == ({}, {1: {"east": "h8"}})
+    world.ask(Drain(("h8",)))
+    assert (staged(world, "h8"), mirrors(world)) == ({}, {})
+
+
+def test_an_amendment_turns_the_mirror_off():
+    world = loaded()
+    world.ask(Amend(replace(plan("a", EAST, "h7"), limits=Limits(mirror_rows=0)), PIN))
+    world.run(1)
+    assert (staged(world, "h7"), mirrors(world)) == ({1: SLICES}, {})
+
+
+def test_a_standby_stages_the_one_generation_that_takes_the_traffic():
+    world = loaded()
+    world["g1"].busy = True
+    world.load(plan("b", EAST, "h7"), share=0.05)
+    assert (staged(world, "h7"), mirrors(world)) == ({1: SLICES}, {1: {"east": "h7"}})
+    world["h1"].slow_models.add("c")
+    world["g1"].busy = False
+    world.save(plan("c", EAST, "h7"))
+    world.run(5)
+    assert staged(world, "h7") == {1: SLICES}
+    world["g1"].busy = True
+    world["h1"].slow_models.clear()
+    world.run(5)
+    assert world.states()[1] == "draining"
+    assert (staged(world, "h7"), mirrors(world)) == ({3: SLICES}, {3: {"east": "h7"}})
+
+
+def test_the_old_ring_serves_until_a_swap_has_staged_its_weights():
+    world = loaded("")
+    world["h2"].slow_models.add("b")
+    waiting = world.begin(Wait(world.save(plan("b", EAST, strategy="swap")).generation))
+    assert world.answer(waiting, 30) is None
+    assert world.routes() == {(1, "east")}
+    assert (staged(world, "h1"), staged(world, "h2")) == ({2: SLICES[:2]}, {2: SLICES[2:3]})
+    assert "reading the weights on host h2, 0 of 1 slices done" in world.progress[-1]
+    world["h2"].slow_models.clear()
+    assert world.answer(waiting, 2) == Settled(2)
+    assert staged(world, "h1") == {}
+
+
+def test_a_host_that_stages_too_slowly_fails_the_swap_by_name_and_costs_nothing():
+    world = loaded("")
+    world["h2"].slow_models.add("b")
+    message = world.load(plan("b", EAST, strategy="swap")).message
+    assert "60 s (reload.place_s" in message and "on host h2" in message
+    assert world.routes() == {(1, "east")}
+    assert staged(world, "h1") == {}
