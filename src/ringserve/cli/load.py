@@ -2,20 +2,12 @@
 
 import argparse
 
-from ringserve.cli import changes, rollback
+from ringserve.cli import changes
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import say
 from ringserve.errors import RingserveError
-from ringserve.protocol.operator import (
-    Amend,
-    Fetched,
-    GetLoad,
-    GetStatus,
-    Saved,
-    Settled,
-    Status,
-    Wait,
-)
+from ringserve.protocol.control import BY_LOADER, Load
+from ringserve.protocol.operator import Amend, Fetched, GetLoad, Saved, Settled, Wait
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -57,32 +49,23 @@ def run(args: argparse.Namespace) -> None:
         done = "is saved"
     if saved.joined:
         done = "already has this plan and these weights"
+    swaps = plan.reload.strategy == "swap"
     try:
         changes.see_through(client, args, saved, done)
     except RingserveError as error:
-        if plan.reload.strategy != "swap" or not _left_nothing(client, saved.generation):
+        newest = client.call(GetLoad("newest"), Fetched).load if swaps else None
+        if not newest or newest.by != BY_LOADER or newest.generation <= saved.generation:
             raise
         say(f"{error}; the swap had stopped the generation before it, which is loaded again")
-        raise RingserveError(f"{error}; {_restore(client, args, saved.generation)}") from error
+        raise RingserveError(f"{error}; {_follow_restoration(client, args, newest)}") from error
 
 
-def _left_nothing(client: Client, generation: int) -> bool:
-    """Whether the load took the place of a live one, failed, and left no ring behind."""
-    status = client.call(GetStatus(), Status)
-    failed = any(row.generation == generation and row.state == "failed" for row in status.loads)
-    load = client.call(GetLoad(generation), Fetched).load
-    return failed and not status.rings and bool(load and load.follows)
-
-
-def _restore(client: Client, args: argparse.Namespace, failed: int) -> str:
-    signed = changes.signature(args)
-    signed["reason"] = f"generation {failed} failed"
-    signed["if_generation"] = 0
+def _follow_restoration(client: Client, args: argparse.Namespace, load: Load) -> str:
     try:
-        earlier = rollback.earlier_load(client, None)
-        restored = rollback.save(client, earlier, signed).generation
-        client.call(Wait(restored), Settled)
+        client.call(Wait(load.generation), Settled)
     except RingserveError as error:
         return f"nothing serves, since the rollback failed too: {error}"
-    args.known_so_far["restored_as"] = restored
-    return f"the weights of generation {earlier.generation} serve again, as generation {restored}"
+    args.known_so_far["restored_as"] = load.generation
+    return (
+        f"the weights of generation {load.rolls_back} serve again, as generation {load.generation}"
+    )

@@ -35,7 +35,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> None:
     client = Client(args.cluster)
-    load = earlier_load(client, args.generation)
+    load = _earlier_load(client, args.generation)
     origin = f"a rollback to generation {load.generation}"
     if not args.old_hosts:
         plan = on_todays_rings(load.plan, changes.running_plan(client))
@@ -45,12 +45,14 @@ def run(args: argparse.Namespace) -> None:
             raise PlanError(f"today's rings do not fit: {error}; pass --old-hosts") from error
         origin += " on today's hosts" * (plan.rings != load.plan.rings)
         load = replace(load, plan=plan)
-    saved = save(client, load, changes.signature(args))
+    request = changes.new_save(client, load.plan, load.pin, changes.signature(args), force=True)
+    reason = ": ".join(filter(None, (f"rollback to generation {load.generation}", args.reason)))
+    saved = client.call(replace(request, reason=reason, rolls_back=load.generation), Saved)
     news = f"is {origin} already" if saved.joined else f"is saved, as {origin}"
     changes.see_through(client, args, saved, news)
 
 
-def earlier_load(client: Client, generation: int | None) -> Load:
+def _earlier_load(client: Client, generation: int | None) -> Load:
     fetched = client.call(GetLoad("previous" if generation is None else generation), Fetched)
     if fetched.load is None:
         missing = "earlier load that served" if generation is None else f"generation {generation}"
@@ -62,10 +64,3 @@ def earlier_load(client: Client, generation: int | None) -> Load:
             "load its plan from the file"
         )
     return fetched.load
-
-
-def save(client: Client, load: Load, signed: changes.Signature) -> Saved:
-    reasons = filter(None, (f"rollback to generation {load.generation}", signed.get("reason")))
-    request = changes.new_save(client, load.plan, load.pin, signed, force=True)
-    request = replace(request, reason=": ".join(reasons), rolls_back=load.generation)
-    return client.call(request, Saved)

@@ -23,6 +23,7 @@ from ringserve.loader import (
     moves,
     placements,
     records,
+    restoration,
     retirement,
     rollout,
     runs,
@@ -120,6 +121,7 @@ class Loader:
         self._requests: dict[int, _Request] = {}
         self._outlooks: dict[int, rollout.Outlook] = {}
         self._told_term: dict[tuple[str, str], int] = {}
+        self._restoring = False
         self._assigned = 0
         self._unsnapshotted = replayed
         self._committing = False
@@ -316,6 +318,7 @@ class Loader:
         moves.advance(review)
         self._outlooks = rollout.advance(review)
         retirement.end_drains(review)
+        self._restoring = restoration.advance(review)
         for link, request in self._requests.items():
             try:
                 reply = self._handle(link, request.message, request.begun)
@@ -428,4 +431,6 @@ class Loader:
         stopping = any(host in self.fleet.agents for host in hosts)
         if stopping and self._review.waited("failed", generation) < loads.UNLOAD_WAIT_S:
             return Progress("stopping its stages")
+        if self._restoring:
+            return Progress("loading the old weights again")
         return Failure(loads.ending(state, generation))

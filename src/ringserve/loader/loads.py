@@ -20,6 +20,7 @@ from ringserve.protocol.operator import Change, Event, Progress, Saved, Unloaded
 
 MAX_LIVE_LOADS = 16
 UNLOAD_WAIT_S = 4.0
+UNLOADED = "unloaded"
 CLOCK_LEAD_S = 2.0
 LATECOMERS_S = 8.0
 """For so long after its start, a loader would rather wait for a node than jump its numbers."""
@@ -329,7 +330,7 @@ def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
         state.guard(request)
         live = state.live.get(generation)
         if live and not live.failed:
-            review.journal.write(records.LoadStopped(generation, "unloaded"))
+            review.journal.write(records.LoadStopped(generation, UNLOADED))
         review.journal.retire_generations(generation, generation)
         note(review, request, "unload", generation)
     return _unloaded(review, generation)
@@ -360,7 +361,7 @@ def _unloaded(review: Review, generation: int) -> Unloaded | Progress:
 def fetch(state: State, request: operator.GetLoad) -> operator.Fetched:
     if request.which == "newest":
         return operator.Fetched(state.newest.load if state.newest else None)
-    generation = _previous(state) if request.which == "previous" else request.which
+    generation = previous(state) if request.which == "previous" else request.which
     kept = state.live.get(generation) or state.recent.get(generation)
     if kept is None:
         return operator.Fetched(None)
@@ -370,7 +371,8 @@ def fetch(state: State, request: operator.GetLoad) -> operator.Fetched:
     return operator.Fetched(replace(kept.load, plan=last.plan), unknown)
 
 
-def _previous(state: State) -> int:
+def previous(state: State) -> int:
+    """The generation that a rollback loads by default, or 0."""
     if state.newest and state.newest.load.rolls_back:
         return state.newest.load.rolls_back  # What came before a rollback is what it undid.
     current = state.newest.generation if state.newest else state.highest_generation + 1

@@ -83,6 +83,8 @@ class LoadStopped(Struct, frozen=True, tag=True):
     generation: int
     outcome: str
     failed: bool = False
+    restores: int = 0
+    """The generation to load again, because this one has left nothing to serve."""
 
 
 class Retired(Struct, frozen=True, tag=True):

@@ -23,7 +23,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from ringserve.loader import moves, preflight, records, staging, trials
+from ringserve.loader import moves, preflight, records, restoration, staging, trials
 from ringserve.loader.retirement import unfenced_gateways, witnesses
 from ringserve.loader.review import (
     STOP_S,
@@ -135,7 +135,9 @@ class _Rollout:
         if self.error and not self.live.complete:
             if under_way := [ring.id.ring for ring in moving if self._must_finish(ring)]:
                 return Outlook(f"stopping after {listed('ring', under_way)}: {self.error}")
-            self.journal.write(records.LoadStopped(self.live.generation, self.error, failed=True))
+            # Safeguard: a swap that leaves nothing is undone
+            owed = restoration.owed(self.state, self.live)
+            self.journal.write(records.LoadStopped(self.live.generation, self.error, True, owed))
             return Outlook(error=self.error)
         # From here on an error fails the command that waits, but does not end the load.
         self.tried_s = self._since_tried()

@@ -17,7 +17,9 @@ def swaps_in(live: LiveLoad, ring: LiveRing) -> bool:
     """Whether the ring is to start from staged weights."""
     load = live.load
     replaces = load.follows or load.revision
-    return bool(replaces) and load.plan.reload.strategy == "swap" and ring.state == RingState.WAITING
+    return (
+        bool(replaces) and load.plan.reload.strategy == "swap" and ring.state == RingState.WAITING
+    )
 
 
 def by_host(state: State) -> dict[str, Staging]:

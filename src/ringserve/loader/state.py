@@ -72,6 +72,7 @@ class LiveLoad(Struct):
     """Also those that an amendment has removed, and the retired ones."""
     failed: bool = False
     outcome: str = ""
+    restores: int = 0
     completion: Completion | None = None
 
     @property
@@ -248,6 +249,7 @@ class State(Struct):
                 live = self.live[record.generation]
                 live.outcome = record.outcome
                 live.failed = record.failed
+                live.restores = record.restores
             case records.Retired():
                 # Safeguard: tombstones only grow
                 self.tombstones = self.tombstones.merge(record.tombstones)

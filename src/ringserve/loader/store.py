@@ -26,7 +26,7 @@ from ringserve.sql import Database, StoreError
 
 FORMAT = 3
 """Format 2 has no runs, and 1 no moves either. A loader reads all, and raises it when it leads."""
-SNAPSHOT_FORMAT = 5
+SNAPSHOT_FORMAT = 6
 """Raise this with any change to `State`. A snapshot in another format is ignored."""
 
 TABLES = (

@@ -24,6 +24,8 @@ SILENT_S = 3.0
 """A link to or from the loader that carries nothing for this long is given up."""
 OWN_TENANT = "(ringserve)"
 """The tenant of the cluster's own requests, such as a load's trials. No key can have this name."""
+BY_LOADER = "loader"
+"""Who the history names for a change that no operator asked for."""
 
 
 class RingState(IntEnum):

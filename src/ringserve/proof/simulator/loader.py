@@ -11,12 +11,14 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from ringserve.loader import core
 from ringserve.loader.election import POLL_S, Lead, Standby
-from ringserve.loader.records import Entry, JournalLost, Record
+from ringserve.loader.records import Entry, JournalLost, LoadSaved, Record
 from ringserve.loader.state import State
+from ringserve.proof.history import LoadCommand
 from ringserve.proof.simulator.network import End
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import EPOCH_S, Process
 from ringserve.protocol.control import (
+    BY_LOADER,
     Assignment,
     Bind,
     Bound,
@@ -50,6 +52,7 @@ class Store(Process):
         self.keys: dict[bytes, Bound] = {}
         self.on_write: list[Callable[[Record], None]] = []
         """Called as each record becomes durable, which is before the loader hears of that."""
+        self._restorations: set[tuple[int, int]] = set()
 
     def backup(self) -> Journal:
         return copy(self.journal)
@@ -88,9 +91,23 @@ class Store(Process):
             journal.entries += (msgspec.msgpack.encode(entry),)
             journal.sequence = entry.sequence
             self._site.limits.journaled(entry.record)
+            self._note_restoration(entry.record)
             for notify in self.on_write:
                 notify(entry.record)
         return True
+
+    def _note_restoration(self, record: Record) -> None:
+        """No operator is told of a load that the loader makes, but the checker must know of it."""
+        if isinstance(record, LoadSaved) and record.load.by == BY_LOADER:
+            load = record.load
+            if (load.generation, load.load_id) not in self._restorations:
+                self._restorations.add((load.generation, load.load_id))
+                self.world.reached["failed swap undone"] += 1
+                now = self.world.now
+                command = LoadCommand(
+                    now, now, load.plan.model, load.plan.rings, load.generation, False
+                )
+                self.world.history.append(command)
 
 
 class Loader(Process):
