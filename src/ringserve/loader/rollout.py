@@ -306,7 +306,7 @@ class _Rollout:
         return False
 
     def _are_staged(self, rings: list[LiveRing]) -> bool:
-        """Whether the hosts in contact hold the weights of all rings that have others to displace."""
+        """Whether the hosts in contact hold the weights of each ring that displaces another."""
         due = [r for r in rings if staging.swaps_in(self.live, r) and self._occupants(r)]
         hosts = {host: ring for ring in due for host in ring.hosts if host in self.fleet.agents}
         done = True
