@@ -51,7 +51,8 @@ def test_the_plans_page_has_working_examples_and_every_default(cluster):
     for text in (expanded, *blocks("plans.md", "toml")):
         assert parse_plan(parse_toml(text)).rings[0].stages[-1].last_layer == 95
     for key, default in (msgspec.to_builtins(Reload()) | msgspec.to_builtins(Limits())).items():
-        shown = f'`"{default}"`' if isinstance(default, str) else f"{default:,}"
+        shown = "none" if default is None else f'`"{default}"`'
+        shown = f"{default:,}" if isinstance(default, int | float) else shown
         assert f"| `{key}` | {shown} |" in page("plans.md")
 
 

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import pytest
 
-from ringserve.proof.history import now
+from ringserve.proof.history import LoadCommand, now
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from tests.faults.scenario import (
@@ -135,6 +135,45 @@ def test_a_host_with_missing_cut_or_different_weights_fails_the_load_by_name(
     run.judge()
     assert {each.generation for each in run.traffic.exchanges if each.chunks} == {1}
     assert cluster.stages() == serving
+
+
+def test_a_swap_has_read_all_its_weights_before_the_old_ring_drains(cluster, start):
+    tables = {"stand_in": BRISK | {"load_s": 2}, "reload": {"strategy": "swap"}}
+    run = start(cluster.plan(EAST, **tables))
+    long_answer = run.send(completion(answer=250))
+    folder = shutil.copytree(cluster.model(2), cluster.root / "next")
+    plan = replace(cluster.plan(EAST, model=folder, **tables), model=cluster.model(2))
+    loading = in_background(cluster.load, plan)
+    wait_for(lambda: run.state(1) == "draining", "the drain")
+    (folder / "model.safetensors").unlink()
+    assert loading.result().complete
+    assert (long_answer.result().outcome, long_answer.result().generation) == ("complete", 1)
+    assert run.ask(completion()).generation == 2
+    run.judge()
+
+
+def test_a_rollback_takes_every_new_request_finishes_the_old_ones_and_keeps_the_hosts(
+    cluster, start
+):
+    rings = ring("east", "h1 h2", 12, "h8"), ring("west", "h4", 12)
+    tables = {"stand_in": BRISK, "reload": {"rings_at_a_time": 1}}
+    good = cluster.plan(*rings, **tables)
+    run = start(good, "--spare-hosts", "h7", "--gateways", 2)
+    cluster.load(cluster.plan(*rings, model=cluster.model(2), **tables))
+    assert not cluster.replace("h2", "h7").error
+    run.load_up(30, replace(STREAMS, resent=0, keyed=0, next_turn=0.8))
+    long_answer = run.send(completion(answer=250))
+    at = now()
+    assert cluster.json("rollback")["generation"] == 3
+    today = ring("east", "h1 h7", 12, "h8"), rings[1]
+    cluster.history.append(LoadCommand(at, now(), str(good.model), today, 3, True))
+    run.judge()
+    assert (long_answer.result().outcome, long_answer.result().generation) == ("complete", 2)
+    assert {stage.host for stage in cluster.stages()} == {"h1", "h7", "h4"}
+    for gateway in cluster.gateways:
+        asked = [each for each in run.traffic.exchanges if each.gateway == gateway and each.chunks]
+        serving_at = min(each.chunks[0].at for each in asked if each.generation == 3)
+        assert {each.generation for each in asked if each.at > serving_at} == {3}
 
 
 def test_a_load_issued_during_another_supersedes_it(cluster, start):
