@@ -88,6 +88,8 @@ def test_a_swap_that_fails_after_the_old_ring_has_stopped_loads_it_again(cluster
         loading = in_background(failure, cluster, "load", new)
         wait_for(lambda: "draining" in cluster.run("history").stdout, "the weights to be verified")
         shutil.rmtree(new.model)
+        cluster.kill("h2", whole_host=True)  # With the weights that it had read ahead.
+        cluster.restart("h2")
     status, said = loading.result()
     assert (status, said["generation"], said["restored_as"]) == (1, 2, 3)
     assert "the weights of generation 1 serve again" in said["error"]
