@@ -6,6 +6,7 @@ disk allows. Only a part is lent, since the ledger may take whatever is free in 
 """
 
 import os
+import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -26,6 +27,16 @@ def lending(path: Path, payload_bytes: int) -> Iterator[None]:
         yield
     finally:
         _refill(path)
+
+
+def shortage(path: Path) -> str:
+    """Take back any room that has become free, and say if the disk is full."""
+    _refill(path)
+    with suppress(OSError):
+        if shutil.disk_usage(path).free < LENT_BYTES:
+            left = f"{path.stat().st_size >> 10:,} KiB"
+            return f"the disk of {path.parent} is full, and the journal has {left} in reserve"
+    return ""
 
 
 def _refill(path: Path) -> None:

@@ -103,6 +103,7 @@ class Leadership:
             if clock.now() >= inspect_at:
                 inspect_at = clock.now() + INSPECT_STORE_S
                 self._note_weakness(await worker.call(store.weakness))
+                self.core.fleet.disk_problem = await worker.call(store.disk_problem)
             commit = await self._commits.get()
             # Safeguard: the core hears of a commit after the store
             await worker.call(partial(store.commit, commit))

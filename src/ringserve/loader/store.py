@@ -67,13 +67,11 @@ class Store:
     def __init__(self, location: str | Path, cluster_id: str) -> None:
         self._database = Database(location, "journal")
         self._cluster_id = cluster_id
+        self._reserve = location / "journal.reserve" if isinstance(location, Path) else None
 
     def _room(self, payload_bytes: int = 0) -> AbstractContextManager[None]:
         """Put this around whatever may write to a SQLite journal. Opening one does."""
-        path = self._database.path
-        if path is None:
-            return nullcontext()
-        return reserve.lending(path.with_suffix(".reserve"), payload_bytes)
+        return reserve.lending(self._reserve, payload_bytes) if self._reserve else nullcontext()
 
     def lead(self) -> Lead:
         """Who leads now. Raises a plain `RingserveError` if trying again cannot help."""
@@ -197,6 +195,9 @@ class Store:
     def weakness(self) -> str:
         with self._database.transaction():
             return self._database.weakness()
+
+    def disk_problem(self) -> str:
+        return reserve.shortage(self._reserve) if self._reserve else ""
 
     def resign(self, term: int) -> None:
         """Let a standby take over at once."""
