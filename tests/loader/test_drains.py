@@ -75,4 +75,5 @@ def test_maintenance_waits_for_answers_that_make_progress_and_no_longer():
     world.stuck = True
     assert "may still be answering" in why(world.answer(waiting, STALL_S + 1))
     world["g1"].busy = False
+    world.run(1)
     assert world.ask(Drain(("h2",))) == Done()

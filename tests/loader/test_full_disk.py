@@ -56,7 +56,9 @@ def test_a_standby_takes_over_while_the_loaders_disk_is_full(cluster):
             cluster.kill("h2", whole_host=True)
             wait_for(lambda: run.stages(host="h7"), "the standby to start", 30)
             run.answers()
-            wait_for(lambda: "in reserve" in cluster.run("status").stdout, "status to name the disk")
+            wait_for(
+                lambda: "in reserve" in cluster.run("status").stdout, "status to name the disk"
+            )
         cluster.restart("h2")
         run.judge()
         run.assert_exact_usage()

@@ -197,7 +197,7 @@ def test_a_host_that_returns_after_recovery_loses_what_a_newer_load_replaced():
 
 
 def test_recovery_does_not_resume_a_swap_that_had_failed(world):
-    world["h4"].bad_models.add("b")
+    world["h4"].unfit_models.add("b")
     world.load(plan("b", strategy="swap"))
     world["g1"].known = None
     world.lose_journal()

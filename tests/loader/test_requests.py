@@ -138,7 +138,7 @@ def test_rollback_finds_the_last_load_that_was_complete(world):
     world["h1"].bad_models.add("c")
     world.load(plan("c"))
     assert previous() == "a"
-    world["h4"].bad_models.add("d")
+    world["h4"].unfit_models.add("d")
     world.load(plan("d", strategy="swap"))
     assert previous() == "b"
 

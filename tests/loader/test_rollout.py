@@ -105,6 +105,13 @@ def test_a_swap_drains_no_ring_while_any_host_has_bad_weights(world):
     assert world.placed() == placement(3, plan("b"))
 
 
+def test_a_swap_retires_no_ring_whose_successor_lacks_its_device(world):
+    world["h4"].unfit_models.add("b")
+    assert "host h4: no such device" in world.load(plan("b", strategy="swap")).message
+    world.run(30)
+    assert world.routes() == {(2, "east"), (1, "west")}
+
+
 def test_a_misspelt_host_fails_the_load_by_name(world):
     failure = world.load(plan("b", {"east": "h1 hh2"}))
     assert "no agent has joined as host hh2" in failure.message
@@ -262,14 +269,14 @@ def test_unload_names_the_hosts_that_have_not_confirmed_even_after_a_restart(wor
 
 
 def test_an_agent_hears_only_of_its_own_rings_and_only_when_they_change(world):
-    world["h3"].slow_models.add("b")
+    world["h3"].slow_starts.add("b")
     world.save(plan("b", strategy="swap"))
     world.run(5)
     east, spare = world["h1"].known, world["h5"].known
     assert [ring.name for load in east.loads for ring in load.load.plan.rings] == ["east"]
     assert set(east.addresses) == {"h1", "h2"}
     assert spare.loads == ()
-    world["h3"].slow_models.clear()
+    world["h3"].slow_starts.clear()
     heard = {}
     world.observers.append(lambda: heard.update({world["h1"].known.sequence: world["h1"].known}))
     assert world.ask(Wait(2)) == Settled(2)
@@ -280,14 +287,14 @@ def test_an_agent_hears_only_of_its_own_rings_and_only_when_they_change(world):
 
 def test_a_failed_swap_still_fills_the_room_that_it_has_made():
     world = six_rings()
-    world["h1"].slow_models.add("b")
-    world["h5"].bad_models.add("b")
+    world["h1"].slow_starts.add("b")
+    world["h5"].unfit_models.add("b")
     waiting = world.begin(
         Wait(world.save(plan("b", SIX, strategy="swap", rings_at_a_time=2)).generation)
     )
     assert world.answer(waiting, 10) is None
-    world["h1"].slow_models.clear()
-    assert "ring r2 on host h5: bad bytes" in world.answer(waiting).message
+    world["h1"].slow_starts.clear()
+    assert "ring r2 on host h5: no such device" in world.answer(waiting).message
     assert world.routes() == {(2, "r0"), (2, "r1"), (1, "r2"), (1, "r3"), (1, "r4"), (1, "r5")}
 
 

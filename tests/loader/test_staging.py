@@ -12,7 +12,7 @@ SLICES = ((0, 2), (3, 5), (6, 8), (9, 11))
 
 def loaded(standby="h7"):
     world = World("h1 h2 h3 h7 h8")
-    assert world.load(plan("a", EAST, standby)) == Settled(1)
+    assert world.load(plan("a", EAST, standby)).generation == 1
     return world
 
 

@@ -75,7 +75,8 @@ def test_status_names_a_failed_dial_while_a_load_waits_for_it_to_mend(world):
     waiting = world.begin(op.Wait(world.save(plan("b", ELSEWHERE)).generation))
     assert world.answer(waiting, 10) is None
     assert problems(world) == {
-        "host_unreachable": "gateway g1 cannot reach host h3 at h3:1: refused; nor can node g2"
+        "host_sick": "host h3 is sick: no gateway can reach it",
+        "host_unreachable": "gateway g1 cannot reach host h3 at h3:1: refused; nor can node g2",
     }
     world["g1"].unreachable.clear()
     world["g2"].unreachable.clear()

@@ -48,6 +48,10 @@ class Node:
     bad_models: set = field(default_factory=set)
     crashing_models: set = field(default_factory=set)
     slow_models: set = field(default_factory=set)
+    slow_starts: set = field(default_factory=set)
+    """Their weights are staged at once, but their stages do not start."""
+    unfit_models: set = field(default_factory=set)
+    """Their weights are sound, but the host lacks their device."""
     mute_models: set = field(default_factory=set)
     """A gateway's trial of these fails for good."""
     odd_models: set = field(default_factory=set)
@@ -102,7 +106,7 @@ class Node:
             return control.StageStatus(ring_id, index, "failed", error="bad bytes", bad_model=True)
         if model in self.crashing_models:
             return control.StageStatus(ring_id, index, "failed", error="no memory", failures=3)
-        state = "starting" if model in self.slow_models else self.stage_state
+        state = "starting" if model in self.slow_models | self.slow_starts else self.stage_state
         return control.StageStatus(
             ring_id, index, state, 1, busy=self.share_busy, fixed_s=self.step_s, row_s=1e-6
         )
@@ -230,6 +234,8 @@ class World:
         elif isinstance(message, control.Verify):
             fault = "bad bytes" if node.role == "agent" else "bad tokenizer"
             bad = message.plan.rings and message.plan.model in node.bad_models
+            if message.plan.rings and message.plan.model in node.unfit_models:
+                bad, fault = True, "no such device"
             failed = node.failed_dials(message.dial)
             verified = control.Verified(message.question, fault if bad else "", failed)
             speeds = {host: control.LinkSpeed(self._speed(node, host)) for host in message.time}

@@ -5,7 +5,7 @@ the lease that the others may still hold has run out.
 """
 
 from ringserve.loader import drains, moves, records
-from ringserve.loader.review import Review
+from ringserve.loader.review import Review, cannot_start
 from ringserve.loader.state import LiveRing
 from ringserve.protocol.control import RingState
 
@@ -35,7 +35,7 @@ def end_drains(review: Review) -> None:
 def _cannot_come_back(review: Review, ring: LiveRing) -> bool:
     """Whether the ring has lost a host that no standby replaces, and no newer ring waits for.
 
-    A host that is only silent may wake with its caches, so its ring's requests have their time.
+    A host that is only silent, hung or cut off may return with its caches, so it is waited for.
     """
     missed = set() if ring.move else moves.missed_hosts(review, ring).keys()
     if not missed:
@@ -43,8 +43,10 @@ def _cannot_come_back(review: Review, ring: LiveRing) -> bool:
     staying = [other for other in review.state.rings() if other.state <= RingState.SERVING]
     # Safeguard: a pause does not end a drain
     given_up = missed - {host for other in staying for host in other.hosts}
+    stages = zip(ring.ring.stage_hosts, review.fleet.stages(ring), strict=True)
+    failing = {host for host, stage in stages if stage and cannot_start(stage)}
     # Safeguard: nor does silence
-    given_up -= set(review.fleet.silent(given_up)) - review.fleet.hung_up_at.keys()
+    given_up &= failing | review.fleet.hung_up_at.keys()
     return any(review.waited("missed", ring.id, host) >= RESTART_S for host in given_up)
 
 
