@@ -25,9 +25,6 @@ from ringserve.rows import MAX_SESSIONS
 
 USABLE = 0.8
 """Of any longest wait. The rest is for error in the prediction."""
-LATE_QUEUE = 0.75
-"""A prompt that will be late anyway lets others pass until this share of `queue_s` has gone. The
-longer that is, the fewer of them it makes late."""
 DEFERRED_QUEUES = 4
 """Times `queue_s`. It lets 800 clients start together, and outlasts the replay of a busy ring."""
 BACKLOG = 0.5
@@ -139,7 +136,8 @@ class Admission:
         session.token_due = now - session.request.waited_s + allowed_s
         prefill_s = session.unsent_rows / self._work.capacity.prefill_rows_per_s
         session.deadline = session.token_due - OWN_TIME_SHARE * prefill_s
-        session.late_deadline = now + LATE_QUEUE * limits.queue_s
+        # The longer a late prompt lets others pass, the fewer of them it makes late.
+        session.late_deadline = now + limits.queue_s
 
     def _defer(self, session: Session, limits: Limits, now: float) -> None:
         session.deferred = session.late = True

@@ -5,7 +5,7 @@
 - The next round begins when this one's first microbatch is back, or a known time after that. A
   stage can therefore forecast it from when it saw this one, with no shared clock.
 - A microbatch that has fallen behind is as slow as those in front, and would stay behind for good.
-  So the next round waits for it.
+  So the next round waits for it to close up, by half each time.
 - New streams join whichever microbatch has room, so streams drift towards a round's end. If that
   leaves one microbatch more than they need, its streams skip to the front of the next round,
   provided that their deadlines allow it.
@@ -23,6 +23,8 @@ from ringserve.schedule.planner import RoundPlan
 
 TAPER = 0.04
 """The most that a microbatch is smaller than the one before it, as a share of a full one."""
+CLOSED_UP = 0.5
+"""The share of a microbatch's lag that the next round waits for. The taper makes up the rest."""
 OWED_SHARE = 8
 """Where streams leave no gap for prefill, prompts that must advance get one row in so many."""
 EXTRA_MICROBATCHES = 2
@@ -141,8 +143,9 @@ class Round:
             self.planned_hold_s = max(0, plan.layout.period_s - first_trip_s)
         behind_s = starts_at - first.starts_at - self._closed_up_s
         behind_s += (rows - first.rows) * costs.row_s
-        # After a pause in mid-round, waiting for all of it would double the pause.
-        self.hold_s = max(self.hold_s, self.planned_hold_s, min(behind_s, plan.target_s))
+        # Without the limit, a long pause in mid-round would be followed by another.
+        wait_s = min(CLOSED_UP * behind_s, plan.target_s)
+        self.hold_s = max(self.hold_s, self.planned_hold_s, wait_s)
         self._closed_up_s += costs.spacing_s(rows)
 
     def _needs_another(self, epoch: Epoch) -> bool:

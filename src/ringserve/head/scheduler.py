@@ -24,17 +24,22 @@ from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Hint, Lane
 from ringserve.rows import MAX_BATCH_ROWS
 from ringserve.schedule.rounds import MAX_STEP_ROWS
 
+SLOW_DRAIN = 1.5
+"""A draining placement that is this many times slower than another gets its own timetable."""
+
 
 class Scheduler:
     """There is one in each ring's first device slot."""
 
     def __init__(self) -> None:
         self._timetable = Timetable()
+        self._aside = Timetable()
+        """For a placement that drains through a slow host, and must not set the others' pace."""
 
     @property
     def wake_at(self) -> float:
         """When to ask again, if nothing else happens first."""
-        return self._timetable.wake_at
+        return min(self._timetable.wake_at, self._aside.wake_at)
 
     def next_step(self, heads: Sequence[Head], now: float) -> list[NewBatch]:
         """Take one step's batches from one of `heads`, whose first stages can all run now."""
@@ -44,13 +49,26 @@ class Scheduler:
         epochs = _carrying_sessions(heads)
         for epoch in epochs:
             if step := _catch_up_step(epoch) or _replay_step(epoch, now):
+                self._timetable.bypassed_by(step)
                 return epoch.send(step, now)
-        step = self._timetable.next_step(epochs, now) if epochs else None
+        slow = [epoch for epoch in epochs if _drains_slowly(epoch, epochs)]
+        others = [epoch for epoch in epochs if epoch not in slow]
+        self._aside.wake_at = math.inf
+        step = self._aside.next_step(slow, now) if slow else None
+        if others and not step:
+            step = self._timetable.next_step(others, now)
         return step.epoch.send(step, now) if step else []
 
 
 def _carrying_sessions(heads: Sequence[Head]) -> list[Epoch]:
     return [head.epoch for head in heads if head.epoch and head.epoch.costs]
+
+
+def _drains_slowly(epoch: Epoch, epochs: Sequence[Epoch]) -> bool:
+    if not (epoch.work.draining and epoch.costs):
+        return False
+    fastest = max(each.costs.most_rows_per_s for each in epochs if each.costs)
+    return SLOW_DRAIN * epoch.costs.most_rows_per_s < fastest
 
 
 def _catch_up_step(epoch: Epoch) -> Step | None:

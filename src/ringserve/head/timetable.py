@@ -47,6 +47,11 @@ class Timetable:
         self._free_at = -math.inf
         """When a stage as slow as the slowest would have run all that was sent. A quicker first
         stage must not send more, which would only pile up."""
+        self._bypass: Step | None = None
+        """The last step that left outside the timetable, after a loss."""
+
+    def bypassed_by(self, step: Step) -> None:
+        self._bypass = step
 
     def next_step(self, epochs: Sequence[Epoch], now: float) -> Step | None:
         """Take the next step's rows from one of `epochs`, which are those that may run now."""
@@ -90,6 +95,14 @@ class Timetable:
         self._planner.forget_trips()
         outdated.sent.clear()
 
+    def _was_bypassed(self, last: Round, epochs: Sequence[Epoch]) -> bool:
+        """A round that waited behind replays says nothing about the rounds after them."""
+        step = self._bypass
+        if step and step.epoch in epochs and (step.returned_at or math.inf) > last.began_at:
+            return True
+        self._bypass = None
+        return False
+
     def _time_round(self, last: Round, now: float) -> None:
         """Tell the planner how long a round took beyond its known costs."""
         if not last.sent or (returned_at := last.sent[0].step.returned_at) is None:
@@ -119,7 +132,7 @@ class Timetable:
         workload = _workload(epochs, last)
         # A head that yields waits behind the new one's steps. If it took that for overhead, it
         # would cut ever smaller microbatches, and starve the new head's prefill.
-        if last and not workload.yields:
+        if last and not workload.yields and not self._was_bypassed(last, epochs):
             self._time_round(last, now)
         self._time_prefill(epochs)
         for epoch in epochs:
@@ -159,9 +172,10 @@ class Timetable:
         step_s = plan.step_s(waiting_rows)
         left_s = this.next_at - max(now, self._free_at)
         rows = step_rows(plan.conditions.costs.slowest_stage, left_s, step_s)
-        # The ring is kept busy by one transit's worth of rows, and a round's worth to spare.
+        # One transit's worth of rows keeps the ring busy, with half a round's worth to spare. More
+        # would only queue at the stages, and make every first token later.
         transit_s = plan.transit_s(step_s)
-        window = plan.fullest.prefill_rows_per_s * (transit_s + plan.layout.period_s)
+        window = plan.fullest.prefill_rows_per_s * (transit_s + plan.layout.period_s / 2)
         in_flight = sum(epoch.prefill_rows for epoch in epochs)
         rows = min(rows, max(window, MAX_BATCH_ROWS) - in_flight, MAX_STEP_ROWS)
         for epoch in sorted(epochs, key=lambda epoch: epoch.work.waiting.most_urgent):

@@ -22,7 +22,7 @@ from ringserve.schedule.rounds import TRANSIT_SHARE, Conditions, Layout, least, 
 
 RATE_MEMORY_S = 4.0
 TIMED_ROUNDS = 40
-FORECAST_DOUBT = 0.1
+FORECAST_DOUBT = 0.3
 """Of the hops' time. Stages hold a microbatch back until its forecast, so one that is too late
 would confirm itself for ever."""
 KEPT_FOR_PREFILL = 0.75
