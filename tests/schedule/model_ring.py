@@ -24,6 +24,7 @@ from ringserve.backends.interface import Pin
 from ringserve.plan.schema import Limits, Plan, Ring, Stage
 from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
 from ringserve.protocol.fence import Tombstones
+from ringserve.protocol.health import Pulse
 from ringserve.protocol.ring import LEAD_S, Lane
 from ringserve.protocol.sessions import Ended, Open, Tokens
 from ringserve.rows import ENTRY, PROBE, SAMPLE
@@ -256,7 +257,7 @@ class ModelRing:
         core.out.clear()
         for order in orders:
             match order:
-                case do.Free():
+                case do.Free() | do.ToPeer(_, Pulse()):
                     pass
                 case Transmit():
                     self._transmit(host, order)

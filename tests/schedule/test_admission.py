@@ -1,7 +1,6 @@
 """Admission and recovery at the full size of a ring, with real cores on the model ring."""
 
 import math
-import statistics
 
 import pytest
 
@@ -41,7 +40,9 @@ def test_a_whole_cache_is_replayed_at_full_speed_and_no_prompt_is_refused_for_it
     ring.run(65)
     waits = [replay.first - replay.arrived for replay in replays]
     assert max(waits) < sum(lengths) / (0.85 * 25_000)
-    assert statistics.median(waits) < max(waits) / 3, "the shortest go first"
+    # The first few leave before the others have come.
+    by_length = [wait for _, wait in sorted(zip(lengths[5:], waits[5:], strict=True))]
+    assert by_length == sorted(by_length)
     assert all(request.count == 60 for request in replays + held + new)
     later = [request for request in new if request.arrived > replays[0].arrived + max(waits)]
     assert sum(request.good for request in later) > 0.95 * len(later)

@@ -305,9 +305,10 @@ def test_a_passing_overload_makes_few_prompts_late_and_starves_none():
     ring = ModelRing(Shape(check_order=False))
     short, long = offer(ring, 42, 20, 300, 40), offer(ring, 5, 20, 1500, 40)
     ring.run(38)
-    assert all(r.count == 40 and r.first - r.arrived < 8 for r in short + long)
-    assert 0 < sum(request.late for request in short) < 0.2 * len(short)
-    assert sum(request.late for request in long) < 0.2 * len(long)
+    longest_s = Limits().queue_s + 1
+    assert all(r.count == 40 and r.first - r.arrived < longest_s for r in short + long)
+    assert 0 < sum(request.late for request in short) < 0.15 * len(short)
+    assert sum(request.late for request in long) < 0.15 * len(long)
 
 
 SLOW_LINKS = {"wire_us": 60, "hop_ms": 1.4, "jitter_ms": 0.4, "check_order": False}
