@@ -1,5 +1,7 @@
 # Refusing early, and sharing a ring among tenants
 
+> Partly overturned: [admission](admission.md) replaces when to shed, and how resting rises and falls.
+
 Unless they say otherwise, figures are from `experiments/schedule_cores.py`: real cores on a model of
 10 Gbit/s links, chat, three or four seeds. The planner changed between some of the comparisons, so
 compare only within a table. Its knee is near a nominal 5,100 tokens/s.

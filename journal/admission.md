@@ -1,0 +1,76 @@
+# One rule for admission
+
+The problem: 0.5.0's head had 18 modes, most fitted to one run each, and they misfired where they met. A lost host
+had 370 requests refused, and 800 closed loops thousands. Refusals outlived a crowd by 45 s, a small tenant got
+nothing during another's replay, and past the knee a reload made nearly every first token late. This entry overturns
+"When to shed" and the resting rule of [overload.md](overload.md). That code is in `experiments/admission_modes/`.
+
+Figures are from the product's cores on a model ring (`experiments/admission_cores.py` with one or two seeds, and
+`schedule_cores.py` with 8 to 24), unless they say real. Through a reload, under 1.5 points means little.
+
+## The rule
+
+Prompts go by tenant's virtual time, then priority, then deadline. One is accepted if its predicted wait fits.
+
+We began with priority before tenant. That is what refused the small tenant: a flood's replays took the whole ring.
+
+No single limit on the wait will do. A standing backlog B makes about B / `queue_s` of the prompts late, so an open
+overload needs B near zero. But 800 closed loops keep B at 3 to 7 s for ever, and refusing gains them nothing. The two
+differ in one thing: the closed loops' **sessions** do not grow. 0.5.0 watched waiting rows, which come in waves, and
+so took a fixed set for a flood. It also ignored growth for 30 s after a reload, which was the cliff.
+
+A burst and a recovery are the third case: a large backlog that will not come again. Its prompts are late anyway, so
+they are accepted for up to four times `queue_s`, and newer prompts pass them. Trouble then ends with the replay.
+
+| | 0.5.0 | Now |
+|---|---|---|
+| A lost host, half of the sessions kept: p50 and p99 gap, with 2.5 s of outage | 3.3, 9.2 s | 2.9, 8.1 s |
+| ... nothing kept: refused | 146 | 0 |
+| 800 closed loops that start within 1 s: refused | 12,952 | 0 |
+| A small tenant beside the replay of 1,000 answers: good; refused of 70 | 37%; 44 | 97%; 0 |
+| ... and beside 2,500 streams as well | not run | 91%; 0 |
+| Through a reload, good at 4,560, 4,770 and 5,310 offered | 95, 86, 53% | 96, 91, 81% |
+
+Gone are the controller of the allowed wait, the measured share of the planner's rate, the trend of the backlog, the
+grace after a reload, ageing, the rates at which resting rose and fell, and the test for a majority of replays.
+Resting is now worked out afresh at each tick, from how many streams the planner's arithmetic has room for.
+
+## Replays
+
+| Option | Lost host, p99 | Failover on 4 rings, p99; sound streams good |
+|---|---|---|
+| As the most urgent prefill | 9.5 s | 6.4 s; 100% |
+| ... with resumed streams resting four rounds in five | 9.1 s | |
+| Back to back in the decode lane, 2,048 rows a step | 8.2 s | 5.5 s; 86% |
+| **... in steps of the square root of rows × fixed cost ÷ a row's trip** | 8.1 s | 5.2 s; 90% |
+
+The square root minimises fixed costs plus the last trip, and makes a lone replay harmless, so one rule serves both
+cases. The price is the last column: in a failover a tenth of the sound streams miss their mean gap. With several
+tenants the first row applies as soon as one has no replay left, since its streams need their rounds. Resting gained
+too little there to keep.
+
+## On hosts with jitter
+
+Real runs through a reload were far worse than the model, on 0.5.0 too. Their rounds had 10 to 16 ms of overhead where
+the model had 4, and the planner had been tuned on the quiet one. With `jitter_ms=0.45` the model behaves like those
+machines. Each line adds to the one before, at 4,310 offered:
+
+| Change | Good |
+|---|---|
+| The new admission alone | 80% |
+| Half a round of spare prefill in the ring, not a whole one | 84% |
+| A late prompt lets others pass for all of `queue_s`, not three quarters | 85% |
+| The next round waits for half of a microbatch's lag, not all of it. With none it is 76% | 90% |
+
+Doubting the forecast of a trip by 0.3 in place of 0.1 gained 3 points alone and nothing beside the last line. On the
+quiet model none of these loses anything. Letting prefill overrun the forecast by 1.3 ms lost 5 points. A third prefill
+step a round traded late prompts for refusals. Margins, tapers and batch sizes gained nothing.
+
+## Wrong guesses
+
+- **That an overloaded tenant should get what its prompt's own slack allows.** Long prompts have more, so only they got
+  in, and real overload gave 2,900 tokens/s for 4,100. A flat round and a half is better, and needs no estimate.
+- **That a deferred prompt may simply wait.** Behind a crowd of streams it waited 48 s and was refused after all. It is
+  now refused once its tenant has started nothing for `queue_s`.
+- **That resting leaves a gap for prefill.** Some rounds have none, and a real small tenant was refused once. Its short
+  prompts now ride in the microbatches.
