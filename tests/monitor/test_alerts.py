@@ -6,8 +6,10 @@ Only the waits are shortened: each rule's `for`, the rates' window and the scrap
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
+from contextlib import closing
 from pathlib import Path
 
 import httpx
@@ -20,6 +22,7 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.mix import Mix
 from ringserve.proof.plans import ring
 from ringserve.proof.traffic import Traffic
+from tests.loader.test_full_disk import ON_A_SMALL_DISK, kept_full
 from tests.monitor.conftest import CHROMIUM
 from tests.monitor.statuses import fleet
 
@@ -36,6 +39,7 @@ SYMPTOMS = {
     "streams_cut": "StreamsCut",
     "nothing_loaded": "NoService",
 }
+OF_STANDBYS = {"HostSick", "NoStandby", "Problem"}
 
 
 def replaced(text, changes):
@@ -102,10 +106,15 @@ class Prometheus:
 
 
 @pytest.fixture
-def prometheus(cluster):
+def rings():
+    return RINGS
+
+
+@pytest.fixture
+def prometheus(cluster, rings):
     if not PROMETHEUS:
         pytest.skip("Prometheus is not on the PATH")
-    cluster.up(cluster.plan(*RINGS, stand_in=DELAY))
+    cluster.up(cluster.plan(*rings, stand_in=DELAY))
     said = cluster.root / "up.log"
     loader = wait_for(lambda: re.search(r"page: http://([^/]+)", said.read_text()), "the link")
     server = Prometheus(cluster, loader[1])
@@ -164,9 +173,32 @@ def test_every_alert_fires_for_its_fault_and_none_for_maintenance(cluster, prome
     prometheus.fires("LoadStuck", "Generation 4")
     cluster.kill("loader")
     prometheus.fires("NoLoader")
-    assert prometheus.fired | set(SYMPTOMS.values()) == set(
+    assert prometheus.fired | {*SYMPTOMS.values(), *OF_STANDBYS, "DiskFull"} == set(
         re.findall(r"alert: Ringserve(\w+)", RULES)
     )
+
+
+@pytest.mark.parametrize("rings", [[ring("east", "h1 h2 h3", 12, standby="h7")]])
+def test_a_sick_host_and_a_standby_that_is_unfit_or_spent_raise_alerts(cluster, prometheus):
+    cluster.kill("h7", whole_host=True)
+    prometheus.fires("Problem", "standby_unfit")
+    cluster.signal_stage(next(s for s in cluster.stages() if s.host == "h2"), signal.SIGSTOP)
+    prometheus.fires("HostSick", "host h2")
+    cluster.restart("h7")
+    prometheus.fires("NoStandby")
+    assert prometheus.fired == OF_STANDBYS
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a small disk needs root")
+def test_a_full_disk_raises_an_alert(cluster, prometheus):
+    gateway = cluster.node("gw1")
+    gateway.argv[:0] = ["unshare", "--mount", "sh", "-c", ON_A_SMALL_DISK, str(gateway.state_dir)]
+    cluster.restart(gateway)
+    filler = Path(f"/proc/{gateway.process.pid}/root{gateway.state_dir}/filler")
+    wait_for(lambda: shutil.disk_usage(filler.parent).total < 2**26, "the small disk")
+    with kept_full(filler), closing(Traffic(cluster.gateways, "m", [])) as traffic:
+        traffic.start_clients(5, Mix())
+        prometheus.fires("DiskFull")
 
 
 @pytest.mark.skipif(

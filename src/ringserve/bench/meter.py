@@ -58,6 +58,7 @@ class Meter:
         for process in psutil.process_iter(["ppid"]):
             children[process.info["ppid"]].append(process.pid)
         family: list[tuple[str, int]] = [(node.role, node.process.pid) for node in self._nodes]
+        family += [("stage", each.pid) for node in self._nodes for each in node.inherited]
         values = {}
         for role, pid in family:
             family += [("stage" if role == "agent" else role, child) for child in children[pid]]

@@ -25,6 +25,8 @@ _oracle = Oracle()
 
 
 def fault(exchange: Exchange, weights: Weights) -> str:
+    if not exchange.chunks and exchange.outcome != "complete":
+        return ""  # It got its 200 early, and no answer.
     if why := mixed_generations(exchange):
         return why
     if not (folder := weights.get(exchange.generation) or weights.get(None)):

@@ -169,7 +169,7 @@ def _drill(args: argparse.Namespace) -> None:
     )
     if args.soak:
         os.environ.update(SOAK_BOUNDS)
-    up: list[object] = ["--gateways", 2]
+    up: list[object] = ["--gateways", 1 if args.soak else 2]
     up += ["--store", args.store, "--loaders", 2] if args.store else []
     kinds = [kind for kind in args.faults if not (args.store and kind == "old-disk-loader")]
 

@@ -12,6 +12,7 @@ from pathlib import Path
 from random import Random
 
 import msgspec
+import psutil
 
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import backend_named
@@ -251,6 +252,11 @@ class Drill:
         elif strike.kind == "unkillable-stage":
             with suppress(ProcessLookupError), sickness.unkillable(cluster, stage):
                 self._stop.wait(strike.lasts_s)
+        elif strike.kind == "damage-stage":
+            cluster.signal_stage(stage, signal.SIGSTOP)
+            with suppress(psutil.NoSuchProcess, FileNotFoundError, ProcessLookupError):
+                sickness.damage_cache(stage)
+            cluster.signal_stage(stage)
         else:
             cluster.signal_stage(stage)
         if strike.kind == "kill-stage-twice":

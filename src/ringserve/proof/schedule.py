@@ -9,6 +9,7 @@ KINDS = {
     "pause-stage": ("agent", 1),
     "unkillable-stage": ("agent", 1),
     "kill-stage-twice": ("agent", 1),
+    "damage-stage": ("agent", 1),
     "kill-keeper": ("agent", 1),
     "kill-agent": ("agent", 1),
     "kill-host": ("agent", 1),

@@ -6,8 +6,10 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
+import psutil
+
 from ringserve.proof.history import Fault, StageProcess, now
-from ringserve.proof.local import LocalCluster
+from ringserve.proof.local import LocalCluster, wait_for
 from ringserve.proof.machines import Packets
 
 _LARGE = [(0x0580, 0xFF80), (0x0600, 0xFE00), *((1 << bit, 1 << bit) for bit in range(11, 16))]
@@ -23,6 +25,7 @@ LOST_PACKETS = {
 }
 """What a host's switch port drops, both ways, in each kind of fault."""
 
+DAMAGED_BYTES = 1 << 16
 _PTRACE_SEIZE = 0x4206
 _PTRACE_INTERRUPT = 0x4207
 _PTRACE_O_TRACEEXIT = 0x40
@@ -43,6 +46,17 @@ def unkillable(cluster: LocalCluster, stage: StageProcess) -> Iterator[None]:
     with noted(cluster, stage.host, "pause"), ThreadPoolExecutor(1) as tracer:
         tracer.submit(_trace, stage.pid).result()
         yield
+
+
+def damage_cache(stage: StageProcess) -> None:
+    """Overwrite some of the cache that a stage would leave to its successor. Stop it first."""
+    process = psutil.Process(stage.pid)
+    wait_for(lambda: process.status() != psutil.STATUS_RUNNING, "the stage to stop")
+    with open(f"/proc/{stage.pid}/mem", "r+b", buffering=0) as memory:
+        for mapping in process.memory_maps(grouped=False):
+            if "ringserve-cache" in mapping.path and "w" in mapping.perms:
+                start, end = (int(address, 16) for address in mapping.addr.split("-"))
+                os.pwrite(memory.fileno(), os.urandom(min(DAMAGED_BYTES, end - start)), start)
 
 
 def _trace(pid: int) -> None:
