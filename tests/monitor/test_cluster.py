@@ -1,10 +1,13 @@
 """The page and the metrics of a running cluster."""
 
 import re
+import time
+from contextlib import suppress
 from pathlib import Path
 
 import httpx
 
+from ringserve.files import REREAD_S
 from ringserve.monitor import tokens
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
@@ -67,11 +70,19 @@ def test_a_loader_serves_https_and_takes_a_renewed_certificate(cluster):
     loader.argv += ["--monitor-certificate", str(pem)]
     cluster.restart(loader)
     wait_for(lambda: not cluster.run("status", check=False).returncode, "the loader")
-    for text, served in (old.key + old.chain, old), (new.key, old), (new.key + new.chain, new):
-        pem.write_text(text)
-        reply = get(
-            link.partition("?")[0].replace("http:", "https:") + "metrics",
-            headers={"Authorization": f"Bearer {tokens.read(loader.state_dir)[0]}"},
-            verify=served.trust,
-        )
-        assert "ringserve_loader_leading 1.0" in reply.text
+
+    def serves(trusted):
+        with suppress(httpx.ConnectError):
+            reply = get(
+                link.partition("?")[0].replace("http:", "https:") + "metrics",
+                headers={"Authorization": f"Bearer {tokens.read(loader.state_dir)[0]}"},
+                verify=trusted.trust,
+            )
+            return "ringserve_loader_leading 1.0" in reply.text
+
+    assert serves(old)
+    pem.write_text(new.key)
+    time.sleep(2 * REREAD_S)
+    assert serves(old), "half a file changes nothing"
+    pem.write_text(new.key + new.chain)
+    wait_for(lambda: serves(new), "the renewed certificate")

@@ -11,7 +11,6 @@ from ringserve.agent.children import Children
 from ringserve.protocol.control import Verified, Verify
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import try_dials
-from ringserve.rows import cache_blocks
 from ringserve.stage.messages import Failed, Inspect, Ready, StageMessage
 
 
@@ -26,7 +25,7 @@ async def verify(
         if stage.host == identity.name
     ]
     folder = str(plan.model_folder(model_root))
-    job = Inspect(folder, question.pin, slices, cache_blocks(plan.limits.cache_rows))
+    job = Inspect(folder, question.pin, slices)
     result, unreachable = await asyncio.gather(
         _inspect(job, children), try_dials(identity, question.dial)
     )

@@ -98,7 +98,7 @@ def _problems(status: Status, everything: bool) -> list[str]:
     if status.progress:
         lines.append(f"Under way: {status.progress}")
     busy = [
-        f"Under way: generation {row.generation} ring {row.ring} {row.activity.text}"
+        f"Under way: generation {row.generation} ring {row.ring}, {row.activity.text}"
         for row in status.rings
         if row.activity
     ]

@@ -100,7 +100,7 @@ def _ring(review: Review, ring: LiveRing) -> RingRow:
         activity=_activity(review, ring),
     )
     if report := review.fleet.report(ring):
-        return replace(
+        row = replace(
             row,
             running=report.running,
             waiting=report.waiting,
@@ -112,6 +112,9 @@ def _ring(review: Review, ring: LiveRing) -> RingRow:
             capacity_used=report.capacity_used,
             bottleneck=symptoms.bottleneck(ring, report),
         )
+    if old := ring.outgoing and review.fleet.report(ring.outgoing):
+        running = row.running + old.running
+        row = replace(row, running=running, tokens_per_s=row.tokens_per_s + old.tokens_per_s)
     return row
 
 
@@ -138,7 +141,7 @@ def _before_the_move(review: Review, ring: LiveRing, reason: str) -> Activity:
     loaded = sum(bool(stage and stage.state in moves.LOADED) for stage in stages)
     step = f"{loaded} of {len(stages)} stages loaded"
     if waits_for := review.move_progress.get(ring.id):
-        step += f"; {waits_for}"
+        step = f"{waits_for} ({loaded} of {len(stages)} ready)"
     hosts = ring.substitutions()
     text = f"moving {moves.described(hosts)}{_because(reason)}: {step}"
     return Activity(text, hosts, loaded / max(1, len(stages)))

@@ -77,7 +77,7 @@ function underWay({ rings, notes }) {
       "li",
       { "--hue": hue(generation) },
       h("b", {}, `Ring ${ring}`),
-      ` of generation ${generation} ${text}`,
+      ` of generation ${generation}, ${text}`,
       done !== null && h("div", "meter", h("i", { class: "placing", "--size": 1, "--done": done })),
     );
   return h(
