@@ -47,6 +47,8 @@ The problem: they waited without a bound on their number, and the new ring then 
 Now the gateway decides at arrival, by the rows that wait, and what it lets wait is never refused for load.
 With one bound of `queue_s`, a swap at 2,800 tokens/s filled it with early arrivals. About 200 waited up to 132 s,
 and those who came in the last seconds were refused. So the bound is small until the drain is nearly over.
+The wait also had the time limit of a load, and in a drain of 167 s it failed 19 requests just before their
+ring came. That limit now starts when the drain ends.
 
 ## The status line
 

@@ -20,7 +20,7 @@ the interpreter's lock.
 
 Reading the code found the log, the credentials, `cluster.json`, the API keys and the HTTPS certificate.
 After those were moved, the guard found 18 more places: 15 in usage, the loader's signing key (two calls)
-and the page's tokens.
+and the page's tokens. It later caught a blocking socket in new code.
 
 ## Files that are read again
 

@@ -58,6 +58,7 @@ class Guard:
 
     def arm(self):
         self.armed = True
+        _write(self._findings, b"watched\n")
         sys.setprofile(self._profile)
         self._beat(time.thread_time())
 

@@ -31,7 +31,8 @@ def test_a_stream_waits_for_a_stage_that_takes_longer_to_load_than_stall_s(clust
     sent = run.send(completion(answer=150))
     run.streams(1)
     killed_at = now()
-    cluster.signal_stage(run.stages(1, "h2")[0])
+    cluster.kill("h2", whole_host=True)  # A stage alone would find its weights still loaded.
+    cluster.restart("h2")
     assert sent.result().outcome == "complete" and run.longest_gap(killed_at) > 3
     run.judge()
 

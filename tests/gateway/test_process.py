@@ -118,8 +118,9 @@ def test_keys_guard_the_api_rotate_and_stay_out_of_the_log(start, tmp_path):
     wait_for(lambda: status("second-secret") == 200, "the new key")
     assert status("first-secret") == 401
     assert status("second-secret", {**HELLO, "model": "Hello, ring."}) == 404
+    wait_for(lambda: '"ann"' in (tmp_path / "gateway.log").read_text(), "the refusal's line")
     log = (tmp_path / "gateway.log").read_text()
-    assert "ann" in log and "-secret" not in log and "Hello" not in log
+    assert "-secret" not in log and "Hello" not in log
 
 
 def test_it_will_not_listen_beyond_loopback_without_keys(served):

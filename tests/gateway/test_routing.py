@@ -280,6 +280,18 @@ def test_few_requests_wait_for_the_end_of_a_long_drain_and_more_once_it_is_near(
         assert codes == {None, "overloaded"} and len(rig.core.answers.waiting) == waiting
 
 
+def test_a_request_that_was_let_wait_for_a_swap_outlasts_any_drain():
+    rig = Rig(load(1, a=SERVING))
+    rig.report(1, "a", tokens_left=9000, lap_s=0.1)
+    rig.assign(load(1, a=DRAINING, drain_s=None), load(2, a=WAITING, drain_s=None))
+    client = rig.ask(max_tokens=None)
+    rig.wait(900)
+    rig.assign(load(2, a=PLACING), retired=[1])
+    rig.wait(20)
+    rig.assign(load(2, a=SERVING), retired=[1])
+    assert client.code is None and rig.opens[0].ring.generation == 2
+
+
 def test_a_swap_s_drain_ends_although_the_answers_that_it_takes_start_late():
     rig = Rig(load(1, a=SERVING, drain_s=None))
     rig.report(1, "a", tokens_left=100)

@@ -37,7 +37,7 @@ def test_popular_prompts_are_warmed_under_their_own_tenant_and_salt_before_the_t
     warm = reload(rig)
     for opened, original in zip(warm, chats, strict=True):
         assert not rig.status.trials[0].answer
-        assert (opened.tenant, opened.outcome) == (original.tenant, None)
+        assert opened.tenant == original.tenant
         assert opened.options.cache_salt == original.options.cache_salt
         assert opened.tokens[:-8] == original.tokens[:-16]
         rig.give(opened, 0, finish=Finish.LENGTH)

@@ -257,8 +257,11 @@ class Answers:
     def expire(self, now: float) -> None:
         """End the requests that have waited too long."""
         limits = self._rings.limits
+        swapping = self._rings.drain_left_s > 0
         for request in list(self.requests.values()):
             draft = request.draft
+            if swapping and draft is None and request.fixed is None and not request.tokenizing:
+                request.progress_at = now  # The drain brings its ring nearer, however long it is.
             if now - request.arrived_at > ANNOUNCE_S and not (draft and draft.flowing):
                 self._announce(request)
             idle_s = now - max(request.token_at, request.progress_at)

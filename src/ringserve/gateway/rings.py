@@ -221,7 +221,8 @@ class Rings:
         newest = next(reversed(self.generations.values()), None)
         if newest is None or newest.begun:
             return 0
-        draining = (view.report for view in self.views.values() if view.state == RingState.DRAINING)
+        views = self.views.values()
+        draining = (v.report for v in views if v.state == RingState.DRAINING and v.healthy)
         return min((report.tokens_left * report.lap_s for report in draining), default=0)
 
     @property
