@@ -1,9 +1,10 @@
 """Times a usage report over a fleet with every session running, on the real ledger service.
 
-    python journal/experiments/ledger_report.py RINGS SESSIONS [KEPT_REQUESTS [LOOP_BUSY]]
+    python journal/experiments/ledger_report.py RINGS SESSIONS [GONE_GATEWAYS [KEPT [LOOP_BUSY]]]
 
 Links are stubs and logs are packed beforehand, so the figures are the loader's alone. Each ring has
-12 stages on 6 hosts. The ledger has each stream's first token, and none of its rows.
+12 stages on 6 hosts, and there are 32 gateways. The first report finds no request in the ledger,
+and the later ones find all. Gateways that are gone leave 20,000 cancelled requests.
 """
 
 import asyncio
@@ -17,41 +18,61 @@ from types import SimpleNamespace
 import numpy as np
 import uvloop
 
-from ringserve.plan.schema import Plan
+from ringserve import clock
+from ringserve.loader.state import State
 from ringserve.proof.plans import ring
-from ringserve.protocol.control import AssignedLoad, Load, RingState
-from ringserve.protocol.usage import RANGE, Booked, Collect, Entry, Outcome, Part, Query, Report
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.usage import RANGE, Collect, Delivery, Entry, Part, Query, Report, Run
 from ringserve.rows import tenant_id
 from ringserve.sql import Database
 from ringserve.usage.log import pack
 from ringserve.usage.service import LedgerService
 from ringserve.usage.tables import transaction
 
-RINGS, SESSIONS = map(int, sys.argv[1:3])
-KEPT = int(sys.argv[3]) if sys.argv[3:] else 0
-LOOP_BUSY = float(sys.argv[4]) if sys.argv[4:] else 0
+RINGS, SESSIONS, GONE, KEPT = map(int, [*sys.argv[1:5], 0, 0][:4])
+LOOP_BUSY = float(sys.argv[5]) if sys.argv[5:] else 0
+GATEWAYS = 32
 REPORTS = 3
+BEGAN = time.time() - 60
+
+
+class Journal:
+    state = State()
+    runs_known_at = float("inf")
+    ahead_s = time.time() - clock.now()
+
+    def unix_time(self, now):
+        return now + self.ahead_s
+
+    def has_heard(self, role, name):
+        return True
+
+    def note_runs(self, news, dropped):
+        self.state.runs |= {run.number: run for run in news}
 
 
 class Stub:
-    def __init__(self, name, run, first, answers):
-        self.peer = SimpleNamespace(role="agent", name=name, incarnation=run)
-        self.queue, self.answers, self.at, self.booked = asyncio.Queue(), answers, 0, False
-        self.question = 0
-        self.report(first)
+    def __init__(self, role, name, first, answers):
+        run = len(Journal.state.runs) + 1
+        Journal.state.runs[run] = Run(run, role, name, BEGAN)
+        self.peer = SimpleNamespace(role=role, name=name, incarnation=run)
+        self.queue, self.answers, self.at, self.asked = asyncio.Queue(), answers, 0, 0
+        self.booked = False
+        self.report([pack(first)])
 
     def report(self, entries):
         at, run = self.at, self.peer.incarnation
-        self.at += 1
-        self.queue.put_nowait(Report(run, at, at, at + 1, entries, time.time(), self.question))
+        entries = [*entries, pack(Entry(self.asked, through=self.asked))]
+        self.at += sum(4 + len(each) for each in entries)
+        self.queue.put_nowait(Report(run, at, at, self.at, entries, self.asked))
 
     async def receive(self, *_):
         return await self.queue.get()
 
     def send(self, message):
-        self.booked |= isinstance(message, Booked)
-        if isinstance(message, Collect) and message.question > self.question:
-            self.question = message.question
+        self.booked |= not isinstance(message, Collect)
+        if isinstance(message, Collect) and message.through > self.asked:
+            self.asked = message.through
             delay_s = random.uniform(0.01, 0.2)
             asyncio.get_running_loop().call_later(delay_s, self.report, self.answers.pop(0))
 
@@ -59,31 +80,35 @@ class Stub:
         pass
 
 
-def stubs_of(load, each, numbers):
-    now, count = time.time(), SESSIONS // RINGS
+def requests(count):
     tenants = random.choices([f"t{n}" for n in range(100)], [1 / n for n in range(1, 101)], k=count)
-    ids = [random.randbytes(16) for _ in tenants]
-    rows = [
-        (request, random.getrandbits(63), tenant_id(name), now - 20 * random.random(), 0, 900)
-        for request, name in zip(ids, tenants, strict=True)
-    ]
-    ranges, ring_id = np.array(rows, RANGE), load.ring_id(each.name)
-    firsts = [
-        pack(Entry(now, Outcome(i, 1, n, now, "unknown", 700, 0, 1, "c" * 75, True, 5)))
-        for i, n in zip(ids, tenants, strict=True)
-    ]
+    return [(random.randbytes(16), 1, name, BEGAN + 20 * random.random()) for name in tenants]
+
+
+def hosts_of(each, running):
+    rows = [(i, random.getrandbits(63), tenant_id(name), at, 0, 900) for i, _, name, at in running]
+    ranges, ring_id = np.array(rows, RANGE), RingId(1, 1, each.name)
     answers = {host: [] for host in each.hosts}
     for number in range(REPORTS):
-        reached = np.random.randint(0, 12, count)  # The stage that each session's row is at.
+        reached = np.random.randint(0, 12, len(rows))  # The stage that each session's row is at.
         parts = {host: [] for host in each.hosts}
         for index, stage in enumerate(each.stages):
             ranges["end"] = 900 + 10 * number + (reached > index)
             parts[stage.host].append(Part(ring_id, stage.last_layer, ranges.tobytes()))
         parts[each.head].append(parts[each.hosts[-1]][-1])
         for host, own in parts.items():
-            answers[host].append([pack(Entry(now, None, tuple(own), (), now, True))])
-    for host in each.hosts:
-        yield Stub(host, next(numbers), firsts if host == each.head else [], answers[host])
+            answers[host].append([pack(Entry(BEGAN, parts=tuple(own)))])
+    first = Entry(BEGAN, rings=((ring_id, each),))
+    return [Stub("agent", host, first, answers[host]) for host in each.hosts]
+
+
+def said(some, result, tokens):
+    return Entry(BEGAN, tuple(Delivery(*each, result, 700, 0, tokens, "c" * 75) for each in some))
+
+
+def gateway_of(name, running):
+    answers = [[pack(said(running, "unknown", 200 + 10 * n))] for n in range(REPORTS)]
+    return Stub("gateway", name, Entry(BEGAN), answers)
 
 
 def prefill(folder):
@@ -113,25 +138,28 @@ async def keep_loop_busy():
 async def main(folder):
     prefill(folder)
     hosts = [" ".join(f"r{r}h{s // 2}" for s in range(12)) for r in range(RINGS)]
-    rings = tuple(ring(f"r{r}", hosts[r], 12) for r in range(RINGS))
-    load = Load(1, 1, Plan("m", "/m", rings), None)
-    states = {each.name: RingState.SERVING for each in rings}
-    loads = [(AssignedLoad(load, states), states)]
-    service = LedgerService(Database(folder, "ledger"), lambda: loads, list, has_a_past=False)
-    numbers = iter(range(1, 10**6))
-    stubs = [stub for each in rings for stub in stubs_of(load, each, numbers)]
-    tasks = [asyncio.create_task(w) for w in (service.run(), *map(service.converse, stubs))]
-    tasks.append(asyncio.create_task(keep_loop_busy()))
-    began = time.monotonic()
-    while not all(stub.booked for stub in stubs):
+    running = requests(SESSIONS)
+    rings = [ring(f"r{r}", hosts[r], 12) for r in range(RINGS)]
+    stubs = [stub for r, each in enumerate(rings) for stub in hosts_of(each, running[r::RINGS])]
+    stubs += (gateway_of(f"g{n}", running[n::GATEWAYS]) for n in range(GATEWAYS))
+    left = (said(requests(20_000 // GONE), "cancelled", 5) for _ in range(GONE))
+    gone = [Stub("gateway", f"gone{n}", entry, []) for n, entry in enumerate(left)]
+    service = LedgerService(Database(folder, "ledger"), Journal())
+    tasks = [asyncio.create_task(w) for w in (service.run(), *map(service.converse, stubs + gone))]
+    while not all(stub.booked for stub in stubs + gone):
         await asyncio.sleep(0.05)
-    print(f"{SESSIONS} outcomes booked in {time.monotonic() - began:.2f} s")
+    for task in tasks[1 + len(stubs) :]:
+        task.cancel()
+    for _, gap in await service._call(lambda: service._ledger.behind(time.time())):
+        if "gone" in gap.cause:
+            await service._call(lambda gap=gap: service._ledger.accept(gap.id, time.time()))
+    tasks.append(asyncio.create_task(keep_loop_busy()))
     for by in ("stage",), ("tenant",), ("day", "tenant"):
         lines, began = [], time.monotonic()
         link = SimpleNamespace(send=lambda message, lines=lines: lines.extend(message.lines))
         answer = await service._search(link, Query(by))
         took_s = time.monotonic() - began
-        print(f"by {by}: {len(lines)} lines, {len(answer.gaps)} gaps, {took_s:.2f} s")
+        print(f"by {by}: {len(lines)} lines, {sum(not g.accepted for g in answer.gaps)} gaps, {took_s:.2f} s")
     for task in tasks:
         task.cancel()
 

@@ -12,7 +12,7 @@ from tests.usage.model import RINGS, expected, histories
 def stage_counts(requests):
     counts = Counter()
     for request in requests:
-        for (name, layer, measure), amount in request.counts():
+        for (name, layer, measure), amount in request.counts().items():
             layers = [stage.last_layer for stage in RINGS[name].stages]
             for index, count in enumerate(by_stage(layers, {layer: amount})):
                 counts[name, index, measure] += count
@@ -73,7 +73,7 @@ BILLS = {
 
 
 def bill(request):
-    counts = {name: amount for (_, _, name), amount in request.counts()}
+    counts = {name: amount for (_, _, name), amount in request.counts().items()}
     return request.result(1), counts.get("cached_tokens", 0), counts.get("completion_tokens", 0)
 
 

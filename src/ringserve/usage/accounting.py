@@ -34,6 +34,7 @@ further. Tokens and results have no ring and layer 0."""
 Claim = tuple[float, int, int, int, int]
 """A date, a result's place in `RANKED`, and `TOKENS`."""
 _PROMPT, _CACHED, _COMPLETION = (("", 0, name) for name in TOKENS)
+_RESULTS = [("", 0, name) for name in RANKED]
 
 
 class Attempt(Struct, array_like=True, gc=False):
@@ -109,22 +110,25 @@ class Request(Struct, array_like=True, gc=False):
         ranks = [claim[1] for claim in self.claims if claim[0] < before]
         return RANKED[max(ranks)] if ranks else None
 
-    def counts(self, before: float = math.inf) -> list[tuple[Measure, int]]:
-        """What it had added to the totals by then. A measure may come more than once."""
-        counts: list[tuple[Measure, int]] = []
+    def counts(self, before: float = math.inf) -> dict[Measure, int]:
+        """What it had added to the totals by then."""
+        counts: dict[Measure, int] = {}
         cached = -1
         if len(self.attempts) == 1:  # Nearly all do, and a report waits for each running one.
             only = self.attempts[0]
             start = only.start
             for layer, end, at in only.steps:
                 if end > start and at < before:
-                    counts.append(((only.ring, layer, ROWS), end - start))
+                    counts[only.ring, layer, ROWS] = end - start
                     start = end
                     cached = only.start
-        elif credits := _credit([(each, each.stretches(before)) for each in self.attempts]):
-            for attempt, layer, credited, repeated in credits:
-                counts.append(((attempt.ring, layer, ROWS), credited))
-                counts.append(((attempt.ring, layer, REPEATED), repeated))
+        elif self.attempts and (
+            credits := _credit([(a, a.stretches(before)) for a in self.attempts])
+        ):
+            for attempt, layer, *rows in credits:
+                for name, amount in zip((ROWS, REPEATED), rows, strict=True):
+                    measure = attempt.ring, layer, name
+                    counts[measure] = counts.get(measure, 0) + amount
             # A later attempt may find the first one's rows in the cache.
             # Safeguard: a replay makes no prompt cached
             cached = min((each[0] for each in credits), key=_order).start
@@ -134,7 +138,7 @@ class Request(Struct, array_like=True, gc=False):
         prompt = completion = 0
         for at, its_rank, its_prompt, its_cached, its_completion in self.claims:
             if at < before:
-                rank = max(rank, its_rank)
+                rank = its_rank if its_rank > rank else rank
                 # Safeguard: the sending that got most is billed
                 if its_completion > completion:
                     prompt, completion = its_prompt, its_completion
@@ -142,9 +146,9 @@ class Request(Struct, array_like=True, gc=False):
                 if its_completion and not 0 <= cached <= its_cached:
                     cached = its_cached
         if rank >= 0:
-            counts.append((("", 0, RANKED[rank]), 1))
+            counts[_RESULTS[rank]] = 1
         if completion:
-            counts += (_PROMPT, prompt), (_CACHED, cached), (_COMPLETION, completion)
+            counts[_PROMPT], counts[_CACHED], counts[_COMPLETION] = prompt, cached, completion
         return counts
 
     def shed_repeats(self) -> list[Attempt]:

@@ -11,6 +11,7 @@ import math
 import zlib
 from collections import defaultdict
 from dataclasses import dataclass
+from operator import itemgetter
 
 import msgspec
 import numpy as np
@@ -29,7 +30,7 @@ from ringserve.protocol.usage import (
     Run,
 )
 from ringserve.rows import tenant_id
-from ringserve.sql import Database
+from ringserve.sql import VALUES_AT_ONCE, Database
 from ringserve.usage import older
 from ringserve.usage.accounting import RANKED, Claim, Measure, Request
 from ringserve.usage.gaps import NO_OUTCOMES
@@ -237,13 +238,26 @@ class Booking:
                 news.ranges.append((session, name, start, its_began, layer, end, at))
 
     def write(self) -> None:
-        db = self._db
         for ring_id, parts in self._parts.items():
             self._take_ranges(ring_id, parts)
+        keys = sorted(self._news, key=itemgetter(0))  # In the store's order, a few at a time.
+        for at in range(0, len(keys), VALUES_AT_ONCE):
+            self._write_requests(keys[at : at + VALUES_AT_ONCE])
+        self._write_totals()
+        self._db.execute_many(
+            "INSERT INTO usage_tenants AS t VALUES (?, ?, ?) ON CONFLICT (tenant) "
+            "DO UPDATE SET since = excluded.since WHERE excluded.since < t.since",
+            [(tenant, name.encode(), at) for name, (tenant, at) in self._tenants.items()],
+        )
+        write_accounts(self._db, self._accounts.values())
+
+    def _write_requests(self, keys: list[Key]) -> None:
+        db = self._db
         sql = "SELECT request, generation, details, began, latest FROM usage_requests WHERE request"
-        stored = {row[:2]: row for row in db.among(sql, (request for request, _ in self._news))}
+        stored = {row[:2]: row for row in db.among(sql, (request for request, _ in keys))}
         filed, grown = [], []
-        for key, news in self._news.items():
+        for key in keys:
+            news = self._news.pop(key)
             # Safeguard: a request's details are read back
             row = stored.get(key)
             request = decode_request(row[2]) if row else Request(news.tenant, NEVER, 0)
@@ -272,13 +286,6 @@ class Booking:
         )
         if added := sum(row[:2] not in stored for row in filed):
             db.execute("UPDATE usage_ledger SET requests = requests + ?", (added,))
-        self._write_totals()
-        db.execute_many(
-            "INSERT INTO usage_tenants AS t VALUES (?, ?, ?) ON CONFLICT (tenant) "
-            "DO UPDATE SET since = excluded.since WHERE excluded.since < t.since",
-            [(tenant, name.encode(), at) for name, (tenant, at) in self._tenants.items()],
-        )
-        write_accounts(db, self._accounts.values())
 
     def _write_totals(self) -> None:
         changes = [
@@ -311,33 +318,34 @@ class Booking:
         return bool(news.ranges or news.claims)
 
     def _apply(self, key: Key, request: Request, news: _News) -> None:
-        """Only the hours from the first new date on can change."""
-        is_known = request.first != NEVER
-        request.first = min(request.first, news.first)
-        request.latest = max(request.latest, news.latest)
+        if news.latest > request.latest:
+            request.latest = news.latest
+        # Only the hours from the first new date on can change.
         hours = range(int(news.first // HOUR_S), int(request.latest // HOUR_S) + 1)
         # Safeguard: a request's earlier count is taken back
-        if is_known:
-            self._count(key[1], request, hours, -1)
+        before = [request.counts((hour + 1) * HOUR_S) for hour in hours]
+        if news.first < request.first:
+            request.first = news.first
         for each in news.ranges:
             request.learn(*each)
         for claim in news.claims:
             request.claim(claim)
         request.completion_id = request.completion_id or news.completion_id
-        self._count(key[1], request, hours, 1)
+        carried: dict[Measure, int] = {}
+        for hour, old in zip(hours, before, strict=True):
+            totals = self._totals[hour, key[1], request.tenant]
+            change = request.counts((hour + 1) * HOUR_S)
+            for measure, amount in old.items():
+                change[measure] = change.get(measure, 0) - amount
+            for measure, amount in change.items():
+                if amount:
+                    totals[measure] += amount
+            for measure, amount in carried.items():
+                totals[measure] -= amount
+            carried = change
         if len(request.attempts) > MAX_ATTEMPTS:
             self._db.execute_many(
                 "INSERT INTO usage_repeats VALUES (?, ?, ?, ?) ON CONFLICT "
                 "(request, generation, session) DO UPDATE SET attempt = excluded.attempt",
                 [(*key, each.session.to_bytes(8), encode(each)) for each in request.shed_repeats()],
             )
-
-    def _count(self, generation: int, request: Request, hours: range, sign: int) -> None:
-        earlier: list[tuple[Measure, int]] = []
-        for hour in hours:
-            totals = self._totals[hour, generation, request.tenant]
-            for measure, amount in earlier:
-                totals[measure] -= sign * amount
-            earlier = request.counts((hour + 1) * HOUR_S)
-            for measure, amount in earlier:
-                totals[measure] += sign * amount

@@ -25,6 +25,7 @@ from pathlib import Path
 import numpy as np
 import numpy.typing as npt
 
+from ringserve.backends.memory import untouched_memory
 from ringserve.rows import MAX_SESSIONS, PROBE, Table
 
 ENTRY = np.dtype(
@@ -126,9 +127,9 @@ class Record:
         self._map = Mapping(path)
         self._map.lock()
         # For each seat: its session, that session's entry, and the mark less the last position.
-        self._sessions = np.zeros(MAX_SESSIONS, np.uint64)
-        self._slots = np.zeros(MAX_SESSIONS, np.intp)
-        self._bases = np.zeros(MAX_SESSIONS, np.uint64)
+        self._sessions = np.frombuffer(untouched_memory(8 * MAX_SESSIONS), np.uint64)
+        self._slots = np.frombuffer(untouched_memory(8 * MAX_SESSIONS), np.intp)
+        self._bases = np.frombuffer(untouched_memory(8 * MAX_SESSIONS), np.uint64)
         self._seats_seen = 0
         self._serial = 0
         self._spare: list[int] = []

@@ -260,11 +260,8 @@ class Search:
 
 
 def _between(request: Request, since: float, until: float) -> Counter[Measure]:
-    counts: Counter[Measure] = Counter()
-    for measure, amount in request.counts(until):
-        counts[measure] += amount
-    for measure, amount in request.counts(since) if request.first < since else ():
-        counts[measure] -= amount
+    counts = Counter(request.counts(until))
+    counts.subtract(request.counts(since))
     return counts
 
 

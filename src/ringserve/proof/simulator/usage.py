@@ -92,7 +92,7 @@ class Usage:
             requests[report[:2]].learn(*report[2:])
         totals: defaultdict[tuple[int, str, str], Counter[int]] = defaultdict(Counter)
         for (generation, _), request in requests.items():
-            for (name, layer, measure), rows in request.counts():
+            for (name, layer, measure), rows in request.counts().items():
                 totals[generation, name, measure][layer] += rows
         stages = []
         for (generation, name), ring in self._rings.items():
