@@ -16,6 +16,7 @@ from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive
 
 RING = ring("east", "h1 h2 h3", 12)
+KEY = "key-of-acme-0123456789"
 COLUMNS = ("prompt_tokens", "cached_tokens", "completion_tokens", "completed")
 
 
@@ -25,7 +26,8 @@ def ask(cluster, count, words=8):
     async def one(client, number):
         body = {"model": "m", "prompt": f"{time.time()} {number} " + "word " * words}
         body |= {"max_tokens": 5, "ignore_eos": True}
-        reply = await client.post(f"{cluster.gateways[0]}/v1/completions", json=body)
+        url, headers = f"{cluster.gateways[0]}/v1/completions", {"Authorization": f"Bearer {KEY}"}
+        reply = await client.post(url, json=body, headers=headers)
         if not reply.is_success:
             return Counter({reply.json()["error"]["code"]: 1})
         used = reply.json()["usage"]
@@ -222,7 +224,7 @@ def test_a_stream_is_billed_no_more_than_its_gateway_passed_on(cluster):
 
 
 def test_a_failover_names_each_host_and_a_lost_disk_is_a_gap_that_ends(cluster):
-    cluster.up(cluster.plan(RING), "--spare-hosts", "h9")
+    cluster.up(cluster.plan(RING, stand_in={"batch_ms": 3}), "--spare-hosts", "h9")
     ask(cluster, 5)
     before = cluster.json("usage")["stages"][1]["rows"]
     cluster.wipe("h2")
@@ -235,3 +237,11 @@ def test_a_failover_names_each_host_and_a_lost_disk_is_a_gap_that_ends(cluster):
     assert rows["h2"] == before and rows["h9"] == rows["h1"] - before > 0
     (gap,) = report["gap_details"]
     assert "h2" in gap["cause"] and gap["until"] < moved_at
+    cluster.run("usage", "--accept", gap["id"])
+    with stream(cluster, 150) as counts:
+        next(counts)
+        cluster.wipe("h9")
+        cluster.restart("h9")
+        assert max(counts) == 150
+    (gap,) = cluster.json("usage")["gaps"]
+    assert "h9 lost power or its disk" in gap

@@ -293,6 +293,7 @@ def test_details_level_off_and_totals_stay(books):
     assert (books.rows(), books.gaps()) == (20 * 500, "")
     lines, answer = books.ask(by="generation", since=NOW + 50, until=NOW + 55)
     assert (lines[0]["rows"], answer.since, answer.until) == (500, NOW, NOW + 3600)
+    assert "whole hours" in answer.gaps[0].cause and not books.gaps(since=NOW, until=NOW + 3600)
     assert "expired" in books.gaps(request=request_id(1))
     books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW + 59.5)))
     assert books.rows() == 20 * 500, "a repeat was counted again once its details had gone"

@@ -68,7 +68,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--require-complete", action="store_true", help="fail if the report has a gap"
     )
     parser.add_argument(
-        "--accept", metavar="GAP", help="report nothing, and stop holding this gap against reports"
+        "--accept",
+        metavar="GAP",
+        help="report nothing, and write off this gap, or several with commas between them",
     )
     parser.add_argument("--reason", default="", help="why the gap is accepted, for the history")
     parser.add_argument(
@@ -104,16 +106,19 @@ def _accept(args: argparse.Namespace, identity: Identity) -> None:
     if len(args.reason) > changes.MAX_REASON_CHARACTERS:
         raise RingserveError(f"--reason takes {changes.MAX_REASON_CHARACTERS} characters at most")
     _, answer = asyncio.run(ask(identity, Query(("generation",))))
-    gap = next((gap for gap in answer.gaps if gap.id == args.accept.strip()), None)
-    if gap is None:
-        raise RingserveError(
-            f"there is no gap {args.accept!r} to accept; `ringserve usage` lists them"
-        )
-    if not gap.accepted:
+    known = {gap.id: gap for gap in answer.gaps}
+    names = list(dict.fromkeys(args.accept.replace(",", " ").split())) or [args.accept]
+    for name in names:
+        if name not in known:
+            raise RingserveError(
+                f"there is no gap {name!r} to accept; `ringserve usage` lists them"
+            )
+    for gap in (known[name] for name in names if not known[name].accepted):
         record = AcceptGap(gap.id, _described(gap), by=whoami(), reason=args.reason)
         Client(args.cluster).call(record, Done)
         asyncio.run(ask(identity, Accept(gap.id)))
-    show_result(args.json, {"accepted": gap.id}, f"Accepted: {_described(gap)}.")
+    done = (f"Accepted: {_described(known[name])}." for name in names)
+    show_result(args.json, {"accepted": ",".join(names)}, *done)
 
 
 def _report(args: argparse.Namespace, query: Query, lines: list[Line], answer: Answer) -> None:

@@ -116,6 +116,10 @@ class Search:
         # Safeguard: a period that has not ended is not complete
         if query.until is not None and self._until > until:
             self._gaps.append(make_gap("future", "the period has not ended", until, self._until))
+        asked = -FOR_EVER if query.since is None else query.since, query.until
+        if query.until is not None and (self._since, self._until) != asked:
+            cause = "the period's details have expired, so only whole hours can be reported exactly"
+            self._gaps.append(make_gap("widened", cause, self._since, self._until))
         known = "SELECT 1 FROM usage_rings WHERE generation = ? LIMIT 1"
         if number and number not in collected.saved_at and not self._db.execute(known, (number,)):
             cause = f"neither the journal nor the ledger knows generation {number}"

@@ -42,6 +42,8 @@ MAX_BOOKED_BYTES = 32 << 20
 MAX_MESSAGE_BYTES = 4 << 20
 COLLECT_S = 4.0
 """How long a query waits for a node that says nothing."""
+GONE_S = 200.0
+"""It does not wait for one whose last checkpoint is older than this."""
 JOURNAL_S = 8.0
 """How long a node or a query waits for the journal, which listens to the nodes at a start."""
 CATCH_UP_S = 60.0
@@ -297,7 +299,8 @@ class LedgerService:
         behind = await self._call(partial(self._ledger.behind, end))
         is_fresh = clock.now() < self._began_at + JOURNAL_S  # Some nodes have yet to dial.
         if behind or is_fresh or end == through:
-            runs = (each.run for each, gap in behind if is_fresh or gap.until == end)
+            expected = (a for a, gap in behind if gap.until == end and gap.since > through - GONE_S)
+            runs = (each.run for each in ([a for a, _ in behind] if is_fresh else expected))
             await self._ask_all(through, {(run.role, run.name) for run in runs if run.name})
         # A loader that has been replaced commits nothing, and so cannot miss a newer run.
         if not await _wait_for(lambda: loader.runs_known_at >= through):

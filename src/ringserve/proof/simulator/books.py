@@ -92,6 +92,8 @@ class Books:
     _copy: bytes = b""
     _has_booked: bool = False
     _forgot: bool = False
+    _wrote_off_booked: bool = False
+    """A gap was accepted for a log that an earlier ledger may have read."""
     _killed_with_streams: set[str] = field(default_factory=set)
 
     def __post_init__(self) -> None:
@@ -186,6 +188,9 @@ class Books:
             self._world.reached["ledger lost"] += 1
             self._db = InMemory(self._random.choice([b"", self._copy]))
             self._has_booked, self._forgot = False, True
+            if self._wrote_off_booked:
+                self._world.reached["limit: a backup has what a later ledger wrote off"] += 1
+                self._final.clear()
             for run in self._runs.values():
                 run.is_stale = True
         elif self._has_booked and self._random.random() < LEDGER_LOSS_CHANCE * 5:
@@ -265,6 +270,7 @@ class Books:
                 Ledger(self._db).accept(gap.id, self._now)
                 if self._forgot:  # What is written off now may have been in an earlier report.
                     self._final.clear()
+                    self._wrote_off_booked = True
         since = self._now - self._random.choice([1, 3, 10, 1000])
         until = self._random.uniform(since, self._now)
         fresh = Query(self._random.choice(GROUPINGS), since=since, until=until)

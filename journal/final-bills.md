@@ -1,0 +1,80 @@
+# Bills that are final
+
+## The problem
+
+Six ways were found to get a wrong bill that passed `--require-complete`. They had three causes.
+
+- **Completeness was inferred.** The ledger tried to prove from other nodes' logs that a silent
+  process had done nothing. That took 15 branches, each fix uncovered another, and one rewind was
+  enough to hide a lost disk.
+- **A request was booked whole at its first row.** A resend after an export changed the closed
+  period, and so was in no bill.
+- **A head's word billed tokens.** It goes on for a gateway that has lost power, so 1,500 delivered
+  tokens were billed as 17,584.
+
+This overturns "Completeness" and the head's part of "Who writes tokens down" in `usage-log.md`.
+
+## Completeness is counted
+
+A run is journaled when it joins, and a report waits for every run. The price is `--accept` for any
+lost gateway or ring host, idle or not, and a gap no longer has a bound in rows.
+
+The journal shares a disk with the ledger, so the list of runs needs a second copy. Giving every node
+every run would send 530 assignments of 20 KB at each join in a fleet of 83 rings. So gateways have
+all runs, and agents only the gateways' and their own: whoever is heard names a gateway, and the
+report waits for that gateway. Beyond 500 ended runs, the oldest fold into one made-up run, which
+only the ledger that dropped them knows to be booked.
+
+## When a fact is dated
+
+| Option | Why not |
+|---|---|
+| When the ledger books it | A ledger that is rebuilt from the logs gives other dates, so an export would not survive a lost disk |
+| When the node logs it | A request that ended before `--until` would fall after it, by up to 4 s. Twelve stages also give one request twelve dates |
+| The stage's own time for each row | Twelve dates again, a clock in every stage, and work in every step |
+| **The request's arrival, or the log's last checkpoint if that is later** | Chosen |
+
+The gateway's time travels in the row table, so all stages agree, and the numpy pass that drops
+implied ranges still works. Checkpoints are at whole minutes, a minute late, so most requests have
+one date. A request's count at a time is then a function of the facts dated before it, and a period
+is a difference of two counts. The cost is that a period can hold a negative count.
+
+A run that is behind when a later period closes is *cut* at its position, and the rest of its log is
+dated when it comes. Cuts go to the journal, and from there to the gateways. My first plan had only
+one "closed" time in the ledger. That keeps a period final until the ledger is lost, and no longer.
+A ledger that has been lost makes no cut by itself, since it would move rows that its predecessor
+had shown.
+
+## Who says what was passed on
+
+| Option | Why not |
+|---|---|
+| The head, within a window after the gateway's last word | Overbills by the window: 3 s is 60% in the case above |
+| The gateway logs each stream every second | 64,000 facts a second for the ledger, and 3 GB a day for one ring |
+| A mapped file that each token updates | A page fault on a stalled disk stops the whole process |
+| **The gateway logs each end, and overwrites a note of its streams twice a second** | Chosen. Its successor logs the note. The head's host keeps a copy of each end |
+
+In the power-loss case the bill is now 1,590 tokens for 1,590 received.
+
+The second record of the last stage's rows moved from a file to memory, because the agent's event
+loop writes it. It is now lost if the head's agent is killed while the last host loses its disk,
+which the report names as a gap.
+
+## Speed and size
+
+`experiments/ledger_report.py 83 64000 50`, on the loader alone, with a load of 11 to 20 on 32 cores:
+
+| | First report | Later ones |
+|---|---|---|
+| 0.5.0, which books rows alone | 4.7 s | 4.4 to 4.8 s |
+| Now, with each stream's tokens too | 3.7 s | 5.2 to 5.4 s |
+| Now, after 50 gateways have gone with 20,000 cancelled requests | 3.9 s | 5.0 to 5.2 s |
+
+Gone gateways no longer cost anything, and a period that has ended needs no collection. But the aim
+of 3 s for a report of 64,000 running sessions is missed again. The profile is flat: 1.1 s in SQLite,
+0.9 s to unpack, 0.5 s in numpy and 2.2 s in the loop over requests. Booking in the store's order
+gained nothing that I could measure, and turning the garbage collector off gained 0.3 to 0.7 s. The
+next thing to try is to vectorise requests that have one attempt and one date.
+
+I expected less code, and was wrong again. Gaps went from 318 lines to about 200. But reading the
+older formats, the reporter's thread, reserved room and dated counts took about 500 more.
