@@ -51,8 +51,13 @@ had shown.
 |---|---|
 | The head, within a window after the gateway's last word | Overbills by the window: 3 s is 60% in the case above |
 | The gateway logs each stream every second | 64,000 facts a second for the ledger, and 3 GB a day for one ring |
-| A mapped file that each token updates | A page fault on a stalled disk stops the whole process |
-| **The gateway logs each end, and overwrites a note of its streams twice a second** | Chosen. Its successor logs the note. The head's host keeps a copy of each end |
+| A note of the open streams, overwritten twice a second by a thread | Built first. An independent check killed a gateway, and all 15 streams were billed 3 or 4 tokens short in a complete report |
+| A mapped file on the disk, which each token updates | A page fault on a stalled disk stops the whole process |
+| **The same in `/dev/shm`, and a log entry at each end** | Chosen. The successor logs what is left there, and the head's host keeps a copy of each end. The file exists only while requests run |
+
+I also first billed the cached count of a request's earliest attempt, so that a replay could not
+find its own rows cached. The same check showed bills of 0 where the response had said 608: the
+tenant paid for our crash. Only a second sending lowers the count now.
 
 In the power-loss case the bill is now 1,590 tokens for 1,590 received.
 

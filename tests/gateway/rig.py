@@ -16,6 +16,7 @@ from ringserve.gateway.instructions import (
     Dial,
     Fail,
     LoadTokenizer,
+    Passed,
     Text,
     ToHead,
     ToLoader,
@@ -33,6 +34,7 @@ from ringserve.protocol.control import (
 )
 from ringserve.protocol.fence import RingId, Tombstones
 from ringserve.protocol.sessions import Open, RingReport, Tokens
+from ringserve.protocol.usage import Delivery
 
 WAITING, PLACING, SERVING, DRAINING = (RingState(number) for number in range(4))
 LIMITS = Limits()
@@ -92,6 +94,8 @@ class Rig:
                 self._tell(self.clients[instruction.client], instruction)
             elif isinstance(instruction, ToHead | ToLoader):
                 self.sent[type(instruction.message)].append(instruction.message)
+            elif isinstance(instruction, Passed):
+                self.sent[Delivery] += [instruction.delivery] * instruction.is_last
             else:
                 self.sent[type(instruction)].append(instruction)
                 if isinstance(instruction, LoadTokenizer) and self.tokenizer:

@@ -34,7 +34,7 @@ def test_totals_never_call_themselves_complete_without_a_replaced_machines_rows(
             if fate == "is switched off":
                 machines.kill(old, whole_host=True)
         if fate == "reports":
-            wait_for(lambda: usage(since)[0] == rows, "the earlier machine's rows")
+            wait_for(lambda: usage(since) == (rows, True), "the earlier machine's rows")
             machines.kill(old, whole_host=True)
         wait_for(lambda: usage(time.time())[1], "later totals to be complete")
         assert usage(since) == ((rows, True) if fate == "reports" else (0, False))

@@ -86,11 +86,9 @@ def test_sendings_give_one_bill_in_any_order(claims, billed):
         assert bill(request) == billed
 
 
-@pytest.mark.parametrize(("first", "replay", "cached"), [(0, 6, 0), (6, 0, 6)])
-def test_a_replay_changes_no_cached_count(first, replay, cached):
-    """The client was told of 6: by the replay, which found its own rows, or before it."""
+def test_a_request_that_was_sent_once_is_billed_the_cached_count_that_it_was_told():
     request = Request(0, 0, 0)
-    request.learn(2, "solo", replay, 2, 11, 10, at=0)
-    request.learn(1, "solo", first, 1, 11, 7, at=0)
+    request.learn(1, "solo", 0, 1, 11, 2, at=0)
+    request.learn(2, "solo", 6, 2, 11, 10, at=0)
     request.claim(sent("completed", 3, cached=6))
-    assert bill(request) == ("completed", cached, 3)
+    assert bill(request) == ("completed", 6, 3)

@@ -206,7 +206,7 @@ def test_a_resend_after_an_export_is_billed_in_the_next_period_and_changes_no_by
     assert export(cluster, "--until", end) == first
 
 
-def test_a_stream_is_billed_no_more_than_its_gateway_passed_on(cluster):
+def test_a_stream_is_billed_what_its_gateway_passed_on(cluster):
     """The head goes on for a gateway that has fallen silent."""
     cluster.up(cluster.plan(RING, stand_in={"batch_ms": 10}))
     got = [0]
@@ -219,7 +219,7 @@ def test_a_stream_is_billed_no_more_than_its_gateway_passed_on(cluster):
                 cluster.kill("gw1")
     cluster.restart("gw1")
     (line,) = json.loads(export(cluster))["tenants"]
-    assert 0 < line["completion_tokens"] <= got[-1] + 1, "one may have been on its way out"
+    assert got[-1] <= line["completion_tokens"] <= got[-1] + 1, "one may have been on its way out"
     assert (line["failed"], line["completed"]) == (1, 0)
 
 

@@ -143,13 +143,11 @@ def test_a_run_that_is_not_whole_is_a_gap_until_it_is_written_off(books, node, c
     assert not books.gaps() and books.ask()[1].gaps == [replace(gap, accepted=True)]
 
 
-@pytest.mark.parametrize("ailing", [False, True])
-def test_a_crash_that_keeps_the_page_cache_leaves_no_gap_unless_the_disk_had_stalled(books, ailing):
-    books.ledger.note_stall(books.runs["g"], ailing=ailing)
+def test_a_crash_that_keeps_the_page_cache_leaves_no_gap(books):
     books.now += 5
     books.restart("g", closing=True)
     books.checkpoint(1)
-    assert bool(books.gaps()) == ailing
+    assert not books.gaps()
 
 
 def test_a_run_that_never_reported_is_known_from_the_journal(books):

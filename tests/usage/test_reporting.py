@@ -409,15 +409,27 @@ def test_a_stalled_disk_holds_up_no_event_loop_and_is_named(story, monkeypatch):
     story(tell)
 
 
-def test_the_streams_of_a_killed_gateway_are_billed_as_last_noted(story):
+@pytest.mark.parametrize("memory", ["stays", "is full"])
+def test_the_streams_of_a_killed_gateway_are_billed_exactly(story, tmp_path, monkeypatch, memory):
     async def tell(world):
+        world.disk = log.Disk(memory=tmp_path)
         async with world.gateway() as gateway:
-            asked = []
-            gateway.running = lambda: asked.append(0) or [replace(answered(1), result="unknown")]
-            await until(lambda: len(asked) > 3)
+            gateway.running = lambda: [running]
+            running = replace(answered(1), result="unknown", completion_tokens=1)
+            with monkeypatch.context() as patch:
+                if memory == "is full":
+                    patch.setattr(gateway.streams, "_open", full)
+                gateway.passed(7, running, is_last=False)
+            gateway.streams.count(7, 120)
+            gateway.passed(8, answered(2), is_last=True)
         async with world.loader(), world.gateway():
-            assert await world.usage("completion_tokens", by=("tenant",)) == (3, "")
-            assert await world.usage("failed", by=("tenant",)) == (1, "")
+            tokens, gaps = await world.usage("completion_tokens", by=("tenant",))
+            await until(lambda: not list(tmp_path.glob("ringserve-streams-*")))
+            if memory == "stays":
+                assert (tokens, gaps) == (123, "")
+                assert await world.usage("failed", by=("tenant",)) == (1, "")
+            else:
+                assert tokens == 3 and "could not write" in gaps
 
     story(tell)
 

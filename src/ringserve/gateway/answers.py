@@ -27,6 +27,7 @@ from ringserve.gateway.instructions import (
     Begin,
     Fail,
     Instruction,
+    Passed,
     Text,
     ToHead,
     Tokenize,
@@ -472,7 +473,8 @@ class Answers:
         draft = request.draft
         if draft and request.attempts:
             delivery = request.delivery(draft, result)
-            self._out += delivery, ToHead(draft.last_ring.head, Delivered(delivery))
+            self._out.append(Passed(request.arrival.client, delivery, is_last=True))
+            self._out.append(ToHead(draft.last_ring.head, Delivered(delivery)))
             if result != "completed":
                 ring = draft.last_ring
                 # Safeguard: a client that hangs up is cancelled
@@ -528,14 +530,16 @@ class Answers:
                 prompt.drawn_seed,
                 prompt.style,
             )
+            if not draft.finish:
+                self._out.append(Passed(client, request.delivery(draft, "unknown"), is_last=False))
             self._out.append(Begin(client, heading))
         made = len(draft.tokens)
         notes = draft.text.take_notes()
-        self._out.append(Text(client, "".join(draft.unsent), made, draft.finish, notes))
-        draft.unsent.clear()
         if draft.finish:
             self._tally.completed(now, request, draft)
             self._close(request, "completed")
+        self._out.append(Text(client, "".join(draft.unsent), made, draft.finish, notes))
+        draft.unsent.clear()
 
     def _close(self, request: Request, result: Result) -> None:
         client = request.arrival.client

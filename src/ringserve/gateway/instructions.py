@@ -81,6 +81,14 @@ class Tokenize(Struct, frozen=True):
     request: bytes
 
 
+class Passed(Struct, frozen=True):
+    """What to bill, before a request's first `Text` and before its last."""
+
+    client: int
+    delivery: Delivery
+    is_last: bool
+
+
 Instruction = (
-    Announce | Begin | Text | Fail | ToHead | ToLoader | Dial | LoadTokenizer | Tokenize | Delivery
+    Announce | Begin | Text | Fail | ToHead | ToLoader | Dial | LoadTokenizer | Tokenize | Passed
 )

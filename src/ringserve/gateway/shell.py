@@ -31,6 +31,7 @@ from ringserve.gateway.instructions import (
     Fail,
     Instruction,
     LoadTokenizer,
+    Passed,
     Text,
     ToHead,
     Tokenize,
@@ -230,9 +231,11 @@ class Shell:
         self._acting = True
         out = self._core.out
         text = self._site.text
+        count = self._reporter.streams.count
         try:
             for instruction in out:
                 if type(instruction) is Text:
+                    count(instruction.client, instruction.tokens)
                     text(instruction)
                 else:
                     self._carry_out(instruction)
@@ -267,8 +270,8 @@ class Shell:
                 self._start(self._load_tokenizer(load))
             case Tokenize():
                 self._site.tokenize(instruction)
-            case _:
-                self._reporter.add(instruction)
+            case Passed(client, delivery, is_last):
+                self._reporter.passed(client, delivery, is_last=is_last)
 
     async def _talk_to_loader(self, link: Link) -> None:
         if self._core.left:

@@ -78,8 +78,6 @@ class Request(Struct, array_like=True, gc=False):
     """None follows from another."""
     completion_id: str = ""
     has_shed: bool = False
-    cached_as_told: bool = False
-    """For details of an older format, whose totals have the cached count that the client got."""
 
     def attempt(self, session: int) -> Attempt | None:
         for attempt in self.attempts:
@@ -113,7 +111,6 @@ class Request(Struct, array_like=True, gc=False):
     def counts(self, before: float = math.inf) -> dict[Measure, int]:
         """What it had added to the totals by then."""
         counts: dict[Measure, int] = {}
-        cached = -1
         if len(self.attempts) == 1:  # Nearly all do, and a report waits for each running one.
             only = self.attempts[0]
             start = only.start
@@ -121,20 +118,13 @@ class Request(Struct, array_like=True, gc=False):
                 if end > start and at < before:
                     counts[only.ring, layer, ROWS] = end - start
                     start = end
-                    cached = only.start
-        elif self.attempts and (
-            credits := _credit([(a, a.stretches(before)) for a in self.attempts])
-        ):
+        elif self.attempts:
+            credits = _credit([(each, each.stretches(before)) for each in self.attempts])
             for attempt, layer, *rows in credits:
                 for name, amount in zip((ROWS, REPEATED), rows, strict=True):
                     measure = attempt.ring, layer, name
                     counts[measure] = counts.get(measure, 0) + amount
-            # A later attempt may find the first one's rows in the cache.
-            # Safeguard: a replay makes no prompt cached
-            cached = min((each[0] for each in credits), key=_order).start
-        if self.cached_as_told:
-            cached = -1
-        rank = -1
+        rank = cached = -1
         prompt = completion = 0
         for at, its_rank, its_prompt, its_cached, its_completion in self.claims:
             if at < before:

@@ -181,7 +181,7 @@ class Booking:
             account.position = closed.length
             account.whole = True
         # Safeguard: a log that is shorter than the ledger's copy is not whole
-        elif closed.whole and account.position == closed.length and not account.ailing:
+        elif closed.whole and account.position == closed.length:
             account.whole = True
         if account.whole or closed.dead:
             account.run = replace(account.run, ended_at=min(account.run.ended_at, at))

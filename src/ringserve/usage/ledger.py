@@ -77,14 +77,6 @@ class Ledger:
             booking.write()
         return replies
 
-    def note_stall(self, run: int, *, ailing: bool) -> None:
-        """Were it killed now, its successor could not tell what its disk had not taken."""
-        with transaction(self._db):
-            for account in read_accounts(self._db, [run]).values():
-                if account.ailing != ailing:
-                    account.ailing = ailing
-                    write_accounts(self._db, [account])
-
     def behind(self, until: float) -> list[tuple[Account, Gap]]:
         with transaction(self._db):
             return gaps.behind(self._db, until)

@@ -68,6 +68,7 @@ class Disk:
     page_cache_id: Callable[[Path], bytes] = page_cache_id
     fsync: Callable[[int], None] = os.fsync
     segment_bytes: int = SEGMENT_BYTES
+    memory: Path = Path("/dev/shm")
 
 
 @dataclass
@@ -86,7 +87,8 @@ def pack(entry: Entry) -> bytes:
 
 
 class Log:
-    def __init__(self, folder: Path, host: str, run: int, disk: Disk) -> None:
+    def __init__(self, folder: Path, host: str, run: int, disk: Disk, memory_id: int = 0) -> None:
+        """`memory_id` names a file system in memory that a killed run's successor also needs."""
         self._run = run
         self._disk = disk
         self._kept_s = _setting("RINGSERVE_USAGE_LOG_DAYS", KEPT_DAYS) * DAY_S
@@ -103,7 +105,6 @@ class Log:
         self._unsynced: list[Path] = []
         """What must be durable before any entry of the present segment counts as such."""
         self._is_marked_intact = False
-        self._notes = 0
         self.end = 0
         self.lost_through = 0
         """The end of the last stretch that was given up."""
@@ -117,7 +118,7 @@ class Log:
             folder.mkdir(0o700, parents=True, exist_ok=True)
             self._kept_bytes = min(self._kept_bytes, shutil.disk_usage(folder).total / 4)
             # Safeguard: a power loss is noticed
-            self._page_cache = disk.page_cache_id(folder).hex()[:16]
+            self._page_cache = f"{int.from_bytes(disk.page_cache_id(folder)[:8]) ^ memory_id:016x}"
             # Safeguard: a copied folder is noticed
             self._anchor = f"{_anchor_ns(folder):x}"
         self._segment_bytes = min(disk.segment_bytes, int(self._kept_bytes // 8) + 1)
@@ -130,6 +131,8 @@ class Log:
         for path in earlier:
             with suppress(OSError):  # That run then stays open, and the ledger says so.
                 self._inherit(path)
+        if self.has_rival:  # Their records cannot be told from its own.
+            self.unclosed.clear()
         serial = int(earlier[-1].name.partition("-")[0]) + 1 if earlier else 1
         self._own = folder / f"{serial:010d}-{run}.{self._page_cache}{self._anchor}_2"
         self._unsynced += self._own, folder, folder.parent, folder.parent.parent
@@ -163,24 +166,11 @@ class Log:
             whole = stamp == self._page_cache + self._anchor and is_intact
             self.unclosed[path] = Closed(run, end, whole, dead=stamp[16:] == self._anchor)
 
-    def notes_left(self) -> Iterator[bytes]:
-        """What the runs that are not closed last gave to `note`."""
-        for folder in self.unclosed:
-            for path in sorted(folder.glob("note-?")):
-                with suppress(OSError):
-                    yield path.read_bytes()
-
-    def note(self, packed: bytes) -> None:
-        """Keep this beside the log, in place of the last but one, which covers a torn write."""
-        self._notes += 1
-        if self._notes <= 2:  # Room for later ones.
-            packed = packed.ljust(self._segment_bytes // 64, b"\0")
-        with self._trying("note"):
-            file = os.open(self._own / f"note-{self._notes % 2}", os.O_WRONLY | os.O_CREAT, 0o600)
-            try:
-                _write_all(file, packed, 0)
-            finally:
-                os.close(file)
+    def note_error(self, what: str, error: OSError | None) -> None:
+        """For a failure elsewhere after which this run, if it is killed, is not whole."""
+        with self._trying(what):
+            if error:
+                raise error
 
     def mark_closed(self) -> None:
         """Once this run's log durably says that the earlier ones are closed."""
@@ -193,8 +183,7 @@ class Log:
                 for segment in self._segments:
                     if segment.path.parent == path:
                         segment.path = closed / segment.path.name
-                for extra in *closed.glob("note-?"), closed / "intact":
-                    extra.unlink()
+                (closed / "intact").unlink()
         self.unclosed.clear()
 
     @contextmanager

@@ -81,7 +81,7 @@ def entry(data: bytes) -> Entry:
 def request(data: bytes) -> Request:
     old = msgspec.msgpack.decode(data, type=_Request)
     attempts = [each.dated(old.first) for each in old.attempts]
-    new = Request(old.tenant, old.first, old.latest, attempts, [], "", bool(old.shed), True)
+    new = Request(old.tenant, old.first, old.latest, attempts, [], "", bool(old.shed))
     steps = (each.steps[0] for each in attempts)
     rows = max((end for layer, end, _ in steps if layer == old.last_layer), default=0)
     sendings = [claim.delivered(rows) for claim in old.claims]

@@ -30,12 +30,11 @@ from ringserve.usage import record
 from ringserve.usage.log import Disk
 from ringserve.usage.record_reader import Label
 from ringserve.usage.scribe import IN_MEMORY, Scribe
+from ringserve.usage.streams import Streams, path_of
 from ringserve.worker import Worker
 
 ROUND_S = 2.0
 """An ended session is logged within two rounds."""
-NOTE_S = 0.5
-"""A gateway that is killed bills none of what its streams were sent in this last time."""
 STALLED_S = 3.0
 SILENT_S = 10.0
 """A node that hears nothing for this long dials again, in case another loader leads now."""
@@ -54,10 +53,11 @@ class Reporter:
         """Gives what a gateway has passed on so far, for each request that is under way."""
         self._identity = identity
         self._scribe = Scribe(state_dir, identity.role, identity.name, identity.incarnation, disk)
+        self.streams = Streams(path_of(disk.memory, identity.incarnation))
         self._writer = Worker(self._scribe.close)
         self._syncer = Worker(lambda: None)
         """Apart, so that a delivery is written without waiting for a sync."""
-        self._waiting: deque[Delivery] = deque()
+        self._waiting: deque[tuple[Delivery, int | None]] = deque()
         self._has_lost = False
         self._returns: dict[RingId, tuple[Path, record.Record]] = {}
         self._ahead_s: float | None = None
@@ -104,27 +104,34 @@ class Reporter:
         if returns := self._returns.pop(ring_id, None):
             self.close(returns[0])
 
-    def add(self, delivery: Delivery) -> None:
+    def passed(self, client: int, delivery: Delivery, *, is_last: bool) -> None:
+        """Take a gateway's word at a request's first token or end, before its client hears."""
+        was_sound = not self.streams.error
+        self.streams.put(client, delivery)
+        if was_sound and self.streams.error:
+            self._writer.begin(partial(self._scribe.log.note_error, "streams", self.streams.error))
+        if is_last:
+            self.add(delivery, self.streams.end(client))
+
+    def add(self, delivery: Delivery, slot: int | None = None) -> None:
         if len(self._waiting) >= MAX_WAITING:
             self._has_lost = True
             return
-        self._waiting.append(delivery)
+        self._waiting.append((delivery, slot))
         if len(self._waiting) == 1:
             self._writer.begin(self._write_waiting)
 
     def _write_waiting(self) -> None:
-        while count := len(self._waiting):
+        while taken := [self._waiting.popleft() for _ in range(len(self._waiting))]:
             lost, self._has_lost = self._has_lost, False
-            self._scribe.deliver(
-                self._now(), [self._waiting.popleft() for _ in range(count)], lost=lost
-            )
+            self._scribe.deliver(self._now(), [delivery for delivery, _ in taken], lost=lost)
+            for _, slot in taken:
+                self.streams.free(slot)
 
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(stay_with_loader(self._identity, "usage", self._converse))
             tasks.create_task(self._watch_disk())
-            if self._identity.role == "gateway":
-                tasks.create_task(self._note_running())
             while True:
                 await self._round()
                 with suppress(TimeoutError):
@@ -138,8 +145,6 @@ class Reporter:
             self.ring_closed(ring_id)
         with suppress(TimeoutError):
             async with asyncio.timeout(FLUSH_S):
-                if self._identity.role == "gateway":
-                    await self._writer.call(partial(self._scribe.note_running, self.running()))
                 await self._round(last=True)
                 while self._link and not self._is_all_booked:
                     await asyncio.sleep(0.005)
@@ -148,18 +153,16 @@ class Reporter:
         scribe = self._scribe
         async with self._in_round:
             self._round_began = clock.now()
-            facts = self._now(), self._asked, self.running()
+            running = self.running()
+            facts = self._now(), self._asked, running
             await self._writer.call(partial(scribe.checkpoint, *facts, last=last))
             self._is_all_booked = False
             self._news.set()
+            self.streams.tidy(is_idle=not (self._waiting or running or self.running()))
+            self._writer.begin(partial(scribe.log.note_error, "streams", self.streams.error))
             synced = await self._syncer.call(scribe.log.sync)
             await self._writer.call(partial(scribe.confirm, synced))
             self._round_began = None
-
-    async def _note_running(self) -> NoReturn:
-        while True:
-            await self._writer.call(partial(self._scribe.note_running, self.running()))
-            await asyncio.sleep(NOTE_S)
 
     async def _watch_disk(self) -> NoReturn:
         while True:

@@ -27,8 +27,6 @@ class Account(msgspec.Struct, array_like=True):
     """All that it did before this time is booked."""
     whole: bool = False
     """It has ended, and all that it did is booked."""
-    ailing: bool = False
-    """Its last word was that its disk had stalled."""
 
     @property
     def cut(self) -> Cut | None:

@@ -13,7 +13,6 @@ import errno
 import logging
 import math
 import os
-import zlib
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -26,8 +25,8 @@ from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import Closed, Delivery, Entry, Report, Trouble
-from ringserve.usage import record
-from ringserve.usage.log import Disk, Log, pack
+from ringserve.usage import record, streams
+from ringserve.usage.log import Disk, Log
 from ringserve.usage.record_reader import Label, Ranges, RecordReader
 from ringserve.usage.spares import Spares
 
@@ -53,7 +52,14 @@ class Scribe:
         """The newest `Collect` whose answer is in the log."""
         self._run = run
         self._folder = state_dir / "usage"
-        self.log = Log(self._folder / "log", name, run, disk)
+        memory_id = 0
+        if role == "gateway":
+            with suppress(OSError):
+                memory_id = (os.statvfs(disk.memory).f_fsid ^ disk.memory.stat().st_dev) % 2**64
+        self.log = Log(self._folder / "log", name, run, disk, memory_id)
+        self._left = {
+            c.run: streams.path_of(disk.memory, c.run) for c in self.log.unclosed.values()
+        }
         self._spares = Spares(self._folder, disk.fsync)
         self._records: dict[Path, RecordReader] = {}
         self._made = 0
@@ -68,7 +74,6 @@ class Scribe:
         self._ended: list[RecordReader] = []
         self._through = 0.0
         self._has_stopped = False
-        self._has_noted = True
         with suppress(OSError):  # The node must come up on a full disk, to say so.
             if not self.log.has_rival:
                 self._inherit()
@@ -86,12 +91,12 @@ class Scribe:
                 # Safeguard: a damaged record is a loss
                 self._closing = [replace(each, whole=False) for each in self._closing]
                 path.unlink()
-        for packed in self.log.notes_left():
-            with suppress(zlib.error, msgspec.DecodeError):
-                noted = msgspec.msgpack.decode(zlib.decompress(packed), type=Entry).deliveries
+        for run, path in self._left.items():
+            try:
                 # Safeguard: the streams of a killed gateway are billed
-                cut = [replace(each, result="failed") for each in noted if each.completion_tokens]
-                self.deliver(0, cut, left_by=self._closing[0].run)
+                self.deliver(0, list(streams.left_in(path)), left_by=run)
+            except (OSError, TypeError, msgspec.DecodeError):
+                self._closing = [replace(each, whole=False) for each in self._closing]
 
     @property
     def trouble(self) -> Trouble:
@@ -158,13 +163,6 @@ class Scribe:
             some = tuple(deliveries[at : at + AT_ONCE])
             self._append(Entry(now, some, left_by=left_by, follows_a_loss=lost))
 
-    def note_running(self, running: Sequence[Delivery]) -> None:
-        """Keep them where the next run finds them, should this one be killed."""
-        if running or self._has_noted:
-            for _ in range(1 if running else 2):  # The log keeps two.
-                self.log.note(pack(Entry(0, tuple(running))))
-        self._has_noted = bool(running)
-
     def _append(self, entry: Entry) -> None:
         if not self._has_stopped:
             self.log.append(entry)
@@ -215,6 +213,9 @@ class Scribe:
         self._is_confirmed()
         if self.log.synced >= self._closing_end and not self.log.lost_through:
             self.log.mark_closed()
+            while self._left:
+                with suppress(OSError):
+                    self._left.popitem()[1].unlink()
 
     def _is_confirmed(self) -> bool:
         """Give up what the last checkpoint has logged, and return whether that was possible."""

@@ -186,10 +186,6 @@ class LedgerService:
 
     async def _hear(self, node: _Node, message: wire.NodeToLedger) -> None:
         if isinstance(message, wire.Trouble):
-            # An agent's rows are in its records, whatever becomes of its log.
-            if message != node.trouble and node.link.peer.role == "gateway":
-                run, ailing = node.link.peer.incarnation, message.kind == "stalled"
-                await self._call(partial(self._ledger.note_stall, run, ailing=ailing))
             node.trouble = message
             return
         node.busy_until = math.inf

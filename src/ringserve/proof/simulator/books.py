@@ -14,7 +14,9 @@ from random import Random
 from tempfile import TemporaryDirectory
 
 import msgspec
+from msgspec.structs import replace
 
+from ringserve.gateway.instructions import Passed, Text
 from ringserve.loader.core import Loader as Core
 from ringserve.proof.check.usage import rows_by_layer
 from ringserve.proof.history import StageUsage, UsageReport
@@ -34,6 +36,7 @@ from ringserve.usage.record import Record
 from ringserve.usage.record_reader import Label
 from ringserve.usage.scribe import Scribe
 from ringserve.usage.search import Collected, Search
+from ringserve.usage.streams import Streams, path_of
 
 TICK_S = 0.5
 LEDGER_LOSS_CHANCE = 0.02
@@ -64,6 +67,7 @@ class _Run:
     role: str
     name: str
     scribe: Scribe
+    streams: Streams
     records: dict[Label, tuple[Path, Record]] = field(default_factory=dict)
     assignment: Assignment | None = None
     is_stale: bool = False
@@ -94,7 +98,8 @@ class Books:
     _forgot: bool = False
     _wrote_off_booked: bool = False
     """A gap was accepted for a log that an earlier ledger may have read."""
-    _killed_with_streams: set[str] = field(default_factory=set)
+    _sent: dict[tuple[int, int], Delivery] = field(default_factory=dict)
+    """By gateway's run and client."""
 
     def __post_init__(self) -> None:
         self._world = self.site.world
@@ -102,7 +107,8 @@ class Books:
         self._scratch = TemporaryDirectory(prefix="ringserve-books-", dir="/dev/shm")
         self._db = InMemory()
         self.store.every(TICK_S, self._tick)
-        self.site.usage.on_delivery = self._deliver
+        self.site.usage.add = self._deliver
+        self.site.usage.on_passed = self._pass
         self.site.usage.on_rows = self._record
 
     def close(self) -> None:
@@ -115,11 +121,13 @@ class Books:
             role, name = (
                 ("agent", node.name) if isinstance(node, Agent) else ("gateway", node.machine)
             )
-            boot = b"%8d" % self._boots.get(node.machine, 0)
-            disk = Disk(lambda folder: boot, lambda descriptor: None, SEGMENT_BYTES)
             folder = Path(self._scratch.name, node.machine)
+            folder.mkdir(exist_ok=True)
+            boot = b"%8d" % self._boots.get(node.machine, 0)
+            disk = Disk(lambda folder: boot, lambda descriptor: None, SEGMENT_BYTES, folder)
             scribe = Scribe(folder, role, name, node.incarnation, disk)
-            self._runs[node] = _Run(node.incarnation, role, name, scribe, is_stale=True)
+            streams = Streams(path_of(folder, node.incarnation))
+            self._runs[node] = _Run(node.incarnation, role, name, scribe, streams, is_stale=True)
             node.on_death[partial(self._end, node)] = None
             if isinstance(node, Agent):
                 self._agents[node.machine] = node
@@ -129,18 +137,15 @@ class Books:
         if run := self._runs.pop(node, None):
             run.records.clear()
             run.scribe.close()
-            if isinstance(node, Gateway):
-                streams = node.core.answers.deliveries()
-                self.site.usage.deliveries += streams
-                self._killed_with_streams.update(each.completion_id for each in streams)
-                if silently:
-                    self.lose_records(node.machine)
+            run.streams.close()
+            if isinstance(node, Gateway) and silently:
+                self.lose_records(node.machine)
 
     def lose_records(self, machine: str) -> None:
         """By a loss of power, or of the whole disk."""
         self._boots[machine] = self._boots.get(machine, 0) + 1
         folder = Path(self._scratch.name, machine)
-        for path in folder.glob("usage/*.record"):
+        for path in *folder.glob("usage/*.record"), *folder.glob("ringserve-streams-*"):
             path.unlink()
         if self._random.random() < 0.5:
             shutil.rmtree(folder, ignore_errors=True)
@@ -149,8 +154,21 @@ class Books:
         assert isinstance(node, Agent | Gateway)
         run = self.started(node)
         run.scribe.deliver(run.now(node), [delivery])
-        if isinstance(node, Gateway):
-            self._workers.add(run.number)
+
+    def _pass(self, node: Process, order: Passed | Text) -> None:
+        assert isinstance(node, Gateway)
+        run = self.started(node)
+        self._workers.add(run.number)
+        sending = run.number, order.client
+        if isinstance(order, Text):
+            run.streams.count(order.client, order.tokens)
+            self._sent[sending] = replace(self._sent[sending], completion_tokens=order.tokens)
+            return
+        self._sent[sending] = order.delivery
+        run.streams.put(order.client, order.delivery)
+        if order.is_last:
+            self._deliver(node, order.delivery)
+            run.streams.free(run.streams.end(order.client))
 
     def _record(self, machine: str, label: Label, table: Table) -> None:
         agent = self._agents[machine]
@@ -178,7 +196,7 @@ class Books:
             self._follow(node)
         elif isinstance(node, Gateway):
             running = node.core.answers.deliveries()
-            scribe.note_running(running)
+            run.streams.tidy(is_idle=not running)
             self._workers.update([run.number] if running else [])
         scribe.checkpoint(run.now(node), asked, running)
         scribe.confirm(scribe.log.sync())
@@ -298,7 +316,7 @@ class Books:
         lines, _ = self._search(Query(("request",)))
         booked = {line["id"]: line for line in lines}
         self._world.require(len(booked) == len(lines), "usage has two lines for one completion")
-        sent = list(self.site.usage.deliveries)
+        sent = list(self._sent.values())
         for gateway in self.gateways.values():
             sent += gateway.core.answers.deliveries() if gateway.alive else ()
         for name in {each.completion_id for each in sent if each.completion_tokens} | set(booked):
@@ -307,12 +325,11 @@ class Books:
             most = max((each.completion_tokens for each in own), default=0)
             billed = int(line.get("completion_tokens", 0))
             is_whole = any(each.result == "completed" for each in own)
-            may_lag = name in self._killed_with_streams and not is_whole
             cached = min((each.cached_tokens for each in own), default=0)
             self._world.reached["tokens checked"] += 1
             self._world.require(
-                (billed == most or (may_lag and billed < most))
+                billed == most
                 and (line.get("result") == "completed") == is_whole
-                and (name in self._killed_with_streams or int(line["cached_tokens"]) <= cached),
+                and line["cached_tokens"] == cached,
                 f"{own} is booked as {line}",
             )

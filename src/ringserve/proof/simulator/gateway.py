@@ -21,7 +21,6 @@ from ringserve.proof.oracle import Body
 from ringserve.proof.simulator.network import Dialler
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import EPOCH_S, Args, Process
-from ringserve.protocol import usage
 from ringserve.protocol.control import (
     SILENT_S,
     Assignment,
@@ -202,6 +201,7 @@ class Gateway(Process):
         for order in orders:
             match order:
                 case do.Text():
+                    self._site.usage.on_passed(self, order)
                     self._text(order)
                 case do.Begin():
                     self.calls[order.client].heading = order.heading
@@ -213,8 +213,8 @@ class Gateway(Process):
                     self._loader.send(message)
                 case do.Dial(host, address):
                     self._dial(host, address)
-                case usage.Delivery():
-                    self._site.usage.add(self, order)
+                case do.Passed():
+                    self._site.usage.on_passed(self, order)
                 case do.Tokenize():
                     self.after(0.001, partial(self._tokenize, order))
                 case do.LoadTokenizer(load):

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
+from ringserve.gateway.instructions import Passed, Text
 from ringserve.plan.schema import Ring
 from ringserve.proof.history import StageUsage, UsageReport
 from ringserve.proof.simulator.world import Process, World
@@ -30,8 +31,8 @@ class Usage:
         self._on_one_host: set[RingId] = set()
         self.hosts: set[tuple[int, str]] = set()
         """Each generation and host that has run a client's row."""
-        self.deliveries: list[Delivery] = []
-        self.on_delivery: Callable[[Process, Delivery], None] = lambda node, delivery: None
+        self.on_passed: Callable[[Process, Passed | Text], None] = lambda node, order: None
+        self.add: Callable[[Process, Delivery], None] = lambda node, delivery: None
         self.on_rows: Callable[[str, Label, Table], None] = lambda machine, label, table: None
 
     def record(self, machine: str, ring_id: RingId, ring: Ring, index: int, table: Table) -> None:
@@ -58,10 +59,6 @@ class Usage:
             ends[request, session, ring.name, start, began] = position + 1
         for attempt, end in ends.items():
             self._reports.append((generation, *attempt, stage.last_layer, end, 0))
-
-    def add(self, node: Process, delivery: Delivery) -> None:
-        self.deliveries.append(delivery)
-        self.on_delivery(node, delivery)
 
     def returned(self, ring_id: RingId, host: str, tables: Sequence[bytes]) -> None:
         """The head records these just before their tokens leave. By then two hosts must have."""

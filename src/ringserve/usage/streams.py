@@ -1,0 +1,112 @@
+"""What a gateway has passed on and not yet logged, in a file that outlives its process.
+
+- A request has a slot from its first token until its end is in the log. Each count is written
+  before its token leaves, so the next run can bill a killed gateway's streams exactly.
+- The file is in memory, so no disk can hold a token up. It exists only while a slot is in use.
+"""
+
+import mmap
+import os
+from collections import deque
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from ringserve.protocol.usage import Delivery
+
+SLOTS = 65_536
+SLOT_BYTES = 1024
+"""It divides a page, so a kill cannot tear the write of a slot."""
+COUNTS_BYTES = 4 * SLOTS
+"""The counts come first, and only they are mapped."""
+
+
+def path_of(memory: Path, run: int) -> Path:
+    return memory / f"ringserve-streams-{run}"
+
+
+class Streams:
+    def __init__(self, path: Path) -> None:
+        self.error: OSError | None = None
+        """Why some request that is under way has no slot."""
+        self._path = path
+        self._file: int | None = None
+        self._counts = memoryview(b"")
+        self._slots: dict[int, int] = {}
+        self._free: deque[int] = deque()
+        self._used = 0
+
+    def put(self, client: int, delivery: Delivery) -> None:
+        try:
+            if self._file is None:
+                self._open()
+            if client not in self._slots:
+                self._slots[client] = self._free.pop() if self._free else self._used
+                self._used = max(self._used, self._slots[client] + 1)
+            slot = self._slots[client]
+            data = msgspec.msgpack.encode(delivery)
+            data = len(data).to_bytes(2) + data
+            if self._file is None or slot >= SLOTS or len(data) > SLOT_BYTES:
+                raise OSError("a stream's count has no room in memory")
+            self._counts[slot] = 0
+            os.pwrite(self._file, data.ljust(SLOT_BYTES, b"\0"), COUNTS_BYTES + slot * SLOT_BYTES)
+        except OSError as error:
+            self.error = OSError(f"{self._path.parent}: {error.strerror or error}")
+
+    def _open(self) -> None:
+        file = os.open(self._path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
+        try:
+            os.posix_fallocate(file, 0, COUNTS_BYTES)
+            self._counts = memoryview(mmap.mmap(file, COUNTS_BYTES)).cast("I")
+        except OSError:
+            os.close(file)
+            self._path.unlink()
+            raise
+        self._file = file
+
+    def count(self, client: int, tokens: int) -> None:
+        if (slot := self._slots.get(client, SLOTS)) < SLOTS:
+            self._counts[slot] = tokens
+
+    def end(self, client: int) -> int | None:
+        """Give the result to `free`, once the request's end is in the log."""
+        return self._slots.pop(client, None)
+
+    def free(self, slot: int | None) -> None:
+        """It alone may be called from another thread."""
+        if slot is not None and self._file is not None:
+            with suppress(OSError):
+                os.pwrite(self._file, bytes(2), COUNTS_BYTES + slot * SLOT_BYTES)
+            self._free.append(slot)
+
+    def tidy(self, *, is_idle: bool) -> None:
+        """`is_idle`: the gateway has no request under way, with a slot or without."""
+        if is_idle and len(self._free) == self._used:
+            self.error = None
+            if self._file is not None:
+                self._path.unlink(missing_ok=True)
+                self.close()
+
+    def close(self) -> None:
+        if self._file is not None:
+            os.close(self._file)
+        self._file, self._counts, self._used = None, memoryview(b""), 0
+        self._free.clear()
+
+
+def left_in(path: Path) -> Iterator[Delivery]:
+    """The requests of a run that was killed. One that was still streaming has failed."""
+    if path.exists() and path.stat().st_uid == os.geteuid():
+        data = path.read_bytes()
+        counts = memoryview(data[:COUNTS_BYTES]).cast("I")
+        for slot, at in enumerate(range(COUNTS_BYTES, len(data), SLOT_BYTES)):
+            if size := int.from_bytes(data[at : at + 2]):
+                left = msgspec.msgpack.decode(data[at + 2 : at + 2 + size], type=Delivery)
+                tokens = max(left.completion_tokens, counts[slot])
+                was_cut = tokens and left.result == "unknown"
+                yield replace(
+                    left, completion_tokens=tokens, result="failed" if was_cut else left.result
+                )
