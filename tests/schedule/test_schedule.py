@@ -261,6 +261,17 @@ def test_a_prompt_that_has_started_goes_on_while_streams_fill_every_round():
     assert long.count == 10
 
 
+def test_a_new_generation_is_tried_while_the_old_one_fills_every_round():
+    ring = ModelRing(Shape(limits=Limits(cache_rows=8_000_000), check_order=False))
+    crowd(ring, 300)
+    ring.load(2)
+    ring.run(10)
+    trial = ring.ask(40, 4, generation=2, purpose="trial")
+    ring.run(5)
+    assert ring.plan.crowded
+    assert trial.count == 4
+
+
 def test_no_stream_falls_silent_while_streams_outnumber_the_room():
     ring = ModelRing(Shape(limits=Limits(cache_rows=8_000_000), check_order=False))
     streams = crowd(ring, 600)

@@ -59,6 +59,9 @@ class Round:
         """The generations, in the order of their microbatches."""
         self.to_go = deque(epoch for epoch in order if epoch.work.decoding)
         """Those that have microbatches still to send."""
+        if self.to_go and (plan.crowded or plan.layout.mixed):
+            # Prompts must ride, so a generation that has no stream yet needs a microbatch too.
+            self.to_go += (each for each in order if each.work.waiting and not each.work.decoding)
         self.sent: list[Microbatch] = []
         self.leads_s: list[float] = []
         """How long before its deadline each stream's token is due back."""
@@ -94,17 +97,21 @@ class Round:
             return False
         return not ready or back <= len(_of(epoch, self.sent))
 
-    def take_microbatch(self, epoch: Epoch, now: float, starts_at: float) -> tuple[Step, int]:
+    def take_microbatch(
+        self, epoch: Epoch, now: float, starts_at: float
+    ) -> tuple[Step | None, int]:
         """Make the next microbatch of `to_go[0]`. Return it, and how many rows are prefill."""
         plan, work = self.plan, epoch.work
         most = self._microbatch_rows(epoch)
         prompts = []
         if plan.crowded or work.has_rests:
             only = work.is_owed if plan.crowded else work.rides
-            prompts = work.take_prefill(most // OWED_SHARE, Lane.DECODE, now, only)
-        streams = work.take_decodes(most - rows_of(prompts))
+            prompts = work.take_prefill(math.ceil(most / OWED_SHARE), Lane.DECODE, now, only)
+        streams = work.take_decodes(max(1, most - rows_of(prompts)))
         if plan.layout.mixed and not (plan.crowded or prompts):
             prompts = work.take_prefill(most - len(streams), Lane.DECODE, now)
+        if not (streams or prompts):
+            return None, 0
         step = Step(epoch, Lane.DECODE, streams + prompts, self.hint(0))
         self._note(step, [session.token_due for session, _, _ in streams], starts_at)
         if not self._needs_another(epoch):

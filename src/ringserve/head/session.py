@@ -160,7 +160,7 @@ class Session:
     @property
     def refusable(self) -> bool:
         """Whether it is a new prompt, of which no row has run here or elsewhere."""
-        return not self.attempt and not self.resumed
+        return not (self.attempt or self.resumed or self.request.purpose == "trial")
 
     @property
     def unsent_rows(self) -> int:

@@ -157,10 +157,12 @@ class Timetable:
                 if now < give_up_at and this.awaits_streams(epoch):
                     self.wake_at = give_up_at
                     return None
-                if epoch.work.ready and _has_buffers(epoch, this.plan.layout.microbatch_rows):
+                has_rows = epoch.work.ready or not epoch.work.decoding
+                if has_rows and _has_buffers(epoch, this.plan.layout.microbatch_rows):
                     step, prefill_rows = this.take_microbatch(epoch, now, max(now, self._free_at))
                     self._planner.prefilled.add(prefill_rows, now)
-                    return step
+                    if step:
+                        return step
             this.to_go.popleft()
         return None
 
