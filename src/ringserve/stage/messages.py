@@ -64,7 +64,6 @@ class Inspect(Struct, frozen=True, tag=True):
     pin: Pin
     slices: list[tuple[int, int, str]]
     """First layer, last layer and device."""
-    blocks: int = 0
 
 
 class SendRows(Struct, frozen=True, tag=True):
