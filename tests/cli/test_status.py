@@ -1,7 +1,12 @@
 """`status` stays readable for a fleet, and still names the one thing that is wrong."""
 
+import shutil
+
 from ringserve.cli.status import render
+from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
 from ringserve.protocol.operator import LoadRow, NodeRow, Problem, RingRow, StageRow, Status
+from ringserve.protocol.traffic import RecentTraffic
 
 
 def fleet(problems):
@@ -41,3 +46,32 @@ def test_one_ring_or_everything_can_be_listed():
 
     assert stage_rows(everything=False, ring="r5") == 12
     assert stage_rows(everything=True, ring=None) == 84 * 12
+
+
+def test_a_rejected_checkpoint_is_a_note_and_no_problem(cluster):
+    east = ring("east", "h1 h2", 12)
+    cluster.up(cluster.plan(east))
+    plan = cluster.plan(east, model=cluster.model(2))
+    manifest = cluster.root / "manifest.json"
+    manifest.write_text(cluster.run("plan", "manifest", plan).stdout)
+    shutil.copy(cluster.model(3) / "model.safetensors", plan.model)
+    assert cluster.load(plan, "--manifest", manifest, check=False).error
+    wait_for(lambda: not cluster.run("status", "--check", check=False).returncode, "no problem", 30)
+    assert "Note: generation 2 failed" in cluster.run("status").stdout
+
+
+def test_a_staged_standby_and_a_move_under_way_show(cluster):
+    cluster.up(cluster.plan(ring("east", "h1 h2", 12, standby="h7")), "--spare-hosts", "h8")
+    wait_for(lambda: "h7 (staged)" in cluster.run("status").stdout, "the standby")
+    with cluster.paused("h8"):  # So that the move cannot end.
+        cluster.run("replace", "h2", "--with", "h8", "--no-wait", "--reason", "new disks")
+        assert "ring east, moving from h2 to h8 (new disks): " in cluster.run("status").stdout
+
+
+def test_generations_are_compared_over_the_same_time():
+    recent = RecentTraffic()
+    for second in range(200):
+        for generation in (7, 8) if second >= 180 else (7,):
+            recent.completed(second, generation, 0.5, 0.1, late=False)
+    found = [(each.long.endings["completed"], each.long_s) for each in recent.report(200)]
+    assert found == [(20, 20), (20, 20)]
