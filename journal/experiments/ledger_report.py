@@ -159,7 +159,9 @@ async def main(folder):
         link = SimpleNamespace(send=lambda message, lines=lines: lines.extend(message.lines))
         answer = await service._search(link, Query(by))
         took_s = time.monotonic() - began
-        print(f"by {by}: {len(lines)} lines, {sum(not g.accepted for g in answer.gaps)} gaps, {took_s:.2f} s")
+        print(
+            f"by {by}: {len(lines)} lines, {sum(not g.accepted for g in answer.gaps)} gaps, {took_s:.2f} s"
+        )
     for task in tasks:
         task.cancel()
 
