@@ -2,10 +2,12 @@
 
 import os
 import signal
+import threading
 import time
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import replace
 
+import psutil
 import pytest
 
 from ringserve.errors import RingserveError
@@ -14,7 +16,7 @@ from ringserve.proof.history import now
 from ringserve.proof.local import LocalCluster, wait_for
 from ringserve.proof.machines import Network
 from ringserve.proof.plans import ring
-from tests.faults.scenario import BRISK, ONCE, Scenario
+from tests.faults.scenario import BRISK, ONCE, Scenario, in_background
 from tests.hosts.network import current, enter
 
 HOSTS = "h1 h2 h3 h4"
@@ -89,6 +91,26 @@ def stalls(run):
     yield
 
 
+@contextmanager
+def starved(run, stopped_s):
+    """It runs for a fifth of the time, as under a CPU quota or a greedy neighbour."""
+    family = run.cluster.node("h3").family()
+    over = threading.Event()
+
+    def throttle():
+        while not over.is_set():
+            for number, seconds in (signal.SIGSTOP, stopped_s), (signal.SIGCONT, stopped_s / 4):
+                for process in family:
+                    with suppress(psutil.NoSuchProcess):
+                        process.send_signal(number)
+                time.sleep(seconds)
+
+    with sickness.noted(run.cluster, "h3", "pause"), ExitStack() as stack:
+        stack.callback(in_background(throttle).result)
+        stack.callback(over.set)
+        yield
+
+
 STOPS = {
     "cut-from-ring": lambda run: sickness.losing_packets(run.cluster, "h3", "cut-from-ring"),
     "drop-large": lambda run: sickness.losing_packets(run.cluster, "h3", "drop-large"),
@@ -97,6 +119,8 @@ STOPS = {
 SLOWS = {
     "lose-bursts": lambda run: sickness.losing_packets(run.cluster, "h3", "lose-bursts"),
     "stalls": stalls,
+    "starved-slowly": lambda run: starved(run, 0.2),
+    "starved-quickly": lambda run: starved(run, 0.08),
     "slow-stage": slow_stage,
     "slow-link": slow_link,
 }

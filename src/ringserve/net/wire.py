@@ -23,6 +23,7 @@ from typing import Protocol
 
 from ringserve import clock
 from ringserve.net.cipher import TAG_BYTES, Decryptor, Encryptor
+from ringserve.net.gaps import STEADY_S, Gaps
 from ringserve.net.meter import MIN_WINDOW_BYTES, Meter
 from ringserve.net.records import (
     ABORT,
@@ -42,13 +43,8 @@ from ringserve.stage.linux import wake_on_time
 PREFIX = struct.Struct("<B??xIQ")
 """Of each record: its kind, whether it announces, whether the next one follows within `STEADY_S`,
 the size of its body, and its ticket."""
-STEADY_S = 0.05
 STEADY_FOR_S = 2.0
 """After the last batch that was no probe."""
-STALL_S = 0.19
-"""Just under the least time for which TCP waits before it sends again."""
-LONGEST_STALL_S = 1.0
-"""No gap counts for more, since the loader hears of longer ones by other means."""
 ANNOUNCE_S = LEAD_S / 2
 """How long before its last byte a batch is announced."""
 POLL_S = 0.005
@@ -273,15 +269,12 @@ class Receiver(_Thread):
     def _run(self) -> None:
         prefix = memoryview(bytearray(PREFIX.size))
         encrypted = memoryview(bytearray(MAX_RECORD_BYTES + TAG_BYTES if self._decryptor else 0))
-        steady = False
-        came_at = 0.0
+        gaps = Gaps()
         try:
             for sock in itertools.cycle(self.sockets):
                 _fill(sock, prefix)
-                gap_s = clock.now() - came_at
-                came_at += gap_s
-                stall_s = min(gap_s, LONGEST_STALL_S) if steady and gap_s > STALL_S else 0
                 kind, announces, steady, size, ticket = PREFIX.unpack(prefix)
+                gaps.record_came(steady, clock.now())
                 if size > MAX_RECORD_BYTES:
                     raise LinkError(f"a record of {size} bytes is over the limit")
                 body = self._inbox.destination(kind, ticket, size)
@@ -291,7 +284,7 @@ class Receiver(_Thread):
                 else:
                     _fill(sock, body)
                 self._inbox.received(Record(kind, announces, ticket, body))
-                self.intake = Intake(self.intake.records + 1, self.intake.stalled_s + stall_s)
+                self.intake = Intake(self.intake.records + 1, gaps.stalled_s)
                 del body  # On an idle link it would keep a closed ring's memory mapped.
         finally:
             self._inbox.close()

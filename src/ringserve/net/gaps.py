@@ -1,0 +1,38 @@
+"""Adds up the time for which a link's receiver waits for records that are due. There is no I/O.
+
+- While rows are about, the sender writes at least every `STEADY_S`, and each record says so.
+- A long gap is a stall: a lost packet, or a stopped host.
+- Short gaps are stalls only while they follow each other closely, as under a CPU quota. A busy host
+  has one now and then.
+"""
+
+STEADY_S = 0.05
+SHORT_S = 0.075
+LONG_S = 0.19
+"""Just under the least time for which TCP waits before it sends again."""
+LONGEST_S = 1.0
+"""No gap counts for more, since the loader hears of longer ones by other means."""
+IN_A_ROW = 8
+
+
+class Gaps:
+    """One link's."""
+
+    def __init__(self) -> None:
+        self.stalled_s = 0.0
+        self._steady = False
+        self._came_at = 0.0
+        self._gap_ended_at = 0.0
+        self._in_a_row = 0
+
+    def record_came(self, steady: bool, now: float) -> None:
+        """`steady` says that the next record is due within `STEADY_S`."""
+        gap_s = now - self._came_at
+        if self._steady and gap_s > SHORT_S:
+            follows = self._came_at - self._gap_ended_at < STEADY_S / 2
+            self._in_a_row = self._in_a_row + 1 if follows else 1
+            self._gap_ended_at = now
+            if gap_s > LONG_S or self._in_a_row >= IN_A_ROW:
+                self.stalled_s += min(gap_s, LONGEST_S)
+        self._steady = steady
+        self._came_at = now
