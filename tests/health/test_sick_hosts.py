@@ -167,6 +167,17 @@ def test_a_host_that_has_recovered_becomes_the_spare_and_the_same_plan_leaves_it
     assert in_force(world, 2) == (0, "h1 h7 h3 h4")
 
 
+@pytest.mark.parametrize("share", [None, 0.2])
+@pytest.mark.parametrize("loaded_after_s", [30, 65])
+def test_the_next_generation_has_the_new_spare_as_soon(world, share, loaded_after_s):
+    FAULTS["slow stage"](world)
+    world.run(loaded_after_s + 5)
+    world.load(plan("b", RING, "h7"), share=share)
+    world.run(66 - loaded_after_s)
+    assert in_force(world, 2) == (0, "h1 h2 h7 h4")
+    assert {row.standby for row in world.status().rings} == {("h3",)}
+
+
 def test_a_host_whose_link_is_still_slow_does_not_become_the_spare(world):
     FAULTS["slow to send"](world)
     world.run(75)

@@ -37,12 +37,12 @@ def advance(review: Review, live: LiveLoad, by: str) -> None:
         busy = host in state.leftovers or host in state.resting_hosts
         if not (agent and rings) or busy or agent.problem:
             continue
-        purpose = ("spare", live.generation, agent.link, agent.failed_proofs)
+        attempt = ("spare", agent.link, agent.failed_proofs)
         doublings = min(max(review.fleet.times_given_up[host] - 1, 0), MOST_DOUBLINGS)
         # Safeguard: a host that was given up proves itself first
-        if review.waited(*purpose) < after_s * 2**doublings:
+        if review.waited(*attempt) < after_s * 2**doublings:
             continue
-        fault = _fault(review, purpose, live, rings[0], agent)
+        fault = _fault(review, (*attempt, live.generation), live, rings[0], agent)
         if fault:
             agent.failed_proofs += 1
             agent.unproven = fault

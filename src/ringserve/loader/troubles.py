@@ -57,19 +57,17 @@ def _moves(review: Review) -> Iterator[Problem]:
 def _rings_with_no_standby(review: Review) -> Iterator[Problem]:
     """Only those that have had one. A standby that is free but unfit has a problem of its own."""
     state = review.state
-    texts = {}
     for ring in state.rings():
         checks = review.standby_checks.get(ring.id.generation)
         if ring.state != RingState.SERVING or not checks or checks.idle & set(ring.ring.standby):
             continue
         left = [host for host in state.given_up if state.replaced.get(host) in ring.hosts]
         if ring.ring.standby or left:
-            text = f"ring {ring.id.ring} has no standby left"
+            text = f"{ring.id.unplaced} has no standby left"
             for agent in filter(None, map(review.fleet.agents.get, left)):
                 if agent.unproven:
                     text += f"; {agent} is not yet sound: {agent.unproven}"
-            texts[ring.id.ring] = text
-    yield from (Problem("no_standby", text) for text in texts.values())
+            yield Problem("no_standby", text)
 
 
 def _standbys(review: Review) -> Iterator[Problem]:

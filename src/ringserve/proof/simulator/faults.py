@@ -175,8 +175,14 @@ class Faults:
         killed = agent.disk.stuck = []
         resume = self._freeze(list(agent.stages.values()))
 
+        def free() -> None:
+            if agent.disk.stuck is killed:
+                agent.disk.stuck = None
+
+        agent.on_death[lambda silently: free()] = None  # The next agent has the same disk.
+
         def undo() -> None:
-            agent.disk.stuck = None
+            free()
             for key in killed:
                 agent.end_stage(key)
             resume()
