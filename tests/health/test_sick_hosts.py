@@ -66,7 +66,7 @@ def test_of_one_broken_link_the_sender_goes_unless_the_receiver_is_worse(world, 
     assert in_force(world) == (1, hosts)
 
 
-@pytest.mark.parametrize(("unreached", "hosts"), [("h1", "h7 h2 h3 h4"), (HOSTS, HOSTS)])
+@pytest.mark.parametrize(("unreached", "hosts"), [("h1", "h7 h2 h3 h4"), (f"{HOSTS} h7", HOSTS)])
 def test_a_head_that_no_gateway_reaches_goes_if_they_reach_other_hosts(world, unreached, hosts):
     world["g1"].unreachable.update(unreached.split())
     world.run(5)

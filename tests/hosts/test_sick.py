@@ -14,7 +14,7 @@ from ringserve.errors import RingserveError
 from ringserve.proof import sickness
 from ringserve.proof.history import now
 from ringserve.proof.local import LocalCluster, wait_for
-from ringserve.proof.machines import Network
+from ringserve.proof.machines import BRIDGE_ADDRESS, Network, tool
 from ringserve.proof.plans import ring
 from tests.faults.scenario import BRISK, ONCE, Scenario, in_background
 from tests.hosts.network import current, enter
@@ -147,6 +147,20 @@ def test_with_no_standby_it_is_named_and_health_tells_the_truth(start, record_pr
         wait_for(lambda: sick(run.cluster) == {"h3"} and run.health() == 503, "the truth")
         record_property("seconds until named and 503", round(now() - struck_at, 1))
     run.answers()
+    run.judge()
+
+
+def test_a_head_that_the_gateway_cannot_reach_gives_way_to_the_standby(start, record_property):
+    run = start()
+    to_gateway = f"to {BRIDGE_ADDRESS} ipproto tcp sport 7401 blackhole"
+    struck_at = now()
+    with sickness.noted(run.cluster, "h1", "cut"):
+        with run.cluster.machines.on("h1"):
+            tool("ip", "rule", "add", *to_gateway.split())
+        wait_for(lambda: moves(run.cluster), "the move")
+        record_property("seconds until moved", round(now() - struck_at, 1))
+        run.answers()
+    assert moves(run.cluster) == ["ring east from h1 to h7, as placement 1"]
     run.judge()
 
 

@@ -114,11 +114,11 @@ def ask_standby_links(
     return findings
 
 
-def can_dial(review: Review, purpose: Hashable, load: Load, node: Node, host: str) -> bool:
-    """False until the node has shown that it can."""
+def can_dial(review: Review, purpose: Hashable, load: Load, node: Node, host: str) -> bool | None:
+    """None until the node has tried."""
     question = partial(_question, review, replace(load.plan, rings=()), load.pin, [host])
-    answer = review.verify(purpose, node, question)
-    return bool(answer and not answer.unreachable)
+    answer = review.verify((purpose, host), node, question)
+    return not answer.unreachable if answer else None
 
 
 def time_link(review: Review, purpose: Hashable, load: Load, start: str, end: str) -> float | None:

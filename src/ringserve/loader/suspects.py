@@ -6,17 +6,18 @@
   its reading finds nobody silent.
 - When both ends of a link are suspect, the standby takes the place of each in turn: links are timed
   from the sender to it, and from it to the receiver. The end with the slower one is at fault.
-- Gateways are a head's neighbours too. If none can reach it, their word counts once they have
-  shown that they can reach the ring's next host.
+- Gateways are a head's neighbours too. One that does not hear a healthy ring dials its head and
+  another host. If only the head fails, it is the head that must move, since a gateway cannot.
 - A host that holds one ring up does the same to its other rings, even if they are idle.
 """
 
 from dataclasses import replace
+from functools import partial
 
-from ringserve.health.judge import UNCLEAR_S, Evidence, Judge, Suspicion
+from ringserve.health.judge import Evidence, Judge, Suspicion
 from ringserve.loader import preflight
 from ringserve.loader.fleet import Fleet
-from ringserve.loader.review import Review
+from ringserve.loader.review import Review, listed
 from ringserve.loader.state import LiveLoad, LiveRing
 from ringserve.protocol.control import STATUS_S, RingState
 from ringserve.protocol.health import RESTART_S
@@ -34,9 +35,11 @@ def find(review: Review) -> None:
     for ring in rings:
         judge = review.judges[ring.id.unplaced] = before.get(ring.id.unplaced) or Judge()
         review.suspicions[ring.id] = judge.suspicions(_evidence(review, ring), review.now)
-        if _head_is_cut_off(review, ring) and not review.suspicions[ring.id]:
-            reason = "no gateway can reach it"
-            review.suspicions[ring.id].append(Suspicion((ring.ring.head,), reason, stops=True))
+        if not review.suspicions[ring.id] and (cut := _gateways_cut_off(review, ring)):
+            stops = len(cut) == len(review.fleet.gateways)
+            who = "no gateway can" if stops else f"{listed('gateway', cut)} cannot"
+            reason = f"{who} reach it"
+            review.suspicions[ring.id].append(Suspicion((ring.ring.head,), reason, stops))
     lasting = [each for found in review.suspicions.values() for each in found if not each.stops]
     for suspicion in lasting:
         for ring in rings:
@@ -84,18 +87,24 @@ def _evidence(review: Review, ring: LiveRing) -> Evidence:
     return Evidence(ring.ring, gone if gone and _is_broken(fleet, ring) else (), words, stages)
 
 
-def _head_is_cut_off(review: Review, ring: LiveRing) -> bool:
+def _gateways_cut_off(review: Review, ring: LiveRing) -> list[str]:
+    """Those that cannot reach the ring's head, but could reach a host that took its place."""
     fleet = review.fleet
-    head, *others = ring.hosts
-    gateways = fleet.gateways.values()
-    if not (gateways and all(gateway.failed_dial(head) for gateway in gateways)):
-        return False
-    other = next((host for host in (*others, *ring.ring.standby) if host in fleet.agents), None)
-    if other is None or head not in fleet.agents:
-        return False
+    deaf = [gateway for gateway in fleet.gateways.values() if ring.id not in gateway.healthy]
+    if not deaf or not fleet.healthy(ring):
+        return []
+    head = ring.ring.head
+    others = (*(host for host in ring.ring.standby if host not in ring.hosts), *ring.hosts[1:])
+    other = next((host for host in others if host in fleet.agents), None)
     load = review.state.live[ring.id.generation].load
-    reached = [preflight.can_dial(review, ("head", other), load, each, other) for each in gateways]
-    return review.waited("cut off", ring.id) >= UNCLEAR_S and all(reached)
+    cut = []
+    for gateway in deaf:
+        if other and review.waited("deaf", ring.id, gateway.name) >= OLD_WORD_S:
+            purpose = ("head", gateway.failed_dial(head) is None)  # A change asks again.
+            reaches = partial(preflight.can_dial, review, purpose, load, gateway)
+            if (reaches(head), reaches(other)) == (False, True):
+                cut.append(gateway.name)
+    return cut
 
 
 def _is_broken(fleet: Fleet, ring: LiveRing) -> bool:
