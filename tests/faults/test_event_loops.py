@@ -14,6 +14,7 @@ import httpx
 from ringserve.cli.local.ports import reserve
 from ringserve.proof.local import HANG_S, RINGSERVE, wait_for
 from ringserve.proof.plans import ring
+from tests.backends.models import tiny_model
 from tests.certificates import certificate
 from tests.cli.clients import answered_by, more_answers, unharmed_traffic
 
@@ -70,6 +71,11 @@ def test_no_loop_makes_a_call_that_could_block(cluster, tmp_path):
         cluster.run("usage")
         cluster.run("backup", tmp_path / "backup")
         cluster.unload(2)
+        cluster.load(cluster.plan(ring("east", "h1 h2", 3), model=tiny_model(tmp_path / "llama")))
+        chat = {"messages": [{"role": "user", "content": "hello"}], "max_tokens": 4}
+        for extra in {"logprobs": True}, {"response_format": {"type": "json_object"}}:
+            url = f"http://{plain}/v1/chat/completions"
+            httpx.post(url, json=chat | extra, timeout=HANG_S).raise_for_status()
         assert cluster.down() == []
     found = {path.name: sorted(set(path.read_text().splitlines())) for path in findings.iterdir()}
     clean = {role: ["watched"] for role in ("loader", "agent", "gateway")}
