@@ -159,7 +159,8 @@ def test_every_alert_fires_for_its_fault_and_none_for_maintenance(cluster, prome
     weights = cluster.model(seed=1) / "model.safetensors"
     shutil.copy(cluster.model(seed=2) / weights.name, weights.with_suffix(".new"))
     weights.with_suffix(".new").replace(weights)
-    cluster.signal_stage(next(stage for stage in cluster.stages() if stage.host == "h2"))
+    cluster.kill("h2", whole_host=True)  # Its keeper too, so that the weights are read again.
+    cluster.restart("h2")
     prometheus.fires("StageFailed", "Stage 2 of east fails on h2")
     cluster.kill("h4", whole_host=True)
     cluster.load(cluster.plan(*RINGS, reload={"place_s": 1}), check=False)
