@@ -210,11 +210,14 @@ class Drill:
                 return
             self._strike_stage(strike, stages[strike.choice % len(stages)])
         elif strike.kind == "kill-keeper":
-            family = cluster.node(victim).family()
-            keepers = [each for each in family if title(each).startswith("ringserve keeper")]
+            node = cluster.node(victim)
+            keepers = [each for each in node.family() if title(each).startswith("ringserve keeper")]
             if not keepers:
                 return
             with sickness.noted(cluster, victim, "kill"):
+                # Its children outlive it, and ancestry will no longer tell whose they are.
+                send_signal(keepers, signal.SIGSTOP)
+                node.inherited = node.family()
                 send_signal(keepers, signal.SIGKILL)
         elif strike.kind in relay.DELAYS:
             with sickness.noted(cluster, victim, "cut"), cluster.relay(victim).sick(strike.kind):
