@@ -223,7 +223,8 @@ def test_the_memory_that_a_slice_takes_is_known_beforehand(tmp_path):
         tensor.nbytes
         for tensor in safetensors.numpy.load_file(tmp_path / "model.safetensors").values()
     )
-    assert backend.memory_bytes(tmp_path, pin, range(3), 10) == weights + 160 * 3 * 8 * 48
+    links = 10 * (4 + 16 * 4)  # Each block has its parent and its tokens.
+    assert backend.memory_bytes(tmp_path, pin, range(3), 10) == weights + 160 * 3 * 8 * 48 + links
 
 
 def test_a_kernel_without_huge_pages_still_gives_memory(monkeypatch):
