@@ -66,7 +66,7 @@ def test_who_may_read_the_metrics_and_which_tenants_they_see(tmp_path, peer, key
 
 def test_a_canary_s_latency_and_errors_are_apart():
     rig = Rig(load(1, a=SERVING), load(2, share=0.0, b=SERVING))
-    for generation, wait_s in ((1, 0.25), (2, 3), (2, 0.25)):
+    for generation, wait_s in ((2, 3), (1, 0.25), (2, 0.25)):
         rig.ask(generation=generation)
         rig.wait(wait_s)
         rig.give(rig.opens[-1], 0, finish=Finish.LENGTH)
