@@ -93,8 +93,13 @@ def test_a_last_load_converges_and_every_request_is_answered(seed):
     for host in world.core.state.resting_hosts:
         world.ask(op.Undrain(hosts=(host,)))
     last = any_plan(random)
+    given_up = set(world.core.state.given_up)
     settled = world.load(last, force=True)
     assert settled == op.Settled(world.core.state.highest_generation)
     world.run(1)
-    assert world.placed() == placement(settled.generation, last)
+    saved = world.core.state.newest.load.plan
+    assert world.placed() == placement(settled.generation, saved)
+    for ring, placed in zip(last.rings, saved.rings, strict=True):
+        for old, new in ring.substitutions(placed.stage_hosts).items():
+            assert old in given_up and new in ring.standby, "only a host given up is left out"
     assert world.replayed() == world.core.state
