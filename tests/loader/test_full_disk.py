@@ -1,12 +1,14 @@
 """The loader on a small disk of its own, which something else keeps full."""
 
 import os
+import subprocess
+import sys
 import threading
 from contextlib import closing, contextmanager, suppress
 
 import pytest
 
-from ringserve.proof.local import wait_for
+from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from tests.faults.scenario import BRISK, ONCE, Scenario
 
@@ -14,6 +16,24 @@ ON_A_SMALL_DISK = (
     'cp -a "$0" "$0.old" && mount -t tmpfs -o size=48m tmpfs "$0" && cp -a "$0.old/." "$0" '
     '&& exec "$@"'
 )
+COMMIT_WHEN_FULL = """
+import contextlib, pathlib, sys
+from ringserve.loader import core, records, store
+folder = pathlib.Path(sys.argv[1])
+store.create(folder, "c")
+journal = store.Store(folder, "c")
+term = journal.claim(journal.lead(), "a")
+with open(folder / "filler", "wb", buffering=0) as filler:
+    for number in range(1, 101):
+        with contextlib.suppress(OSError):
+            while True:
+                filler.write(bytes(4096))
+        entry = records.Entry(number, 0, records.NodeJoined("agent", f"h{number}", "h:1"))
+        journal.commit(core.Commit(term, term, (entry,), None))
+print(len(journal.replay()[0].agents))
+"""
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a small disk needs root")
 
 
 @contextmanager
@@ -42,7 +62,15 @@ def kept_full(path):
     os.unlink(path)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a small disk needs root")
+def test_the_journal_takes_a_commit_on_a_full_disk(tmp_path):
+    folder = tmp_path / "store"
+    folder.mkdir()
+    argv = ["unshare", "--mount", "sh", "-c", ON_A_SMALL_DISK, folder]
+    argv += [sys.executable, "-c", COMMIT_WHEN_FULL, folder]
+    done = subprocess.run(argv, capture_output=True, text=True, timeout=HANG_S)
+    assert done.stdout.split() == ["100"], done.stderr
+
+
 def test_a_standby_takes_over_while_the_loaders_disk_is_full(cluster):
     east = ring("east", "h1 h1 h2 h3", 12, "h7")
     with closing(Scenario(cluster, cluster.plan(east, stand_in=BRISK))) as run:

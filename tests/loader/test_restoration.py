@@ -26,6 +26,7 @@ def test_the_old_weights_return_whichever_journal_write_kills_the_loader(lands):
         world.crash_at = write, lands
         assert "no memory" in why(world.load(SWAP))
         restored = world.ask(GetLoad("newest")).load
+        assert restored, "nothing is loaded"
         assert (restored.plan, restored.rolls_back) == (OLD, 1)
         assert world.ask(Wait(restored.generation)) == Settled(restored.generation)
         assert world.placed() == placement(restored.generation, OLD)

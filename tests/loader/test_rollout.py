@@ -5,7 +5,7 @@ import pytest
 
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Amend, Failure, Forget, Settled, Unload, Unloaded, Wait
-from tests.loader.world import PIN, World, placement, plan
+from tests.loader.world import PIN, World, placement, plan, why
 
 SIX = {f"r{n}": f"h{2 * n + 1} h{2 * n + 2}" for n in range(6)}
 
@@ -92,7 +92,9 @@ def test_a_failed_overlap_never_answers_and_leaves_nothing(world, node, fault, w
     assert world.placed() == placement(1, plan("a"))
     assert routes == world.routes() == {(1, "east"), (1, "west")}
     assert world.states() == {1: "serving", 2: "failed"}
-    assert words in world.status().problems[0].text
+    status = world.status()
+    assert words in status.loads[-1].outcome
+    assert status.problems == (), "the old generation serves, so nothing is left to mend"
 
 
 def test_a_swap_drains_no_ring_while_any_host_has_bad_weights(world):
@@ -107,7 +109,7 @@ def test_a_swap_drains_no_ring_while_any_host_has_bad_weights(world):
 
 def test_a_swap_retires_no_ring_whose_successor_lacks_its_device(world):
     world["h4"].unfit_models.add("b")
-    assert "host h4: no such device" in world.load(plan("b", strategy="swap")).message
+    assert "host h4: no such device" in why(world.load(plan("b", strategy="swap")))
     world.run(30)
     assert world.routes() == {(2, "east"), (1, "west")}
 
