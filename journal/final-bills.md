@@ -43,7 +43,8 @@ A run that is behind when a later period closes is *cut* at its position, and th
 dated when it comes. Cuts go to the journal, and from there to the gateways. My first plan had only
 one "closed" time in the ledger. That keeps a period final until the ledger is lost, and no longer.
 A ledger that has been lost makes no cut by itself, since it would move rows that its predecessor
-had shown.
+had shown. The simulator then found, in 1 run of 6,000, that an old copy of a ledger does not know
+that it is one. So the journal and the gateways also keep how far periods are closed.
 
 ## Who says what was passed on
 

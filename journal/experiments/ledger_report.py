@@ -159,9 +159,8 @@ async def main(folder):
         link = SimpleNamespace(send=lambda message, lines=lines: lines.extend(message.lines))
         answer = await service._search(link, Query(by))
         took_s = time.monotonic() - began
-        print(
-            f"by {by}: {len(lines)} lines, {sum(not g.accepted for g in answer.gaps)} gaps, {took_s:.2f} s"
-        )
+        gaps = sum(not gap.accepted for gap in answer.gaps)
+        print(f"by {by}: {len(lines)} lines, {gaps} gaps, {took_s:.2f} s")
     for task in tasks:
         task.cancel()
 

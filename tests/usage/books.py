@@ -87,6 +87,9 @@ class Books:
                 self.db.execute(f"DROP TABLE usage_{table}")
         self.ledger.open(self.now, has_a_past=True)
         self.share()
+        self.resend()
+
+    def resend(self):
         self._unsent = defaultdict(list, {node: log[:] for node, log in self._logs.items()})
 
     def deliver(self, *deliveries, node="g"):

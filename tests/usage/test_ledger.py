@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from ringserve.proof.plans import ring
+from ringserve.proof.simulator.books import InMemory
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import Closed
 from ringserve.rows import tenant_id
@@ -189,6 +190,26 @@ def test_a_ledger_that_was_lost_closes_no_period_without_a_log_that_it_once_had(
     books.silent.clear()
     books.checkpoint(1)
     assert (books.rows(until=began + 1), books.gaps()) == (10, "")
+
+
+def test_an_old_copy_of_the_ledger_moves_nothing_that_a_later_one_had_shown():
+    books = Books(InMemory())
+    old_copy = books.db.image()
+    books.report("h2", part("east", 2, (1, 1, 0, 10, NOW)))
+    books.checkpoint(10)
+    assert (books.rows(until=NOW + 5), books.gaps()) == (10, "")
+    books.leave("h2")
+    books.silent.add("h2")
+    books.db = InMemory(old_copy)
+    books.ledger = ledger.Ledger(books.db)
+    books.now += 10
+    books.share()
+    books.resend()
+    books.checkpoint(10)
+    assert books.gaps(since=books.now - 1)
+    books.silent.clear()
+    books.checkpoint(1)
+    assert (books.rows(until=NOW + 5), books.gaps()) == (10, "")
 
 
 def test_a_fact_is_never_dated_before_its_runs_checkpoint(books):

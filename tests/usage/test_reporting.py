@@ -22,7 +22,7 @@ from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind, serve
 from ringserve.protocol.usage import Query, Run
 from ringserve.sql import Database
-from ringserve.usage import log, service
+from ringserve.usage import log, service, streams
 from ringserve.usage import reporter as reporting
 from ringserve.usage.record import Record
 from ringserve.usage.reporter import Reporter
@@ -320,7 +320,7 @@ def test_age_deletes_nothing_that_the_ledger_lacks(story, monkeypatch):
 
 def test_stages_start_and_count_on_a_full_disk(story, monkeypatch):
     async def tell(world):
-        async with world.loader(), world.agent() as reporter:
+        async with world.loader(), world.gateway(), world.agent() as reporter:
             await world.usage()
             files = {path.stat().st_ino for path in world.folder.glob("h6/usage/*.spare")}
             with monkeypatch.context() as patch:
@@ -339,7 +339,7 @@ def test_stages_start_and_count_on_a_full_disk(story, monkeypatch):
                 assert await world.completed() == (8, "")
             await world.usage()
         world.lose_ledger()
-        async with world.loader(), world.agent():
+        async with world.loader(), world.gateway(), world.agent():
             assert await world.usage() == (2 * sum(1000 >> n for n in range(8)), "")
 
     story(tell)
@@ -409,7 +409,7 @@ def test_a_stalled_disk_holds_up_no_event_loop_and_is_named(story, monkeypatch):
     story(tell)
 
 
-@pytest.mark.parametrize("memory", ["stays", "is full"])
+@pytest.mark.parametrize("memory", ["stays", "is full", "is emptied"])
 def test_the_streams_of_a_killed_gateway_are_billed_exactly(story, tmp_path, monkeypatch, memory):
     async def tell(world):
         world.disk = log.Disk(memory=tmp_path)
@@ -422,6 +422,9 @@ def test_the_streams_of_a_killed_gateway_are_billed_exactly(story, tmp_path, mon
                 gateway.passed(7, running, is_last=False)
             gateway.streams.count(7, 120)
             gateway.passed(8, answered(2), is_last=True)
+        for path in tmp_path.glob("ringserve-streams-*") if memory == "is emptied" else ():
+            os.utime(path, (0, 0))
+            streams.remove_abandoned(tmp_path)
         async with world.loader(), world.gateway():
             tokens, gaps = await world.usage("completion_tokens", by=("tenant",))
             await until(lambda: not list(tmp_path.glob("ringserve-streams-*")))

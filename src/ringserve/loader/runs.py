@@ -68,7 +68,7 @@ def _all_caught_up(state: State, fleet: Fleet, rings: list[LiveRing]) -> bool:
 
 def remembered_by(state: State) -> dict[str | None, tuple[Run, ...]]:
     """What each host's agent remembers. Under None is what any other agent does."""
-    common = tuple(run for run in state.runs.values() if run.role != "agent")
+    common = tuple(run for run in state.runs.values() if run.role not in ("agent", "mark"))
     shares: dict[str | None, tuple[Run, ...]] = {None: common}
     for run in state.runs.values():
         if run.role == "agent":

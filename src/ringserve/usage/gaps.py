@@ -42,7 +42,8 @@ def touching(db: Database, generation: int | None, since: float, until: float) -
     found += _lasting(db, generation, until)
     # What happens to a gap after the period must not show in its report.
     touched = (gap for gap in found if gap.until >= since and gap.since < until)
-    return [replace(gap, until=min(gap.until, until)) for gap in touched]
+    ordered = sorted(touched, key=lambda gap: (gap.cause, gap.since, gap.id))
+    return [replace(gap, until=min(gap.until, until)) for gap in ordered]
 
 
 def close(db: Database, until: float) -> None:

@@ -22,6 +22,8 @@ MIN_RETENTION_S = 2 * LONG_S
 CATCH_UP_S = 24 * HOUR_S
 """A new or restored ledger lets no details age for this long, so that late hosts' logs count."""
 EXPIRE_AT_ONCE = 2000
+MARK = tables.LARGEST
+"""The number of a made-up run, by which the journal and the gateways remember a time."""
 MAX_ENDED_RUNS = 500
 """In the journal, where they tell a ledger that is lost whose logs it needs."""
 
@@ -47,7 +49,9 @@ class Ledger:
     def share_runs(self, journaled: Mapping[int, Run], now: float) -> tuple[list[Run], list[int]]:
         """Merge the journal's runs. Return those that it should note, and those it may drop."""
         db = self._db
+        journaled = dict(journaled)
         with transaction(db):
+            mark = self._compare_marks(journaled.pop(MARK, None), now)
             accounts = read_accounts(db) | read_accounts(db, {FORGOTTEN, *journaled})
             changed = []
             for number, run in journaled.items():
@@ -63,7 +67,16 @@ class Ledger:
                 changed.append(_forget(accounts, dropped, now))
             write_accounts(db, changed)
         wanted = (each.run for n, each in accounts.items() if n in journaled or n not in ended)
-        return [run for run in wanted if run != journaled.get(run.number)], dropped
+        return [run for run in wanted if run != journaled.get(run.number)] + mark, dropped
+
+    def _compare_marks(self, mark: Run | None, now: float) -> list[Run]:
+        """The journal keeps how far periods are closed, which gives away a ledger's old copy."""
+        ((closed,),) = self._db.execute("SELECT closed FROM usage_ledger")
+        marked = mark.revised_at if mark else 0
+        # Safeguard: an old copy of the ledger is noticed
+        if marked > max(closed, gaps.last_restart(self._db)):
+            add_gap(self._db, "", gaps.RESTORED, None, closed, now)
+        return [Run(MARK, "mark", "", 0, revised_at=closed)] if closed > marked else []
 
     def positions(self, runs: Sequence[int]) -> Booked:
         with transaction(self._db):

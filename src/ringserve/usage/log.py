@@ -87,8 +87,7 @@ def pack(entry: Entry) -> bytes:
 
 
 class Log:
-    def __init__(self, folder: Path, host: str, run: int, disk: Disk, memory_id: int = 0) -> None:
-        """`memory_id` names a file system in memory that a killed run's successor also needs."""
+    def __init__(self, folder: Path, host: str, run: int, disk: Disk) -> None:
         self._run = run
         self._disk = disk
         self._kept_s = _setting("RINGSERVE_USAGE_LOG_DAYS", KEPT_DAYS) * DAY_S
@@ -104,7 +103,7 @@ class Log:
         """The end of the log, from where it is not known to be durable."""
         self._unsynced: list[Path] = []
         """What must be durable before any entry of the present segment counts as such."""
-        self._is_marked_intact = False
+        self._is_marked_intact = self._has_streams = False
         self.end = 0
         self.lost_through = 0
         """The end of the last stretch that was given up."""
@@ -118,7 +117,7 @@ class Log:
             folder.mkdir(0o700, parents=True, exist_ok=True)
             self._kept_bytes = min(self._kept_bytes, shutil.disk_usage(folder).total / 4)
             # Safeguard: a power loss is noticed
-            self._page_cache = f"{int.from_bytes(disk.page_cache_id(folder)[:8]) ^ memory_id:016x}"
+            self._page_cache = disk.page_cache_id(folder).hex()[:16]
             # Safeguard: a copied folder is noticed
             self._anchor = f"{_anchor_ns(folder):x}"
         self._segment_bytes = min(disk.segment_bytes, int(self._kept_bytes // 8) + 1)
@@ -166,9 +165,13 @@ class Log:
             whole = stamp == self._page_cache + self._anchor and is_intact
             self.unclosed[path] = Closed(run, end, whole, dead=stamp[16:] == self._anchor)
 
-    def note_error(self, what: str, error: OSError | None) -> None:
-        """For a failure elsewhere after which this run, if it is killed, is not whole."""
-        with self._trying(what):
+    def note_streams(self, error: OSError | None, *, in_use: bool) -> None:
+        """Tell the next run whether to expect a file of streams, and whether that lacks any."""
+        with self._trying("streams"):
+            if in_use != self._has_streams:
+                marker = self._own / "streams"
+                marker.touch() if in_use else marker.unlink()
+                self._has_streams = in_use
             if error:
                 raise error
 
@@ -183,7 +186,8 @@ class Log:
                 for segment in self._segments:
                     if segment.path.parent == path:
                         segment.path = closed / segment.path.name
-                (closed / "intact").unlink()
+                for marker in "intact", "streams":
+                    (closed / marker).unlink(missing_ok=True)
         self.unclosed.clear()
 
     @contextmanager

@@ -58,7 +58,7 @@ class Reporter:
         self._syncer = Worker(lambda: None)
         """Apart, so that a delivery is written without waiting for a sync."""
         self._waiting: deque[tuple[Delivery, int | None]] = deque()
-        self._has_lost = False
+        self._has_lost = self._noted_streams = False
         self._returns: dict[RingId, tuple[Path, record.Record]] = {}
         self._ahead_s: float | None = None
         """By how much the loader's Unix time is ahead of `clock.now`."""
@@ -106,12 +106,23 @@ class Reporter:
 
     def passed(self, client: int, delivery: Delivery, *, is_last: bool) -> None:
         """Take a gateway's word at a request's first token or end, before its client hears."""
-        was_sound = not self.streams.error
         self.streams.put(client, delivery)
-        if was_sound and self.streams.error:
-            self._writer.begin(partial(self._scribe.log.note_error, "streams", self.streams.error))
+        if not self._noted_streams or self.streams.error:
+            self._writer.begin(self._noting_streams(in_use=True))
         if is_last:
             self.add(delivery, self.streams.end(client))
+
+    def _noting_streams(self, *, in_use: bool) -> Callable[[], None]:
+        self._noted_streams = in_use
+        return partial(
+            self._scribe.log.note_streams, self.streams.error if in_use else None, in_use=in_use
+        )
+
+    async def _remove_idle_streams(self) -> None:
+        if self._noted_streams and not (self.streams.in_use or self.running()):
+            await self._writer.call(self._noting_streams(in_use=False))
+            if not self._noted_streams:  # No request has come meanwhile.
+                self.streams.remove()
 
     def add(self, delivery: Delivery, slot: int | None = None) -> None:
         if len(self._waiting) >= MAX_WAITING:
@@ -153,13 +164,11 @@ class Reporter:
         scribe = self._scribe
         async with self._in_round:
             self._round_began = clock.now()
-            running = self.running()
-            facts = self._now(), self._asked, running
+            facts = self._now(), self._asked, self.running()
             await self._writer.call(partial(scribe.checkpoint, *facts, last=last))
             self._is_all_booked = False
             self._news.set()
-            self.streams.tidy(is_idle=not (self._waiting or running or self.running()))
-            self._writer.begin(partial(scribe.log.note_error, "streams", self.streams.error))
+            await self._remove_idle_streams()
             synced = await self._syncer.call(scribe.log.sync)
             await self._writer.call(partial(scribe.confirm, synced))
             self._round_began = None

@@ -52,14 +52,8 @@ class Scribe:
         """The newest `Collect` whose answer is in the log."""
         self._run = run
         self._folder = state_dir / "usage"
-        memory_id = 0
-        if role == "gateway":
-            with suppress(OSError):
-                memory_id = (os.statvfs(disk.memory).f_fsid ^ disk.memory.stat().st_dev) % 2**64
-        self.log = Log(self._folder / "log", name, run, disk, memory_id)
-        self._left = {
-            c.run: streams.path_of(disk.memory, c.run) for c in self.log.unclosed.values()
-        }
+        self.log = Log(self._folder / "log", name, run, disk)
+        self._memory = disk.memory
         self._spares = Spares(self._folder, disk.fsync)
         self._records: dict[Path, RecordReader] = {}
         self._made = 0
@@ -80,6 +74,8 @@ class Scribe:
                 self._spares.find()
             if role == "agent":
                 self._spares.refill(0)
+            else:
+                streams.remove_abandoned(disk.memory)
 
     def _inherit(self) -> None:
         for path in sorted(self._folder.glob("*.record")):
@@ -91,10 +87,12 @@ class Scribe:
                 # Safeguard: a damaged record is a loss
                 self._closing = [replace(each, whole=False) for each in self._closing]
                 path.unlink()
-        for run, path in self._left.items():
+        for folder, closed in self.log.unclosed.items():
+            path = streams.path_of(self._memory, closed.run)
             try:
-                # Safeguard: the streams of a killed gateway are billed
-                self.deliver(0, list(streams.left_in(path)), left_by=run)
+                if path.exists() or (folder / "streams").exists():
+                    # Safeguard: the streams of a killed gateway are billed
+                    self.deliver(0, list(streams.left_in(path)), left_by=closed.run)
             except (OSError, TypeError, msgspec.DecodeError):
                 self._closing = [replace(each, whole=False) for each in self._closing]
 
@@ -212,10 +210,11 @@ class Scribe:
         self.log.note_synced(synced)
         self._is_confirmed()
         if self.log.synced >= self._closing_end and not self.log.lost_through:
+            runs = [closed.run for closed in self.log.unclosed.values()]
             self.log.mark_closed()
-            while self._left:
+            for run in runs:
                 with suppress(OSError):
-                    self._left.popitem()[1].unlink()
+                    streams.path_of(self._memory, run).unlink()
 
     def _is_confirmed(self) -> bool:
         """Give up what the last checkpoint has logged, and return whether that was possible."""

@@ -289,8 +289,8 @@ class LedgerService:
             await asyncio.sleep(until - self._now() + 0.001)
         if not await _wait_for(lambda: loader.runs_known_at):
             raise StoreError("the loader is waiting for the nodes, or for its journal")
-        through = self._now()
         await self._share_runs()
+        through = self._now()
         end = min(through, until or through)
         behind = await self._call(partial(self._ledger.behind, end))
         is_fresh = clock.now() < self._began_at + JOURNAL_S  # Some nodes have yet to dial.

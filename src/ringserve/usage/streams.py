@@ -7,6 +7,7 @@
 
 import mmap
 import os
+import time
 from collections import deque
 from collections.abc import Iterator
 from contextlib import suppress
@@ -22,6 +23,7 @@ SLOT_BYTES = 1024
 """It divides a page, so a kill cannot tear the write of a slot."""
 COUNTS_BYTES = 4 * SLOTS
 """The counts come first, and only they are mapped."""
+ABANDONED_S = 86_400
 
 
 def path_of(memory: Path, run: int) -> Path:
@@ -82,13 +84,16 @@ class Streams:
                 os.pwrite(self._file, bytes(2), COUNTS_BYTES + slot * SLOT_BYTES)
             self._free.append(slot)
 
-    def tidy(self, *, is_idle: bool) -> None:
-        """`is_idle`: the gateway has no request under way, with a slot or without."""
-        if is_idle and len(self._free) == self._used:
-            self.error = None
-            if self._file is not None:
-                self._path.unlink(missing_ok=True)
-                self.close()
+    @property
+    def in_use(self) -> bool:
+        return len(self._free) < self._used
+
+    def remove(self) -> None:
+        """Once no slot is in use, and no request is under way without one."""
+        self.error = None
+        if self._file is not None:
+            self._path.unlink(missing_ok=True)
+            self.close()
 
     def close(self) -> None:
         if self._file is not None:
@@ -99,14 +104,21 @@ class Streams:
 
 def left_in(path: Path) -> Iterator[Delivery]:
     """The requests of a run that was killed. One that was still streaming has failed."""
-    if path.exists() and path.stat().st_uid == os.geteuid():
-        data = path.read_bytes()
-        counts = memoryview(data[:COUNTS_BYTES]).cast("I")
-        for slot, at in enumerate(range(COUNTS_BYTES, len(data), SLOT_BYTES)):
-            if size := int.from_bytes(data[at : at + 2]):
-                left = msgspec.msgpack.decode(data[at + 2 : at + 2 + size], type=Delivery)
-                tokens = max(left.completion_tokens, counts[slot])
-                was_cut = tokens and left.result == "unknown"
-                yield replace(
-                    left, completion_tokens=tokens, result="failed" if was_cut else left.result
-                )
+    if path.stat().st_uid != os.geteuid():
+        raise PermissionError(f"{path} is another user's")
+    data = path.read_bytes()
+    counts = memoryview(data[:COUNTS_BYTES]).cast("I")
+    for slot, at in enumerate(range(COUNTS_BYTES, len(data), SLOT_BYTES)):
+        if size := int.from_bytes(data[at : at + 2]):
+            left = msgspec.msgpack.decode(data[at + 2 : at + 2 + size], type=Delivery)
+            tokens = max(left.completion_tokens, counts[slot])
+            result = "failed" if tokens and left.result == "unknown" else left.result
+            yield replace(left, completion_tokens=tokens, result=result)
+
+
+def remove_abandoned(memory: Path) -> None:
+    """Those of gateways that never came back. Should one still come, it names a gap."""
+    for path in memory.glob("ringserve-streams-*"):
+        with suppress(OSError):
+            if path.stat().st_mtime < time.time() - ABANDONED_S:
+                path.unlink()

@@ -196,7 +196,6 @@ class Books:
             self._follow(node)
         elif isinstance(node, Gateway):
             running = node.core.answers.deliveries()
-            run.streams.tidy(is_idle=not running)
             self._workers.update([run.number] if running else [])
         scribe.checkpoint(run.now(node), asked, running)
         scribe.confirm(scribe.log.sync())
