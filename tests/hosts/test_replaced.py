@@ -12,8 +12,8 @@ from tests.faults.scenario import BRISK, Scenario, completion
 
 @pytest.mark.parametrize("fate", ["reports", "is switched off"])
 def test_totals_never_call_themselves_complete_without_a_replaced_machines_rows(machines, fate):
-    def usage(since):
-        said = machines.json("usage", "--since", since)
+    def usage(since, *more):
+        said = machines.json("usage", "--since", since, *more)
         return sum(stage["rows"] for stage in said["stages"]), said["complete"]
 
     def rows_of_an_answer(seed):
@@ -30,6 +30,7 @@ def test_totals_never_call_themselves_complete_without_a_replaced_machines_rows(
             time.sleep(2)
             since = time.time()
             rows = rows_of_an_answer(1)
+            until = "--until", time.time()
             assert usage(since) == (0, False)
             if fate == "is switched off":
                 machines.kill(old, whole_host=True)
@@ -37,7 +38,7 @@ def test_totals_never_call_themselves_complete_without_a_replaced_machines_rows(
             wait_for(lambda: usage(since) == (rows, True), "the earlier machine's rows")
             machines.kill(old, whole_host=True)
         wait_for(lambda: usage(time.time())[1], "later totals to be complete")
-        assert usage(since) == ((rows, True) if fate == "reports" else (0, False))
+        assert usage(since, *until) == ((rows, True) if fate == "reports" else (0, False))
         since = time.time()
         rows = rows_of_an_answer(2)
         assert usage(since) == (rows, True)
