@@ -60,7 +60,8 @@ I also first billed the cached count of a request's earliest attempt, so that a 
 find its own rows cached. The same check showed bills of 0 where the response had said 608: the
 tenant paid for our crash. Only a second sending lowers the count now.
 
-In the power-loss case the bill is now 1,590 tokens for 1,590 received.
+In the power-loss case the bill is now 1,590 tokens for 1,590 received. A count costs the gateway
+0.2 µs for each token, and a slot 4 µs twice for each request.
 
 The second record of the last stage's rows moved from a file to memory, because the agent's event
 loop writes it. It is now lost if the head's agent is killed while the last host loses its disk,
@@ -83,4 +84,5 @@ gained nothing that I could measure, and turning the garbage collector off gaine
 next thing to try is to vectorise requests that have one attempt and one date.
 
 I expected less code, and was wrong again. Gaps went from 318 lines to about 200. But reading the
-older formats, the reporter's thread, reserved room and dated counts took about 500 more.
+older formats, the reporter's thread, the streams' file, reserved room and dated counts took more: `usage/` went from
+2,759 lines to 3,300.

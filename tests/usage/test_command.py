@@ -105,3 +105,5 @@ def test_a_lost_last_host_is_counted_from_the_rows_that_came_back(cluster):
     assert not report["complete"] and "host h3 did not report" in report["gaps"][-1]
     refused = cluster.run("usage", "--csv", "--require-complete", check=False)
     assert refused.returncode and "may lack rows" in refused.stderr and not refused.stdout
+    cluster.run("usage", "--accept", ",".join(gap["id"] for gap in report["gap_details"]))
+    assert len(cluster.json("usage", "--require-complete")["accepted_gaps"]) == 2

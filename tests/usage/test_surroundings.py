@@ -1,0 +1,38 @@
+"""A gateway's wrong clock, a database that may tear pages, and a backup to a mount point."""
+
+from contextlib import closing
+
+from ringserve.answer import Finish
+from ringserve.proof.local import wait_for
+from ringserve.protocol.control import Current
+from ringserve.protocol.usage import Delivery
+from ringserve.sql import Database
+from tests.gateway.rig import SERVING, Rig, load
+from tests.loader.test_store import set_on
+from tests.postgres import Postgres
+from tests.usage.books import NOW
+
+
+def test_a_gateway_whose_clock_says_1970_dates_usage_by_the_loaders():
+    rig = Rig(load(1, a=SERVING))
+    rig.call("from_loader", Current(rig.now - 0.1, unix_time=NOW))
+    rig.ask()
+    rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
+    assert rig.opens[0].began == rig.sent[Delivery][0].began == NOW
+
+
+def test_a_server_that_may_tear_pages_is_named():
+    with closing(Postgres()) as server, closing(Database(server.database(), "ledger")) as db:
+
+        def weakness():
+            with db.transaction():
+                return db.weakness()
+
+        assert not weakness()
+        set_on(server, "full_page_writes", "off")
+        wait_for(lambda: "full_page_writes is off" in weakness(), "the open session to notice")
+
+
+def test_a_backup_to_a_mount_point_says_what_to_do(cluster):
+    refused = cluster.run("backup", "/dev/shm", check=False)
+    assert refused.returncode and "name a new folder inside it" in refused.stderr
