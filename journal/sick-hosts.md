@@ -53,12 +53,16 @@ answer was wrong.
 | Bursts of loss, found by the link's speed | 22 s | 10.8 s | 30 s | 250 |
 | ... found by their stalls, with the machine 96% busy | 4.3 s; moved within 6.8 s | 9.7 s | 20 s, and again at the end | 9 |
 
+Four minutes of noisy hosts at 5,700 tokens/s offered, with a reload, on a machine that was 90% busy, began no move.
+
 ## Wrong guesses
 
 - "A link that loses packets is a slow link, so the meter will find it." The meter takes an upper quartile of
   busy periods, precisely so that pauses do not count, and a link that mostly waits for retransmissions gives it
   few samples. One run moved nothing, and two moved the healthy neighbour. The receiver now adds up each gap of
   over 190 ms, and senders pad every 50 ms so that such a gap has no other cause.
+- "A starved host shows in its stage's cost." Costs leave lone pauses out on purpose, and a host that was stopped
+  for 80 ms of every 100 was not found in 120 s. Short gaps now count once eight come in a row, which finds it in 7 s.
 - "If the sender can reach the standby faster than the bad link, the receiver is at fault." A lossy sender passed
   that test by chance. Both ends are now timed against the standby, which needs no threshold.
 - "A host at the end of two bad links is the culprit." When its two neighbours die together, its own word is the
