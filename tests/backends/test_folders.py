@@ -224,7 +224,8 @@ def test_the_memory_that_a_slice_takes_is_known_beforehand(tmp_path):
         for tensor in safetensors.numpy.load_file(tmp_path / "model.safetensors").values()
     )
     links = 10 * (4 + 16 * 4)  # Each block has its parent and its tokens.
-    assert backend.memory_bytes(tmp_path, pin, range(3), 10) == weights + 160 * 3 * 8 * 48 + links
+    layout = backend.layout(tmp_path, pin, range(3))
+    assert (layout.weight_bytes, 10 * layout.block_bytes) == (weights, 160 * 3 * 8 * 48 + links)
 
 
 def test_a_kernel_without_huge_pages_still_gives_memory(monkeypatch):

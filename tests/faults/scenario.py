@@ -9,6 +9,8 @@ from dataclasses import replace
 from itertools import pairwise
 from random import Random
 
+from msgspec.structs import replace as replace_field
+
 from ringserve.proof import history
 from ringserve.proof.check.usage import rows_by_layer
 from ringserve.proof.client import Request
@@ -101,6 +103,17 @@ class Scenario(Trial):
             for stage in self.cluster.stages()
             if generation in (None, stage.generation) and host in (None, stage.host)
         ]
+
+    def kill_with_memory(self, stage):
+        """Kill a stage and then its successor, so that the third process must read its weights."""
+        self.cluster.signal_stage(stage)
+        [successor] = wait_for(
+            lambda: [
+                s for s in self.stages() if s != stage and replace_field(s, pid=stage.pid) == stage
+            ],
+            "the stage to start again",
+        )
+        self.cluster.signal_stage(successor)
 
     def state(self, generation):
         loads = self.cluster.json("status")["loads"]

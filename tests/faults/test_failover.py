@@ -54,7 +54,9 @@ def test_on_two_rings_a_death_loses_no_stream_and_no_row(
 def test_on_one_ring_streams_resume_when_the_stage_is_back(cluster, start, what, host):
     run = start(cluster.plan(EAST, stand_in=BRISK | {"load_s": 3}))
     run.load_up(40, LONG)
-    killed_at = kill(run, what, host)
+    if what == "stage":
+        run.kill_with_memory(run.stages(1, host)[0])
+    killed_at = now() if what == "stage" else kill(run, what, host)
     wait_for(lambda: run.health() == 503, "/health to fail")
     if what != "stage":
         cluster.restart(host)
@@ -92,7 +94,10 @@ def test_a_ring_with_a_dead_stage_is_not_healthy_on_paper(cluster, start, record
     run.traffic.start_clients(55, STREAMS)
     run.streams(50)
     (victim,) = run.stages(1, "h2")
-    cluster.signal_stage(victim, number)
+    if number == signal.SIGKILL:
+        run.kill_with_memory(victim)
+    else:
+        cluster.signal_stage(victim, number)
     struck_at = now()
 
     def named():

@@ -100,9 +100,9 @@ def test_a_stage_that_restarts_on_other_bytes_never_serves(cluster, start):
     run = start(replace(cluster.plan(EAST, model=folder, stand_in=BRISK), model=cluster.model(1)))
     run.load_up()
     shutil.copytree(cluster.model(2), folder, dirs_exist_ok=True)
-    cluster.signal_stage(run.stages(1, "h2")[0])
+    run.kill_with_memory(run.stages(1, "h2")[0])
     wait_for(lambda: "layers.6" in cluster.json("status")["stages"][2]["error"], "the refusal")
-    assert run.health() == 503
+    wait_for(lambda: run.health() == 503, "the head's grace of 0.75 s to end", 5)
     shutil.copytree(cluster.model(1), folder, dirs_exist_ok=True)
     run.answers(generation=1)
     run.judge(may_fail=["no_ring"])

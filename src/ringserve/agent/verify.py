@@ -4,6 +4,7 @@ The weights are read in a process of their own, so that a bad file cannot stop t
 """
 
 import asyncio
+from contextlib import suppress
 from pathlib import Path
 
 from ringserve import host_memory
@@ -31,7 +32,9 @@ async def verify(
     )
     error = result.error if isinstance(result, Failed) else ""
     footprints = result.footprints if isinstance(result, Ready) else ()
-    available_bytes, total_bytes = await asyncio.to_thread(host_memory.available_and_total)
+    available_bytes = total_bytes = 0
+    with suppress(OSError):  # A host that is out of descriptors must still answer, to say so.
+        available_bytes, total_bytes = await asyncio.to_thread(host_memory.available_and_total)
     return Verified(
         question.question,
         error,

@@ -147,11 +147,6 @@ class Backend(Protocol):
         """The free and the total bytes of a device that has memory of its own."""
         return None
 
-    def memory_bytes(self, folder: Path, pin: Pin, layers: range, blocks: int) -> int:
-        """About how much of the host's memory a slice takes once its cache is full."""
-        layout = self.layout(folder, pin, layers)
-        return blocks * sum(layout.planes) + (0 if self.simulated else layout.weight_bytes)
-
     def charges(self, settings: Mapping[str, Any]) -> Charges:
         return Charges()
 

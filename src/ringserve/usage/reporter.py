@@ -26,6 +26,7 @@ from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link, stay_with_loader
 from ringserve.protocol.usage import Collect, Delivery, LedgerToNode, Offer, Trouble
 from ringserve.rows import ENTRY
+from ringserve.stage.linux import memory_file
 from ringserve.usage import record
 from ringserve.usage.log import Disk
 from ringserve.usage.record_reader import Label
@@ -91,7 +92,7 @@ class Reporter:
         """Keep a second record of batches that have left the ring's last stage, in memory."""
         ring_id = ring_id.unplaced
         if ring_id not in self._returns:
-            descriptor = os.memfd_create("ringserve-returned")
+            descriptor = memory_file("ringserve-returned")
             label = Label(ring_id, ring.stages[-1].last_layer)
             os.write(descriptor, record.empty(msgspec.msgpack.encode(label)))
             path = IN_MEMORY / str(descriptor)
