@@ -27,7 +27,7 @@ One run of `bench swap` (3,000 tokens/s, shaped hosts, on a 32-core machine with
 | The trial chat of three tokens, and the commit that makes the ring serve | 0.42 |
 | In all | 2.23 |
 
-So the aim of 2 s was missed, and the guess that the copy would be nearly all of it was wrong. The
+Clients saw 3.1 s of silence. So the aim of 2 s was missed, and the guess that the copy would be nearly all of it was wrong. The
 trial stays: it is all that stands between a model that cannot answer and its clients.
 
 The drain took 138 s, which is one answer of the longest length at the target gap. In its last 70 s

@@ -69,7 +69,7 @@ class Operator(Process):
         rings = tuple(map(self._ring, ["east", "west", "north"][: random.choice([1, 1, 2, 2, 3])]))
         reload = Reload(
             random.choice(["overlap", "swap"]),
-            drain_s=random.choice([0.2, 3, 10]),
+            drain_s=random.choice([0.2, 3, None]),
             place_s=random.choice([8, 25]),
             rings_at_a_time=random.choice([0, 1]),
             dead_rings=random.choice([0, 0, len(rings) - 1]),
