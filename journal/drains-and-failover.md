@@ -40,6 +40,10 @@ It now does so only while heartbeats come back. So streams stay while it says th
 once. If the ring returns, those that have had no token since go back to it. That wastes some prefill
 on the other rings, and costs a dead host's streams nothing.
 
+As built, a killed host gave 4.3 s, and an agent that was back after 1 s gave 2.2 s, with none refused. The
+load average was 30 to 45, and in the first run answers missed their mean gap throughout. An earlier run on
+a starved machine gave 7.5 s. Going back was not measured by itself.
+
 ## Requests that wait for a ring
 
 The problem: they waited without a bound on their number, and the new ring then refused most of them.
@@ -49,6 +53,11 @@ With one bound of `queue_s`, a swap at 2,800 tokens/s filled it with early arriv
 and those who came in the last seconds were refused. So the bound is small until the drain is nearly over.
 The wait also had the time limit of a load, and in a drain of 167 s it failed 19 requests just before their
 ring came. That limit now starts when the drain ends.
+
+A swap is 68% good either way, with 2.4 s of silence and none cut, against aims of 75% and 2 s. The small
+bound refuses more (485 against 392), and brings the p99 of first tokens from 98 s to 59 s. Nearly every miss
+is a request that would have spanned the switch, so their number follows the gap between tokens late in the
+drain. The head keeps that at about 170 ms even as its load falls. Decoding flat out then is not tried.
 
 ## The status line
 
