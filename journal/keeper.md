@@ -49,6 +49,9 @@ and about 2,100 offered tokens/s. Every answer was checked.
 | The head's agent is killed, and started after 1 s | 0.48 s from that start, of which 0.39 is Python's start and imports | 2.07, 2.15 s | 0 |
 | A host is lost: staged weights and mirrored blocks | 1.22 s | 3.2, 5.8 s | 0 |
 
+With `load_s = 120`, at 300 tokens/s, a killed stage was again ready in 0.24 s, and a killed agent
+paused streams for 1.95 s.
+
 Each part alone, by the stand-in's charges: with no parked process a restart takes 5 s more, and with
 no kept or staged weights it takes `load_s`. All of SmolLM2 in one stage opened in 0.64 s from kept
 memory, against 2.2 s from the page cache.
@@ -64,6 +67,18 @@ A forked Python that only waits still has 1.5 MB of pages of its own, and a stag
 | Compiling decoders before forking, and not verifying an empty cache | 0.2 MB less |
 | Mapping the usage record's three arrays, which `calloc` was clearing | 0.4 MB less |
 | Parking at most two processes on a host | 0.75 MB less |
+
+With the last three, `ringserve bench fleet` on a quiet 32-core machine gave these medians and ranges
+of three runs, alternating with 0.5.0. They include every other change of the release up to then.
+
+| 1,000 stages | 0.5.0 | Now |
+|---|---|---|
+| Serving after, s | 16.9 (16.9 to 20.8) | 17.3 (16.9 to 18.0) |
+| Idle memory, MiB | 8,865 (8,370 to 8,910) | 10,122 (10,006 to 10,261) |
+| Idle cores | 1.42 (1.40 to 1.74) | 2.43 (2.31 to 2.99) |
+
+Most of the added idle time is in the agents. Looking after kept memory is 6% of an idle agent's
+time, so it explains about a tenth of the rise. The rest was not traced.
 
 ## A wrong guess
 
