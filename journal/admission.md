@@ -17,7 +17,7 @@ We began with priority before tenant. That is what refused the small tenant: a f
 No single limit on the wait will do. A standing backlog B makes about B / `queue_s` of the prompts late, so an open
 overload needs B near zero. But 800 closed loops keep B at 3 to 7 s for ever, and refusing gains them nothing. The two
 differ in one thing: the closed loops' **sessions** do not grow. 0.5.0 watched waiting rows, which come in waves, and
-so took a fixed set for a flood. It also ignored growth for 30 s after a reload, which was the cliff.
+so took a fixed set for a flood. The wait must grow too, since a new generation's sessions always do. 0.5.0 also ignored growth for 30 s after a reload, which was the cliff.
 
 A burst and a recovery are the third case: a large backlog that will not come again. Its prompts are late anyway, so
 they are accepted for up to four times `queue_s`, and newer prompts pass them. Trouble then ends with the replay.
@@ -62,8 +62,10 @@ machines. Each line adds to the one before, at 4,310 offered:
 | A late prompt lets others pass for all of `queue_s`, not three quarters | 85% |
 | The next round waits for half of a microbatch's lag, not all of it. With none it is 76% | 90% |
 
-Doubting the forecast of a trip by 0.3 in place of 0.1 gained 3 points alone and nothing beside the last line. On the
-quiet model none of these loses anything. Letting prefill overrun the forecast by 1.3 ms lost 5 points. A third prefill
+Doubting the forecast of a trip by 0.3 in place of 0.1 gained 3 points alone and nothing beside the last line, so it was
+left. On the quiet model none of these loses anything. Real runs neither confirm nor refute the second and last lines:
+in ten short pairs, mostly below the knee and with that doubt, the median gap was about 1 ms longer with them. But
+whichever ran first on a machine was the slower, and more often that was the new code. Letting prefill overrun the forecast by 1.3 ms lost 5 points. A third prefill
 step a round traded late prompts for refusals. Margins, tapers and batch sizes gained nothing.
 
 ## Wrong guesses
@@ -74,3 +76,9 @@ step a round traded late prompts for refusals. Margins, tapers and batch sizes g
   now refused once its tenant has started nothing for `queue_s`.
 - **That resting leaves a gap for prefill.** Some rounds have none, and a real small tenant was refused once. Its short
   prompts now ride in the microbatches.
+- **That a small tenant needs only a shorter round.** Its streams then skip rounds until their deadlines are used up, and
+  80 to 95% were good in real runs. With the deadlines themselves 3.5% shorter, all 120 requests were.
+- **That a replay is over when its rows are back.** It leaves the streams spread round the ring. A new head took their
+  closing up for 75 ms of overhead, saw no room for prefill, and refused a few prompts. Ten rounds are now left untimed.
+- **That a placement which drains through a slow host needs only its own timetable.** Stages stood idle between its widely
+  spread microbatches, and the new placement starved. With no forecast on them, real trouble fell from 45 to 10 s.

@@ -51,7 +51,8 @@ class _Backlog:
 
     since: float
     most_sessions: int = 0
-    """The most that the tenant had while the backlog was free to grow."""
+    most_wait_s: float = 0
+    """The most of each that the tenant had while the backlog was free to grow."""
     first_refusal: float = math.inf
     last_refusal: float = -math.inf
 
@@ -117,10 +118,14 @@ class Admission:
     def _keeps_growing(
         self, backlog: _Backlog, tenant: Tenant, wait_s: float, limits: Limits
     ) -> bool:
-        """Sessions are counted, and not rows, since a fixed set of clients comes in waves."""
+        """Both the sessions and the wait must have grown.
+
+        The wait of a fixed set of clients comes in waves. And the sessions of a new generation grow
+        even while its backlog shrinks, as it takes over from the old one.
+        """
         is_old = self._served_s > backlog.since + limits.queue_s
         has_grown = tenant.sessions > GROWTH * backlog.most_sessions
-        return is_old and has_grown and wait_s > limits.first_token_s
+        return is_old and has_grown and wait_s > max(backlog.most_wait_s, limits.first_token_s)
 
     def _may_defer(self, backlog: _Backlog, wait_s: float, limits: Limits) -> bool:
         age_s = self._served_s - backlog.since
@@ -188,6 +193,7 @@ class Admission:
             backlog = self._backlogs.setdefault(name, _Backlog(self._served_s))
             if self._served_s <= backlog.since + limits.queue_s:
                 backlog.most_sessions = max(backlog.most_sessions, tenant.sessions)
+                backlog.most_wait_s = max(backlog.most_wait_s, self._wait_s(tenant))
 
     def overdue(self, limits: Limits) -> list[Session]:
         """The prompts whose wait was predicted wrongly, and which must be refused after all."""

@@ -19,7 +19,7 @@ class Capacity:
     transit_s: dict[Lane, float]
     """How long a prompt's last row takes to go round."""
     inter_token_s: float
-    """The target in force."""
+    """How far a stream's deadline moves with each token."""
     plan: RoundPlan | None = None
     streams: int = 0
     """This generation's part of the plan's streams."""
@@ -37,7 +37,7 @@ class Capacity:
             Lane.DECODE: plan.layout.period_s,
             Lane.PREFILL: plan.transit_s(plan.step_s(waiting_rows)) + plan.prefill_delay_s,
         }
-        return cls(rows_per_s, transit_s, plan.target_s, plan, streams, waiting_rows - own_rows)
+        return cls(rows_per_s, transit_s, plan.gap_s, plan, streams, waiting_rows - own_rows)
 
     @property
     def round_rows(self) -> float:

@@ -139,7 +139,7 @@ class Round:
         """Record a microbatch, and what it means for the start of the next round."""
         plan, costs = self.plan, self.plan.conditions.costs
         rows = rows_of(step.spans)
-        next_due = min(deadlines, default=math.inf) + plan.target_s
+        next_due = min(deadlines, default=math.inf) + plan.gap_s
         self.sent.append(Microbatch(step, rows, starts_at, next_due))
 
         first = self.sent[0]

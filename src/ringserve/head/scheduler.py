@@ -55,6 +55,9 @@ class Scheduler:
         others = [epoch for epoch in epochs if epoch not in slow]
         self._aside.wake_at = math.inf
         step = self._aside.next_step(slow, now) if slow else None
+        if step and step.lane is Lane.DECODE:
+            # The slow host spreads its round so widely that no stage may stand idle for it.
+            step.hint = Hint()
         if others and not step:
             step = self._timetable.next_step(others, now)
         return step.epoch.send(step, now) if step else []

@@ -30,6 +30,8 @@ MAX_PREFILL_BATCHES = MAX_BATCHES_IN_FLIGHT * 3 // 4
 """The rest of the ring's buffers are kept for decode."""
 OUTDATED_SHARE = 0.5
 """A round's plan is outdated once a trip costs less than this share of what it assumed."""
+SETTLING_ROUNDS = 10
+"""Replays leave the streams spread round the ring. They have closed up after so many rounds."""
 MOST_SHARED_OVERHEAD = 0.2
 """Of the target: the most overhead that is believed while an older head sends steps as well."""
 
@@ -96,9 +98,10 @@ class Timetable:
         outdated.sent.clear()
 
     def _was_bypassed(self, last: Round, epochs: Sequence[Epoch]) -> bool:
-        """A round that waited behind replays says nothing about the rounds after them."""
+        """Rounds behind replays, and just after them, say nothing about later ones."""
         step = self._bypass
-        if step and step.epoch in epochs and (step.returned_at or math.inf) > last.began_at:
+        since = last.began_at - SETTLING_ROUNDS * last.plan.target_s
+        if step and step.epoch in epochs and (step.returned_at or math.inf) > since:
             return True
         self._bypass = None
         return False

@@ -22,7 +22,7 @@ from ringserve.schedule.rounds import TRANSIT_SHARE, Conditions, Layout, least, 
 
 RATE_MEMORY_S = 4.0
 TIMED_ROUNDS = 40
-FORECAST_DOUBT = 0.3
+FORECAST_DOUBT = 0.1
 """Of the hops' time. Stages hold a microbatch back until its forecast, so one that is too late
 would confirm itself for ever."""
 KEPT_FOR_PREFILL = 0.75
@@ -35,8 +35,8 @@ LEAST_MARGIN = 0.005
 MOST_MARGIN = 0.05
 """These two are shares of the inter-token target."""
 CONTESTED_MARGIN = 0.035
-"""More margin, while the room that it costs would only go to a flood. A short answer needs it to
-make up its first wait for a round."""
+"""Streams aim this far under the target while the room that it costs would only go to a flood. A
+short answer needs that to make up its first wait for a round."""
 BEHIND_QUANTILE = 0.02
 CATCH_UP_ROUNDS = 20
 """All but that share of the streams are to be back on their deadlines within so many rounds."""
@@ -93,6 +93,8 @@ class RoundPlan:
     """The round with the most room for prefill that the target allows."""
     target_s: float
     """The inter-token target in force."""
+    gap_s: float
+    """How far a stream's deadline moves with each token."""
     most_step_s: float
     """Long steps can hold up decode, which shows as overhead. So this does not grow with that."""
     crowded: bool
@@ -216,8 +218,18 @@ class Planner:
         if not self._stretching and not workload.yields:
             chosen = conditions.quickest(need, fullest.period_s, batch_rows)
         delay_s = max(0, sorted(self._prefill_delays)[-1 - len(self._prefill_delays) // 8])
+        gap_s = target_s * (1 - CONTESTED_MARGIN * workload.contested)
         return RoundPlan(
-            conditions, chosen, fullest, target_s, most_step_s, crowded, batch_rows, rate, delay_s
+            conditions,
+            chosen,
+            fullest,
+            target_s,
+            gap_s,
+            most_step_s,
+            crowded,
+            batch_rows,
+            rate,
+            delay_s,
         )
 
 
