@@ -103,7 +103,7 @@ class Limits(Struct, frozen=True):
     """A host is suspected for at least this long before a standby takes its stages."""
     spare_after_s: float = 60
     """A host that was replaced becomes a standby once it has been sound this long. 0 is never."""
-    mirror_rows: int = 600_000
+    mirror_rows: int = 590_000
     """The most rows of the ring's cache that its standby holds in host memory. 0 is no mirror."""
 
     @property
