@@ -122,12 +122,26 @@ def _settle(cluster: Cluster) -> None:
         world.require(world.now < deadline, f"{SETTLE_S} s after the last fault, {problem}")
         if world.now > deadline - SETTLE_S / 2:
             _abort_forgotten_canary(cluster)
+            _repeat_lost_undrains(cluster)
         world.run_for(0.37)  # Out of step with the probes, which hold a buffer for a moment.
     status = cluster.status()
     assert status
     cluster.note_lost_rings()
     # A rollout that failed part of the way is shown as failed, and its serving rings stay.
     world.history.append(Settled(world.now, tuple({ring.generation for ring in status.rings})))
+
+
+def _repeat_lost_undrains(cluster: Cluster) -> bool:
+    """A load rightly waits for a host whose undrain was lost with the journal."""
+    status = cluster.status()
+    drained = [node.name for node in status.nodes if node.drained] if status else []
+    if not drained or cluster.operator.open:
+        return False
+    for host in drained:
+        cluster.world.require(cluster.site.limits.undrain_lost(host), f"{host} is drained again")
+        cluster.world.reached["limit: undrain lost with the journal"] += 1
+        cluster.operator.undrain((host,))
+    return True
 
 
 def _abort_forgotten_canary(cluster: Cluster) -> None:
@@ -161,12 +175,7 @@ def _serve_afresh(cluster: Cluster, clients: Clients) -> None:
     operator = cluster.operator
     world.run_for(7)  # Commands that operators had put off until later.
     _settle(cluster)
-    status = cluster.status()
-    assert status
-    for host in [node.name for node in status.nodes if node.drained]:
-        world.require(cluster.site.limits.undrain_lost(host), f"{host} is drained again")
-        world.reached["limit: undrain lost with the journal"] += 1
-        operator.undrain((host,))
+    if _repeat_lost_undrains(cluster):
         _settle(cluster)
     operator.load(operator.plan())
     _settle(cluster)
