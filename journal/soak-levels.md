@@ -21,7 +21,7 @@ write-ahead logs were level, and the journal and the nodes' logs were about 100 
 
 The hosts that are no head write a ninth as much as a head's. In 30 minutes they barely reach 1 MiB, so
 that limit did not bind them. With the spare they add 2 KiB a second, which is 0.9 MiB in a quarter of 450 s:
-the amount that was missing. It was no leak. The first guess, the ledger's free pages, was wrong.
+the amount that was missing. It was no leak.
 
 ## Options
 
