@@ -69,3 +69,12 @@ Four minutes of noisy hosts at 5,700 tokens/s offered, with a reload, on a machi
   only news for a moment. Without another host's word, it now has 2 s.
 - "The live move costs nothing." Both placements were planned by the costs of the busier one, which was the
   slow one, so the new placement starved.
+
+## Slow in turn
+
+The independent check ran six hosts on four starved cores, and got seven moves in 150 s, each for a stage that took
+3.4 to 12 times as long as it had. The guess had been that a shared fault slows all hosts at once, so that the median
+of the others cancels it. But the busiest processes suffer most, and which those are changes. Most moves came 5 to 15 s
+after another, in its replay. A stage is now also compared with the worst recent ratio of any other host, halved every
+15 s. Links are not judged while two hosts have such a peak, and nothing is called slow for 15 s after a move. The price
+is that a second slow host is found 20 s or more later.

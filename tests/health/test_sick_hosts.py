@@ -126,6 +126,21 @@ def test_slowness_that_all_share_moves_nothing(world, what, value):
     assert in_force(world) == UNMOVED
 
 
+def test_hosts_that_are_slow_in_turn_stay_until_only_one_is(world):
+    usual_s = world["h1"].step_s
+    world["h2"].step_s = 0.05
+    world.run(1.5)
+    world["h2"].step_s = usual_s
+    for host in ["h1", "h4", "h2"] * 3:
+        world[host].step_s = 0.05
+        world.run(6)
+        world[host].step_s = usual_s
+    assert in_force(world) == UNMOVED
+    world["h3"].step_s = 0.05
+    world.run(25)
+    assert in_force(world) == (1, "h1 h2 h7 h4")
+
+
 def test_a_host_that_was_always_the_slowest_stays():
     world = World(f"{HOSTS} h7")
     world["h4"].step_s = 0.05

@@ -38,6 +38,8 @@ AS_GOOD_AS_STOPPED = 20
 SLOW_EXCESS_S = 0.008
 """A busy host can keep any stage waiting for a time slice or two."""
 SAMPLE_S = 0.5
+CALM_S = 15.0
+"""After a move, a replay or a cold cache strains every host, so none is called slow."""
 
 
 @dataclass(frozen=True)
@@ -79,10 +81,12 @@ class Judge:
         self._widest = (0.0, -math.inf)
         """The most hosts that were lately in trouble at once, and when."""
         self._stalls = Stalls()
-        self._stage_costs = Slowness(SLOW_STAGE, SLOW_EXCESS_S)
-        self._link_costs = Slowness(SLOW_LINK, 0)
+        self._stage_costs = Slowness(SLOW_STAGE, SLOW_EXCESS_S, keeps_peaks=True)
+        self._link_costs = Slowness(SLOW_LINK, 0, keeps_peaks=False)
         self._sampled_at = -math.inf
         self._slow: list[Suspicion] = []
+        self._strained = False
+        """Stages of several hosts have lately been slow, so a slow link singles out nobody."""
 
     def suspicions(self, evidence: Evidence, now: float) -> list[Suspicion]:
         self._now = now
@@ -102,6 +106,8 @@ class Judge:
         return found
 
     def _moved(self, ring: Ring) -> None:
+        if self._ring:
+            self._sampled_at = self._now + CALM_S
         self._ring = ring
         self._stalls.keep(ring.hosts)
         self._slow = []
@@ -180,6 +186,7 @@ class Judge:
                 cost_s = stage.fixed_s + PROBE_ROWS * stage.row_s
                 samples[stage.index] = Sample(hosts[stage.index], cost_s, stage.busy)
         slow = self._stage_costs.find(samples, self._now)
+        self._strained = len(self._stage_costs.lately_slow(samples, self._now)) > 1
         if len({hosts[index] for index in slow}) == 1:
             index = max(slow, key=slow.__getitem__)
             reason = f"stage {index} takes {slow[index]:.1f} times as long as it did"
@@ -193,6 +200,8 @@ class Judge:
             if evidence.stages and word and word.byte_s:
                 samples[index] = Sample(start, word.byte_s, word.busy)
         slow = self._link_costs.find(samples, self._now)
+        if self._strained:
+            return
         if ends := _single_out({(hosts[index], hosts[index + 1]) for index in slow}):
             index = max(slow, key=slow.__getitem__)
             speed = 1 / samples[index].cost

@@ -3,6 +3,8 @@
 - Costs are for a fixed amount of work, so neither a queue nor a long prompt raises them.
 - Each is compared with its own past, since a plan may be uneven on purpose. That ratio is then
   compared with those of the other hosts, since a heavier workload slows them all.
+- Hosts that are all short of something are slow in turn. So a stage is also compared with the worst
+  that any other host's has lately been.
 - The past belongs to the place in the ring, so a standby that is no better is found slow too.
 """
 
@@ -16,6 +18,7 @@ BUSY = 0.4
 """What is just slow holds nothing up if it works for less of the time than this. What is twice as
 slow may work for half of that."""
 SMOOTHING = 0.1
+PEAK_HALF_LIFE_S = 15.0
 
 
 class Sample(NamedTuple):
@@ -35,6 +38,12 @@ class _Past:
     """The least that `smooth` has been."""
     samples: int = 0
     slow_since: float | None = None
+    peak: float = 0
+    peaked_at: float = 0
+
+    def recent_peak(self, now: float) -> float:
+        """The highest ratio at which it has been slow, fading with time."""
+        return float(self.peak * 0.5 ** (max(0, now - self.peaked_at) / PEAK_HALF_LIFE_S))
 
     def ratio(self, cost: float) -> float:
         self.samples += 1
@@ -48,7 +57,9 @@ class _Past:
 class Slowness:
     """What is `limit` times as costly as it should be, and by `excess` at least, is slow."""
 
-    def __init__(self, limit: float, excess: float) -> None:
+    def __init__(self, limit: float, excess: float, *, keeps_peaks: bool) -> None:
+        """Peaks do not suit links, since one sick host slows two that have different senders."""
+        self._keeps_peaks = keeps_peaks
         self._limit = limit
         self._excess = excess
         self._pasts: dict[int, _Past] = {}
@@ -63,19 +74,34 @@ class Slowness:
             index: self._pasts.setdefault(index, _Past()).ratio(sample.cost)
             for index, sample in samples.items()
         }
+        for index, ratio in ratios.items():
+            past = self._pasts[index]
+            is_peak = self._keeps_peaks and ratio > past.recent_peak(now)
+            if is_peak and self._is_slow(samples[index].cost, ratio):
+                past.peak, past.peaked_at = ratio, now
         slow = {}
         for index, (host, cost, busy) in samples.items():
             past = self._pasts[index]
             ratio = ratios[index]
             if ratio >= self._limit:
-                others = [ratios[other] for other in samples if samples[other].host != host]
-                ratio /= max(1, median(others)) if others else ratio
+                others = [other for other in samples if samples[other].host != host]
+                peaks = (self._pasts[other].recent_peak(now) for other in others)
+                usual = median(ratios[other] for other in others) if others else ratio
+                # Safeguard: hosts that are slow in turn share a fault
+                ratio /= max(1, usual, *peaks)
             since = now if past.slow_since is None else past.slow_since
             established = now - since >= SLOW_FOR_S
             # Safeguard: what is slow but holds nothing up is left alone
             matters = established or busy * ratio / self._limit >= BUSY
-            is_slow = matters and ratio >= self._limit and cost - cost / ratio >= self._excess
+            is_slow = matters and self._is_slow(cost, ratio)
             past.slow_since = since if is_slow else None
             if is_slow and established:
                 slow[index] = ratio
         return slow
+
+    def lately_slow(self, samples: dict[int, Sample], now: float) -> set[str]:
+        peaks = ((self._pasts[index].recent_peak(now), each) for index, each in samples.items())
+        return {sample.host for peak, sample in peaks if peak >= self._limit}
+
+    def _is_slow(self, cost: float, ratio: float) -> bool:
+        return ratio >= self._limit and cost - cost / ratio >= self._excess
