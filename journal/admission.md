@@ -82,3 +82,7 @@ step a round traded late prompts for refusals. Margins, tapers and batch sizes g
   closing up for 75 ms of overhead, saw no room for prefill, and refused a few prompts. Ten rounds are now left untimed.
 - **That a placement which drains through a slow host needs only its own timetable.** Stages stood idle between its widely
   spread microbatches, and the new placement starved. With no forecast on them, real trouble fell from 45 to 10 s.
+- **That a wrong cost only costs time.** On starved machines a ring stopped until its streams were called stalled. The likely cause: a link
+  that has been stuck is taken to be very slow, the round's wait follows from that, and nothing is sent that could
+  correct it. Two such waits were reproduced on the model: a hold for prefill that could not start, and a wait for a
+  microbatch that was lost. Each now has a limit that rests on no estimate.

@@ -226,6 +226,17 @@ def test_a_broken_link_costs_each_stream_a_block_and_a_short_pause(fault):
     assert max(request.longest_gap for request in requests) < 2
 
 
+def test_a_round_that_was_lost_is_not_awaited_however_slow_the_links_seem():
+    ring = small()
+    stream = ring.ask(40, 1000)
+    ring.run(1)
+    ring._costs = [cost._replace(link_row_s=30) for cost in ring._costs]
+    ring.run(1)
+    ring.break_link()
+    ring.run(5)
+    assert ring.now - stream.times[-1] < 2
+
+
 def test_replays_run_at_the_rings_full_speed_and_are_never_refused():
     ring = Pipeline(sessions=10)
     requests = [ring.replay(30_000, 10) for _ in range(20)]

@@ -167,6 +167,24 @@ def test_a_round_that_was_planned_in_a_slow_spell_ends_with_it(prompts_go_on):
         assert all(r.count > n or r.count == 100 for r, n in zip(running, counts, strict=True))
 
 
+@pytest.mark.parametrize("waiting", ["for the cache", "a trickle"])
+def test_a_cost_that_is_far_too_high_never_stops_the_streams(waiting):
+    """A link that was stuck is timed again only by sending on it."""
+    ring = ModelRing(Shape(limits=Limits(cache_rows=8000), check_order=False))
+    streams = [ring.ask(100, 500) for _ in range(10)]
+    ring.run(2)
+    if waiting == "for the cache":
+        ring.ask(7500, 2, resumed=True)
+    else:
+        offer(ring, 12, 40, 20, 1, resumed=True)
+    for core in ring.cores.values():
+        measured = core.links.measured
+        core.links.measured = lambda peer, sent, _, real=measured: real(peer, sent, 1e-5)
+    ring.run(30)
+    assert ring.plan.target_s > 60
+    assert all(ring.now - each.last < 2 and each.longest_gap < 2 for each in streams)
+
+
 def test_a_round_that_was_planned_for_few_streams_does_not_serve_a_crowd(monkeypatch):
     def one_row_for_a_few(conditions, *args):
         planned = quickest(conditions, *args)

@@ -19,7 +19,7 @@ from dataclasses import dataclass
 from ringserve.head.epoch import Epoch, Step
 from ringserve.head.tables import rows_of
 from ringserve.protocol.ring import Hint, Lane
-from ringserve.schedule.planner import RoundPlan
+from ringserve.schedule.planner import MOST_STRETCH, RoundPlan
 
 TAPER = 0.04
 """The most that a microbatch is smaller than the one before it, as a share of a full one."""
@@ -81,7 +81,10 @@ class Round:
             return math.inf
         first = self.sent[0]
         if first.step.returned_at is not None:
-            return first.step.returned_at + self.hold_s
+            # The hold rests on estimates, which only more steps can correct. The trip is a fact.
+            usual_s = max(first.step.returned_at - first.starts_at, self.plan.stated_target_s)
+            most_s = min(MOST_STRETCH * usual_s, self.plan.longest_wait_s)
+            return first.step.returned_at + min(self.hold_s, most_s)
         trip_s = self.plan.conditions.costs.trip_s(first.rows) + self._hops_s
         return first.starts_at + trip_s + self.hold_s
 

@@ -7,6 +7,8 @@
 2. The `round` sends its decode microbatches.
 3. Prefill steps fill the time until the next round. The ring holds only enough prefill to keep it
    busy. The rest waits at the head, where an urgent prompt can still pass.
+
+Costs are learnt only from steps that run. So every wait here has a limit that rests on no estimate.
 """
 
 import math
@@ -58,6 +60,8 @@ class Timetable:
     def next_step(self, epochs: Sequence[Epoch], now: float) -> Step | None:
         """Take the next step's rows from one of `epochs`, which are those that may run now."""
         self.wake_at = math.inf
+        if not any(epoch.in_flight for epoch in epochs):
+            self._free_at = min(self._free_at, now)
         if self._round and _is_outdated(self._round.plan, epochs):
             self._forget(self._round, now)
             self._round = self._begin(self._round, epochs, now)
@@ -81,9 +85,13 @@ class Timetable:
             stale = now >= this.began_at + this.plan.layout.period_s
             return stale or any(e.work.ready or e not in this.order for e in epochs)
         ends_at = this.next_at
+        stated_s = this.plan.stated_target_s
         if not this.sent[0].is_back:
-            ends_at += this.plan.target_s  # It may be lost, or another generation's stage may hang.
-        elif this.hold_s > _stated_target_s(this.plan) and not has_prefill(epochs):
+            # It may have been lost with its epoch, or another generation's stage may hang.
+            is_idle = not any(epoch.in_flight for epoch in epochs)
+            patience_s = stated_s if is_idle else this.plan.longest_wait_s
+            ends_at = min(ends_at + this.plan.target_s, this.began_at + patience_s)
+        elif this.hold_s > stated_s and not has_prefill(epochs):
             return True  # With no prefill to time, nothing would show that the plan is outdated.
         if now < ends_at - TIMER_S:
             self.wake_at = ends_at
@@ -153,7 +161,7 @@ class Timetable:
     # Steps
 
     def _decode(self, this: Round, epochs: Sequence[Epoch], now: float) -> Step | None:
-        give_up_at = this.began_at + 2 * this.plan.target_s
+        give_up_at = this.began_at + min(2 * this.plan.target_s, this.plan.longest_wait_s)
         while this.to_go:
             epoch = this.to_go[0]
             if epoch in epochs:
@@ -236,15 +244,11 @@ def _busiest(epochs: Sequence[Epoch]) -> Epoch:
 
 def _is_outdated(plan: RoundPlan, epochs: Sequence[Epoch]) -> bool:
     """A long round that was planned in a slow spell must end with it, or streams wait in vain."""
-    if plan.target_s <= _stated_target_s(plan):
+    if plan.target_s <= plan.stated_target_s:
         return False
     rows = plan.layout.microbatch_rows
     costs = _busiest(epochs).costs
     return bool(costs and costs.trip_s(rows) < OUTDATED_SHARE * plan.conditions.costs.trip_s(rows))
-
-
-def _stated_target_s(plan: RoundPlan) -> float:
-    return plan.conditions.limits.token_gap_ms / 1000
 
 
 def _has_buffers(epoch: Epoch, rows: int, batch_rows: int = MAX_BATCH_ROWS) -> bool:

@@ -106,6 +106,15 @@ class RoundPlan:
     """How much longer than `transit_s` prefill has lately taken, but for the slowest few steps."""
 
     @property
+    def stated_target_s(self) -> float:
+        return self.conditions.limits.token_gap_ms / 1000
+
+    @property
+    def longest_wait_s(self) -> float:
+        """No estimate may hold a round up for longer, or streams would be called stalled."""
+        return self.conditions.limits.stall_s / 4
+
+    @property
     def longest_step_s(self) -> float:
         """Of prefill. A longer one would make a prompt too slow on its way round."""
         stage = self.conditions.costs.slowest_stage
