@@ -79,6 +79,8 @@ class RingCosts:
         self.links_row_s = [cost.link_row_s for cost in costs]
         """What a row costs between each stage and the next, which on one host is nothing."""
         self.slowest_stage = max(self.stages, key=lambda cost: cost.step(MAX_BATCH_ROWS))
+        self.slowest_stage_row_s = max(cost.row_s for cost in self.stages)
+        """Noise can give the slowest stage a large fixed cost and rows that look free."""
         self.slowest_link_row_s = max(self.links_row_s)
         self.fixed_s = sum(cost.step(0) for cost in self.stages)
         self.row_s = sum(cost.row_s for cost in self.stages) + sum(self.links_row_s)
@@ -96,7 +98,7 @@ class RingCosts:
     @property
     def most_rows_per_s(self) -> float:
         """The rate that steps of unlimited size would reach."""
-        return 1 / max(self.slowest_stage.row_s, self.slowest_link_row_s)
+        return 1 / max(self.slowest_stage_row_s, self.slowest_link_row_s)
 
     def _find_slow(self, layers: Sequence[int]) -> tuple[int, ...]:
         """Compare running times a layer, which waiting for a neighbour does not lengthen."""

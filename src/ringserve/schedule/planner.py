@@ -18,7 +18,14 @@ from dataclasses import dataclass, replace
 from ringserve.plan.schema import Limits
 from ringserve.rows import MAX_BATCH_ROWS
 from ringserve.schedule.costs import RingCosts
-from ringserve.schedule.rounds import TRANSIT_SHARE, Conditions, Layout, least, shortest_step_s
+from ringserve.schedule.rounds import (
+    MAX_STEP_ROWS,
+    TRANSIT_SHARE,
+    Conditions,
+    Layout,
+    least,
+    shortest_step_s,
+)
 
 RATE_MEMORY_S = 4.0
 TIMED_ROUNDS = 40
@@ -217,7 +224,7 @@ class Planner:
             fullest = conditions.quickest(owed, MOST_STRETCH * target_s)
             target_s = max(target_s, fullest.period_s)
 
-        batch_rows = math.ceil(BATCH_SHARE * min(target_s, most_step_s) / costs.slowest_stage.row_s)
+        batch_rows = math.ceil(BATCH_SHARE * min(target_s, most_step_s) / costs.slowest_stage_row_s)
         batch_rows = min(batch_rows, MAX_BATCH_ROWS)
         # The rate takes seconds to follow a sudden load, and the rows in flight show it at once.
         rate = max(rate, workload.flying_rows / (TRANSIT_SHARE * limits.first_token_s))
@@ -244,8 +251,8 @@ class Planner:
 
 def reachable_target_s(conditions: Conditions) -> float:
     """The plan's inter-token target, or else the period at which half of a step goes on rows."""
-    stage = conditions.costs.slowest_stage
-    even_rows = stage.step(0) / stage.row_s
+    costs = conditions.costs
+    even_rows = min(costs.slowest_stage.step(0) / costs.slowest_stage_row_s, MAX_STEP_ROWS)
     target_s = conditions.limits.token_gap_ms / 1000
     if conditions.period_for(max(1, LEAST_EFFICIENCY * even_rows)) <= target_s:
         return target_s
