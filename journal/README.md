@@ -16,7 +16,8 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [The schedule through a reload, and past the knee](schedule-reloads.md) | [planner](planner.md) and [overload](overload.md) replaced its design |
 | [Running ahead of the stages](running-ahead.md) | Lent pages are gone, and the notice is 3 ms: see [links](links.md) and [planner](planner.md) |
 | [Warming a new generation's cache](reload-warming.md) |  |
-| [Refusing early, and sharing a ring among tenants](overload.md) |  |
+| [Refusing early, and sharing a ring among tenants](overload.md) | [admission](admission.md) replaced its shedding and resting |
+| [One rule for admission](admission.md) |  |
 | [An answer that has begun finishes, in a cache that is kept full](full-cache.md) |  |
 | [Why `saturate` is not twice Ray](saturate.md) | Its figures are of loopback; [links](links.md) has shaped hosts |
 
@@ -25,12 +26,21 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | Entry | Since overturned |
 |---|---|
 | [The data path](data-path.md) | [agent structure](agent-structure.md) and [links](links.md) replaced its structure and its sockets |
-| [The agent as supervisors, memberships, pipelines and device slots](agent-structure.md) |  |
-| [A broken link loses only the batches in flight](rewinds.md) |  |
+| [The agent as supervisors, memberships, pipelines and device slots](agent-structure.md) | Stages outlive their agent: see [keeper](keeper.md) |
+| [A broken link loses only the batches in flight](rewinds.md) | [The survey](survey.md) replaced the fingerprint of the cache, and a stage keeps its cache |
 | [Epochs and leases](epochs-and-leases.md) | A broken link no longer loses the cache: see [rewinds](rewinds.md) |
-| [One link for each pair of hosts, with decode first](links.md) |  |
+| [One link for each pair of hosts, with decode first](links.md) | [sick hosts](sick-hosts.md) replaced the sender's watchdog |
 | [Sealed rows](sealed-rows.md) | [links](links.md) replaced its keys and framing |
 | [Coming back from a cut](network-cuts.md) |  |
+
+## Recovery
+
+| Entry | Since overturned |
+|---|---|
+| [Memory that outlives a process](keeper.md) |  |
+| [Asking the stages what they hold](survey.md) |  |
+| [A lost host's cache: a partial mirror, or split replay](mirror.md) |  |
+| [A host that is sick but not dead](sick-hosts.md) |  |
 
 ## Loads and moves
 
@@ -38,12 +48,13 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 |---|---|
 | [The loader: one review, one commit](loader.md) |  |
 | [A load proves itself](proving-a-load.md) |  |
-| [Moving stages within a generation](moves.md) |  |
+| [Moving stages within a generation](moves.md) | [sick hosts](sick-hosts.md) replaced when a host is given up |
 | [Replacing a live host without a pause](live-moves.md) |  |
+| [Swaps, drains and rollbacks](swaps-and-drains.md) |  |
 | [The store: taking over from a paused leader](store.md) |  |
 | [Signed news](signed-news.md) |  |
 | [Rotating credentials](credentials.md) |  |
-| [Running a cluster on one machine](local-cluster.md) |  |
+| [Running a cluster on one machine](local-cluster.md) | Stages outlive their agent: see [keeper](keeper.md) |
 
 ## The gateway
 
@@ -53,14 +64,17 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [Streaming 30,000 tokens a second from one Python gateway](gateway-speed.md) |  |
 | [A completion id names its load](ids-and-loads.md) |  |
 | [Idempotency keys that outlive the store](lost-keys.md) |  |
-| [Finding a conversation's cache from any gateway](routing-across-gateways.md) |  |
-| [How long a request waits](waiting-for-progress.md) |  |
+| [Finding a conversation's cache from any gateway](routing-across-gateways.md) | Turns no longer move because of `drain_s`: see [drains and failover](drains-and-failover.md) |
+| [How long a request waits](waiting-for-progress.md) | [drains and failover](drains-and-failover.md) changed how long a broken ring holds its streams |
+| [What a gateway does while rings drain or are broken](drains-and-failover.md) |  |
+| [No event loop waits for anything outside its process](event-loops.md) |  |
 
 ## Usage and monitoring
 
 | Entry | Since overturned |
 |---|---|
-| [Usage as a log on every node](usage-log.md) |  |
+| [Bills that are final](final-bills.md) |  |
+| [Usage as a log on every node](usage-log.md) | [final bills](final-bills.md) replaced its completeness and who counts tokens |
 | [Usage: exact counts without a log of rows](usage.md) | [the usage log](usage-log.md) replaced its gaps and its token counts |
 | [Problems from what clients get](symptoms.md) |  |
 | [The live page and its credential](live-page.md) |  |
@@ -71,7 +85,9 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 |---|---|
 | [A real model, bit for bit](real-model.md) |  |
 | [Nothing in a folder or a request is passed over](folders-and-fields.md) |  |
-| [Grammars, penalties and tool calls, bit for bit](sampling-state.md) |  |
+| [Grammars, penalties and tool calls, bit for bit](sampling-state.md) | [schemas](schemas-as-json-means-them.md) replaced its order of keys and its retries |
+| [A grammar that takes whatever JSON takes](schemas-as-json-means-them.md) |  |
+| [Tool calls that are whole, and that can be sent back](calls-that-go-round.md) |  |
 | [The stand-in's kernel and delay](stand-in-kernel.md) |  |
 
 ## Measuring
@@ -85,6 +101,7 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [Taking the reported figures](final-figures.md) |  |
 | [The figures of 0.4.0](figures-of-0.4.0.md) |  |
 | [The figures of 0.5.0](figures-of-0.5.0.md) |  |
+| [The figures of 0.6.0](figures-of-0.6.0.md) |  |
 | [On separate machines](machines.md) |  |
 
 ## Checking
@@ -97,3 +114,5 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [A review by reading](code-review.md) |  |
 | [Independent checks](independent-checks.md) |  |
 | [The ninth check](ninth-check.md) |  |
+| [The tenth check](tenth-check.md) |  |
+| [Why the soaks failed, and what a soak now bounds](soak-levels.md) |  |
