@@ -72,3 +72,11 @@ A move needs a commit, and the ledger shares the journal's disk. Only the last o
 | **A file that lends each commit 256 KiB, and then grows back** | Others take the lent room in that moment, about 30 times over |
 
 It is lent on every commit and not only on a full disk, so the rare case runs no code of its own.
+
+## A quicker round while the last ring drains
+
+The requests that a swap refuses are those that would span the switch, so they scale with the gap between tokens. The
+planner kept 75% of prefill's room whatever the demand, so the gap stayed at 170 ms while the gateway refused nearly
+every prompt. Capping that room by the demand everywhere made first tokens slower at light load (430 ms against 273).
+It is now given up only while every generation on the devices drains. Good shares at 3,000 tokens/s were 71.6 to 73.9%
+before (three runs), and 75.1 and 76.1% after. A third run had 9% of its CPU time stolen, and gave 54%.

@@ -31,7 +31,14 @@ from ringserve.health.watch import Watch
 from ringserve.mirror.feed import Standby
 from ringserve.plan.schema import Ring
 from ringserve.protocol import signing
-from ringserve.protocol.control import STATUS_S, AgentStatus, Assignment, Load, Unreachable
+from ringserve.protocol.control import (
+    STATUS_S,
+    AgentStatus,
+    Assignment,
+    Load,
+    RingState,
+    Unreachable,
+)
 from ringserve.protocol.fence import Refused, RingId, admits
 from ringserve.protocol.health import Intake, Pulse
 from ringserve.protocol.ring import Alarm, Ask, Heartbeat, Returned, RingMessage
@@ -168,6 +175,11 @@ class AgentCore:
         self.out.append(do.Store(known))
         for placement in placements.values():
             self._take_part(*placement, now)
+        states = {each.load.generation: each.states for each in known.loads}
+        for member in self.members:
+            if member.head:
+                state = states[member.id.generation][member.id.ring]
+                member.head.retiring = state is RingState.DRAINING
         slowdowns = {(ring, index): factor for ring, index, factor in known.slowdowns}
         for key, slot in self._host.slots.items():
             slot.slowdown = slowdowns.get(key, 1.0)

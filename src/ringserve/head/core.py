@@ -100,6 +100,8 @@ class Head:
         self._row_bytes = row_bytes
         self.id = ring_id
         self.limits = limits
+        self.retiring = False
+        """The loader has set the ring to drain."""
         self.out: list[tuple[int, HeadToGateway]] = []
         """Messages for gateways, by the number of the gateway's link."""
         self.notes: list[str] = []
@@ -216,6 +218,7 @@ class Head:
         self._take_costs(residence, heartbeat)
         epoch.costs = residence.costs
         epoch.limits = self.limits
+        epoch.retiring = self.retiring
         self._grace_s = GRACE_S
 
     def _take_costs(self, residence: _Residence, heartbeat: Heartbeat) -> None:

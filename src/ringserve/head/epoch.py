@@ -69,7 +69,8 @@ class Epoch:
         self.costs: RingCosts | None = None
         """Set once the epoch may carry sessions."""
         self.limits = Limits()
-        """The head sets these two with each heartbeat."""
+        self.retiring = False
+        """The head sets these three with each heartbeat."""
         self.flights: dict[Lane, deque[Flight]] = {lane: deque() for lane in Lane}
         self.decode_steps = 0
         self.prefill_rows = 0

@@ -219,6 +219,7 @@ def _workload(epochs: Sequence[Epoch], last: Round | None) -> Workload:
         leads_s=last.leads_s if last else [],
         yields=all(work.draining for work in works),
         contested=any(work.contested for work in works),
+        retiring=all(epoch.retiring for epoch in epochs),
     )
 
 

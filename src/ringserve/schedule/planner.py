@@ -88,6 +88,8 @@ class Workload:
     """This head drains beside a newer one, so it takes the round with the fewest steps."""
     contested: bool = False
     """One tenant would take all the room that others leave."""
+    retiring: bool = False
+    """Every generation here drains, so whatever comes next waits for these answers to end."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -229,7 +231,8 @@ class Planner:
         # The rate takes seconds to follow a sudden load, and the rows in flight show it at once.
         rate = max(rate, workload.flying_rows / (TRANSIT_SHARE * limits.first_token_s))
         need = rate + workload.waiting_rows / limits.first_token_s
-        need = max(need, KEPT_FOR_PREFILL * fullest.prefill_rows_per_s)
+        if not workload.retiring:
+            need = max(need, KEPT_FOR_PREFILL * fullest.prefill_rows_per_s)
         chosen = fullest
         if not self._stretching and not workload.yields:
             chosen = conditions.quickest(need, fullest.period_s, batch_rows)
