@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
-from ringserve.mirror.choice import HOST_SHARE, KEEP_S, STANDBY_SHARE, Mirror
+from ringserve.mirror.choice import FULL_RING, HOST_SHARE, KEEP_S, STANDBY_SHARE, Mirror, Room
 from ringserve.protocol.mirror import PLACED
 from ringserve.rows import BLOCK_ROWS
 from tests.head.ring import TICK_S, Pipeline
@@ -19,7 +19,7 @@ class Standby:
         self.mirror = Mirror(self.ring.head.work.cache)
         self.image = {}
         self.copies = 0
-        self.link_use = 0
+        self.link_use = self.ring_use = 0
         self.answer = {"ring_bytes": RING_BYTES, "host_bytes": HOST_BYTES}
         self._link = blocks_per_s * RING_BYTES / STANDBY_SHARE
         self._places = places
@@ -29,8 +29,8 @@ class Standby:
         for _ in range(round(seconds / TICK_S)):
             self.ring.run(TICK_S)
             sessions = self.ring.head.work.sessions.values()
-            now = self.ring.now
-            order = self.mirror.order(sessions, self._places, self._link, self.link_use, now)
+            room = Room(self._places, self._link, self.link_use, self.ring_use)
+            order = self.mirror.order(sessions, room, self.ring.now)
             for block, place in np.frombuffer(order.blocks, PLACED).tolist():
                 self.image[place] = block, self.ring.seals.stamps["digest"][block].tobytes()
                 self.copies += 1
@@ -68,9 +68,12 @@ def test_a_shared_prefix_is_copied_once():
     assert all(standby.rows_of(request) >= 1600 for request in requests)
 
 
-def test_nothing_is_copied_over_a_busy_link_or_to_a_standby_that_lags():
+def test_nothing_is_copied_from_a_full_ring_over_a_busy_link_or_to_a_standby_that_lags():
     standby = Standby(blocks_per_s=20)
     standby.ask(1600, 3000)
+    standby.ring_use = FULL_RING
+    assert standby.run(2) == 0
+    standby.ring_use = 0
     standby.link_use = HOST_SHARE
     assert standby.run(2) == 0
     standby.answer["ready"] = False

@@ -27,7 +27,7 @@ from ringserve.head.epoch import Epoch, Flight
 from ringserve.head.session import Priority, Session
 from ringserve.head.tables import rows_of
 from ringserve.head.work import Work
-from ringserve.mirror.choice import Mirror
+from ringserve.mirror.choice import Mirror, Room
 from ringserve.plan.schema import Limits, Ring
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.mirror import Copy
@@ -294,13 +294,14 @@ class Head:
         if not (self._residence and epoch and epoch.costs) or self._handed_over:
             return None
         row_s = epoch.costs.slowest_link_row_s
-        return self._residence.mirror.order(
-            epoch.work.sessions.values(),
+        plan = epoch.work.capacity.plan
+        room = Room(
             self.limits.mirrored_rows // BLOCK_ROWS,
             self._row_bytes / row_s if row_s else 0,
             row_s * (self._tokens.per_s(now) + self._prompt_rows.per_s(now)),
-            now,
+            plan.prefill_rows_per_s / max(1, plan.fullest.prefill_rows_per_s) if plan else 0,
         )
+        return self._residence.mirror.order(epoch.work.sessions.values(), room, now)
 
     # Draining beside a newer placement
 

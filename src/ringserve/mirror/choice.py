@@ -4,13 +4,15 @@
   copy is worth the time for which it will be needed. So the sessions that have most tokens left go
   first, each from its start. On the chat mix, a quarter of the copying covers half the live rows.
 - The standby's link is taken to be as fast as the ring's slowest. Copies use only what the ring's
-  own rows leave of each host's link.
+  own rows leave of each host's link. They cost CPU time too, so they stop as the ring nears its
+  capacity.
 - Nothing is acknowledged. Once a copy may have been lost, all are made again.
 """
 
 from collections import OrderedDict
 from collections.abc import Collection
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -22,6 +24,9 @@ STANDBY_SHARE = 0.92
 """The most of the standby's link that copies fill."""
 HOST_SHARE = 0.6
 """Copies stop where they and the ring's rows would fill more of a host's link than this."""
+EASY_RING = 0.75
+FULL_RING = 0.9
+"""Copies slow down to nothing between these shares of the ring's room for prefill."""
 UNTIMED_BYTES_PER_S = 125e6
 """For a ring that has no link to time."""
 LEAST_PERIOD_S = 0.2
@@ -30,6 +35,16 @@ LIKELY_TOKENS = 256
 """What an answer that may end at any token is taken to have left."""
 KEEP_S = 90.0
 """An unused copy this old gives up its place, since all that the image holds delays a takeover."""
+
+
+class Room(NamedTuple):
+    """What the ring leaves for copies."""
+
+    places: int
+    """How many blocks the standby may hold."""
+    link_bytes_per_s: float
+    link_use: float
+    ring_use: float
 
 
 @dataclass(slots=True)
@@ -67,15 +82,8 @@ class Mirror:
                 held.digest = b""
         self._answer = answer
 
-    def order(
-        self,
-        sessions: Collection[Session],
-        places: int,
-        link_bytes_per_s: float,
-        link_use: float,
-        now: float,
-    ) -> Copy | None:
-        """The next order, if one is due. The standby has room for `places` blocks."""
+    def order(self, sessions: Collection[Session], room: Room, now: float) -> Copy | None:
+        """The next order, if one is due."""
         period_s = min(now - self._ordered_at, MOST_PERIOD_S)
         if 0 <= period_s < LEAST_PERIOD_S:
             return None
@@ -84,10 +92,12 @@ class Mirror:
         answer = self._answer
         if not (answer.ready and answer.host_bytes):
             return Copy(self._orders)
-        share = min(STANDBY_SHARE / answer.ring_bytes, (HOST_SHARE - link_use) / answer.host_bytes)
-        blocks_per_s = share * (link_bytes_per_s or UNTIMED_BYTES_PER_S)
+        spare = max(0, HOST_SHARE - room.link_use)
+        share = min(STANDBY_SHARE / answer.ring_bytes, spare / answer.host_bytes)
+        share *= np.interp(room.ring_use, (EASY_RING, FULL_RING), (1, 0))
+        blocks_per_s = share * (room.link_bytes_per_s or UNTIMED_BYTES_PER_S)
         self._credit = self._credit % 1 + max(0, blocks_per_s * period_s)
-        chosen = self._choose(sessions, places, min(int(self._credit), MAX_ORDER_BLOCKS))
+        chosen = self._choose(sessions, room.places, min(int(self._credit), MAX_ORDER_BLOCKS))
         return Copy(self._orders, np.array(chosen, PLACED).tobytes(), period_s)
 
     def _choose(
