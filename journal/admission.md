@@ -86,3 +86,14 @@ step a round traded late prompts for refusals. Margins, tapers and batch sizes g
   that has been stuck is taken to be very slow, the round's wait follows from that, and nothing is sent that could
   correct it. Two such waits were reproduced on the model: a hold for prefill that could not start, and a wait for a
   microbatch that was lost. Each now has a limit that rests on no estimate.
+
+## Found afterwards, on starved cores
+
+The independent check found two faults that no model run had.
+
+- **A ring that stopped.** Noise gave one stage a large fixed cost and almost none for a row. The planner took their
+  ratio as the size of an efficient microbatch, and set an inter-token target of 105 s. The first guess was a poisoned
+  link cost, which gave two other wedges on the model, and bounds on every wait. The cure was to take the largest row
+  cost of any stage. A stage's own floor under its row cost would still have allowed rounds of seconds.
+- **A prompt that waited for ever.** What a gateway had held through a recovery could not be refused, so on a ring that
+  stayed overloaded it had no token and no error for over 120 s. It is now refused after `stall_s`.

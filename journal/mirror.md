@@ -71,3 +71,9 @@ the standby. Shaped hosts limit only what a host sends, so nothing there would s
 six links' worth. The head keeps to one link all the same, since a real switch port would.
 
 On a machine with a load of 96, the senders, which run at the lowest priority, fell behind and the p99 was 13.8 s.
+
+## What it costs goodput
+
+On 32 cores, steady chat at 4,450 tokens/s was 99.6% good with a mirror and 100% without, on one seed. On 8 cores, which
+all seven hosts share, its 3 cores took a reload at 4,100 to 4,250 down to 68 to 89%. So copies now slow down from 75% of
+the room for prefill, and stop at 90%. The price is a longer replay when a ring near its knee loses a host.

@@ -265,3 +265,12 @@ def test_gateways_hear_of_each_conversation_once_and_a_new_gateway_of_all():
     assert ring.head.greet(True, 0).conversations == ((7, 48),)
     ring.head.close()
     assert not ring.head.greet(True, 0).conversations
+
+
+def test_a_prompt_that_a_recovery_held_up_starts_or_is_refused_within_stall_s():
+    ring = Pipeline(4, cache_rows=4000)
+    held = [ring.ask(1000, 600, resumed=True, waited_s=3) for _ in range(40)]
+    ring.run(ring.limits.stall_s + 2)
+    assert all(request.tokens or request.ended == "overloaded" for request in held)
+    ring.run_dry()
+    assert sum(request.finished for request in held) == sum(bool(each.tokens) for each in held) > 0

@@ -10,8 +10,8 @@ ring has now, so a flood gets no other tenant refused. What fits depends on the 
 - A backlog that keeps growing or overflowing would make every prompt late. Its tenant is then
   *overloaded*, and its queue is kept so short that the prompts in it are on time.
 
-A backlog is forgotten once it has cleared and refusals have stopped. What was accepted before is
-never refused for load, since its client may be in mid-answer. journal/admission.md has the
+A backlog is forgotten once it has cleared and refusals have stopped. An answer that has begun is
+never refused for load. journal/admission.md has the
 measurements.
 """
 
@@ -198,10 +198,16 @@ class Admission:
     def overdue(self, limits: Limits) -> list[Session]:
         """The prompts whose wait was predicted wrongly, and which must be refused after all."""
         oldest = self._served_s - limits.queue_s
+        longest_s = max(limits.stall_s, (DEFERRED_QUEUES + 1) * limits.queue_s)
 
         def is_overdue(session: Session) -> bool:
+            is_unstarted = session.priority is Priority.PROMPT and not session.attempt
+            # Whatever the excuse, a client that has had nothing gets its answer in a stated time.
+            if is_unstarted and self._served_s - session.opened_at > longest_s:
+                return session.request.purpose != "trial"
             # Letting others pass excuses a long wait only while some do pass.
             is_stuck = session.tenant.stuck_s > limits.queue_s
-            return (session.opened_at if is_stuck else session.waits_since) < oldest
+            waits_since = session.opened_at if is_stuck else session.waits_since
+            return session.refusable and waits_since < oldest
 
-        return [each for each in self._work.waiting if each.refusable and is_overdue(each)]
+        return [each for each in self._work.waiting if is_overdue(each)]
