@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from ringserve.loader.drains import UNHEARD_S
 from ringserve.plan.schema import Limits
-from ringserve.protocol.operator import Done, Drain, Settled, Wait
+from ringserve.protocol.operator import Done, Drain, Replace, Settled, Wait
 from tests.loader.world import World, plan, why
 
 STALL_S = Limits().stall_s
@@ -24,8 +24,8 @@ class Answering(World):
         return stages, tuple(replace(report, rows_done=self.rows) for report in reports)
 
 
-def draining(gateways="g1", **reload):
-    world = Answering("h1 h2 h3", gateways)
+def draining(gateways="g1", kind=Answering, **reload):
+    world = kind("h1 h2 h3", gateways)
     world.load(plan("a", EAST))
     world["g1"].busy = world["h1"].busy = True
     return world, world.begin(Wait(world.save(plan("b", EAST, **reload)).generation))
@@ -38,6 +38,25 @@ def test_a_drain_lasts_while_answers_make_progress_and_no_longer(strategy):
     world.stuck = True
     assert world.answer(waiting, STALL_S - 1) is None
     assert world.answer(waiting, 3) == Settled(2)
+
+
+def test_a_drain_follows_its_answers_when_a_live_host_is_replaced():
+    class Moving(Answering):
+        """Only the first placement has requests, so only its head completes rows."""
+
+        def _stages_and_reports(self, node):
+            stages, reports = super()._stages_and_reports(node)
+            return stages, tuple(
+                replace(r, rows_done=0) if r.ring.placement else r for r in reports
+            )
+
+    world, waiting = draining(kind=Moving)
+    assert world.answer(waiting, 5) is None
+    world.begin(Replace("h2", "h3"))
+    assert world.answer(waiting, 200) is None
+    assert list(world["h2"].placements("outgoing"))
+    world.stuck = True
+    assert world.answer(waiting, 2 * STALL_S + 5).generation == 2
 
 
 def test_a_hard_limit_cuts_answers_that_make_progress():

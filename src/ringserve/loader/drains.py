@@ -15,6 +15,8 @@ UNHEARD_S = 180.0
 
 def is_stuck(review: Review, ring: LiveRing) -> bool:
     """Ask in every review of the drain, since the answer depends on what earlier ones saw."""
+    if ring.outgoing:
+        return False  # Its answers run on the placement before, which is watched by itself.
     load = review.state.live[ring.id.generation].load
     gateways = review.fleet.gateways
     busy = [gateway for gateway in gateways.values() if ring.id not in gateway.drained]
