@@ -15,6 +15,7 @@ unshare --net --mount python shaped.py CASE FOLDER SEED "$(which ringserve)"
 python verdict.py FOLDER
 ```
 
+Each node sends at 2.5 or 10 Gbit/s, drawn at random. `LINKS=10gbit` in the environment makes them equal.
 In every case a period of usage is exported about every 5 s. At the end each one that was complete is
 exported again, and must have the same bytes.
 
@@ -27,6 +28,7 @@ exported again, and must have the same bytes.
 | `mirrors` | A damaged or stale mirror, damaged staged weights, and a standby that dies in a takeover |
 | `swaps` | Swaps with a bad checkpoint, a crash, a rollback and a lost host |
 | `rollbacks`, `deaf_rollback` | Long answers through a reload; rollbacks in a drain, and with a node cut from the loader |
+| `move_in_drain` | One long answer through a reload, and a live move of its draining ring |
 | `sick_processes`, `sick_again` | Stopped stages, agents, senders and keepers; CPU quotas; a crash loop |
 | `sick_links` | A slow link, no large packets, a flapping port, a tiny buffer, a head cut from gateways |
 | `calm` | Faults that must move nothing: shared ones, the loader's, resets and overload |
@@ -37,7 +39,7 @@ exported again, and must have the same bytes.
 | `chaos` | Random kills, crashes, pauses, unplugged hosts, resets and reloads |
 
 The verdict exits with 1 after `BROKEN` and a rule. It is stricter than the promises: in a window nothing
-may fail but for a 429, a resend's refusal, or a key that cannot be stored.
+may fail but for an overload before the first token, a resend's refusal, or a key that cannot be stored.
 
 ## Separate machines
 

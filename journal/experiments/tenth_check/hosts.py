@@ -41,7 +41,7 @@ def network():
         sh(f"ip link add p{name} type veth peer name eth0 netns {holders[name].pid}")
         sh(f"ip link set p{name} master sw0 up")
         sh(f"ip link set lo up; ip address add {IP[name]}/24 dev eth0; ip link set eth0 up", name)
-        speed = speeds[name] = rng.choice(["2500mbit", "10gbit"])
+        speed = speeds[name] = rng.choice(os.environ.get("LINKS", "2500mbit,10gbit").split(","))
         sh(f"tc qdisc add dev eth0 root tbf rate {speed} burst 256k latency 20ms", name)
 
 
@@ -204,10 +204,11 @@ def resetting(mean_s):
 
 def traffic(rate=5, answer=70, flood=0):
     Path("enough").unlink(missing_ok=True)
+    record = f"clients-{len(senders)}.jsonl"  # Long lines of two senders would mix.
     gateways = f"{IP['g1']}:7400,{IP['g2']}:7400"
     words = [
         NINTH / "traffic.py",
-        "clients.jsonl",
+        record,
         gateways,
         rng.getrandbits(40),
         900,

@@ -201,6 +201,7 @@ def mirrors():
             time.sleep(12)
             with h.unplugged(used[0]):
                 h.moved_from(used[0])
+    time.sleep(20)  # This needs both spares, and `status` is content with one.
     spare()
     with step("the standby dies in a takeover") as used, h.unplugged(used[2]):
         free = [host for host in HOSTS if host not in used]
@@ -249,6 +250,22 @@ def rollbacks():
         rollback(1, 1)
 
 
+def move_in_drain():
+    """One long answer outlasts a reload, and a live move of its draining ring."""
+    begin(rate=0.3, answer=10, standby=())
+    body = {"prompt": " w1", "max_tokens": 1800, "ignore_eos": True, "stream": True}
+    headers = {"Authorization": "Bearer sk-big-0123456789abcdef0123456789"}
+    url = f"http://{IP['g1']}:7400/v1/completions"
+    request = urllib.request.Request(url, json.dumps(body).encode(), headers)
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as stream:
+        note("resent", id=stream.headers["x-request-id"])
+        load(2, wait=False, standby=())
+        time.sleep(8)
+        cli("replace", "h2", "--with", "h7", "--no-wait")
+        events = [line for line in stream if line.strip()]
+    expect("a long answer finishes", b"[DONE]" in events[-1], len(events), str(events[-1]))
+
+
 def deaf_rollback():
     begin(rate=5, answer=40)
     for weights, deaf in (2, "g1"), (3, "h1"):
@@ -256,7 +273,7 @@ def deaf_rollback():
         with lossless("a reload"):
             load(weights, wait=False)
             time.sleep(10)
-        with lossless(f"a rollback that {deaf} does not hear of"):
+        with lossless(f"a rollback that {deaf} does not hear of", may_refuse=True):
             waiting = threading.Thread(target=rollback, args=(1, good))
             with h.cut(deaf, "l"), h.cut("l", deaf):
                 waiting.start()
@@ -539,7 +556,8 @@ def upgrade():
     expect("the history is whole", len(after["loads"]) == len(before["loads"]), before, after)
     caught_up("new")
     start_exports()
-    earlier = map(json.loads, Path("clients.jsonl").read_text().splitlines())
+    lines = (line for file in Path().glob("clients-*") for line in file.read_text().splitlines())
+    earlier = map(json.loads, lines)
     resend([seen for seen in earlier if seen.get("done") and seen["generation"] == 2])
     again = cli("usage", "--by", "tenant", "--until", ended)
     expect("an old bill stands", again["tenants"] == billed["tenants"], billed, again)

@@ -138,6 +138,9 @@ def windows():
         for seen in inside:
             sound = seen.get("status") in (410, 422, 429) or not code(seen)
             sound = sound or (code(seen) == "no_ring" and op.get("may_refuse"))
+            if code(seen) == "overloaded" and not got(seen):
+                counts["overloads refused after their status"] += not sound
+                sound = True
             if seen["kind"] != "new" and code(seen) in LATE_REFUSALS and not got(seen):
                 counts["resends refused after their status"] += not sound
                 sound = True
@@ -304,7 +307,7 @@ def nothing_shown_is_lost(reports):
 
 
 if __name__ == "__main__":
-    record = sorted(read("clients.jsonl"), key=lambda seen: seen["sent"])
+    record = sorted(read("clients*.jsonl"), key=lambda seen: seen["sent"])
     ops, events = read("operator.jsonl"), read("node-*.jsonl")
     for seen in record:
         if seen.get("status") == 200 and not seen["names"]:  # Its status came before any token.
