@@ -226,7 +226,7 @@ class Planner:
             fullest = conditions.quickest(owed, MOST_STRETCH * target_s)
             target_s = max(target_s, fullest.period_s)
 
-        batch_rows = math.ceil(BATCH_SHARE * min(target_s, most_step_s) / costs.slowest_stage_row_s)
+        batch_rows = math.ceil(BATCH_SHARE * min(target_s, most_step_s) / costs.slowest_stage.row_s)
         batch_rows = min(batch_rows, MAX_BATCH_ROWS)
         # The rate takes seconds to follow a sudden load, and the rows in flight show it at once.
         rate = max(rate, workload.flying_rows / (TRANSIT_SHARE * limits.first_token_s))
