@@ -216,6 +216,15 @@ def test_a_resend_that_is_sure_to_outlast_the_drain_is_refused_before_it_begins(
     assert rig.ask("hello", key=str(first.heading.id), **body).code == code
 
 
+def test_a_resend_that_fits_a_drain_only_if_it_starts_at_once_is_refused():
+    rig, body = Rig(load(1, a=SERVING)), {"max_tokens": 550, "ignore_eos": True}
+    first = rig.ask("hello", **body)
+    rig.give(rig.opens[0], 0)
+    rig.report(1, "a", lap_s=0.1)
+    rig.assign(load(1, a=DRAINING, drain_s=60), load(2, a=SERVING))
+    assert rig.ask("hello", key=str(first.heading.id), **body).code == "generation_retired"
+
+
 def test_with_no_limit_on_a_drain_any_turn_may_stay_but_only_for_a_while():
     rig = Rig(load(1, a=SERVING, drain_s=None))
     first = rig.ask("a long stream")

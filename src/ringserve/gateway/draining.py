@@ -56,12 +56,14 @@ class Drains:
         return tokens <= ring.report.tokens_left and ends_at <= last_at
 
     def takes_resend(self, now: float, request: Request, ring: RingView) -> bool:
-        """False once the ring has stopped lingering, or if the answer is sure to be cut."""
+        """False once the ring has stopped lingering, or if even the shortest answer may be cut."""
         if ring.state != RingState.DRAINING:
             return True
         ask = request.arrival.ask
         least_tokens = (ask.max_tokens if ask.ignore_eos and not ask.stop else 0) or ask.min_tokens
-        return _lingers(now, ring) and now + least_tokens * ring.report.lap_s <= self._cut_at(ring)
+        # It may queue first. A refusal now is better than an error in mid-answer.
+        needs_s = ring.generation.limits.queue_s + least_tokens * ring.report.lap_s
+        return _lingers(now, ring) and now + needs_s <= self._cut_at(ring)
 
     def is_wanted(self, now: float, ring: RingView, *, successor_up: bool) -> bool:
         """Whether this gateway may yet send the ring a request, though it has none there now.
