@@ -98,6 +98,7 @@ ONCE_BROKEN = {
     "silent hosts after a lost journal": 774235330382,
     "a clock that seemed to run back": 558515502544,
     "a preempted prompt that found more of itself cached": 154607005912,
+    "a replaced host that served a late gateway": 210530731273,
     "a complete report with 271 of 642 rows": 989914555638,
     "a complete report that lacked rows, 1": 337846676595,
     "a complete report that lacked rows, 2": 326857008150,

@@ -48,8 +48,8 @@ def follow_rings(journal: Journal, fleet: Fleet) -> None:
     for run in agents:
         was_busy = run.idle_since == NEVER
         is_busy = run.name in rings
-        if is_busy and current[run.name] != run.number:
-            is_busy = was_busy and not _all_caught_up(state, fleet, rings[run.name])
+        if not is_busy or current[run.name] != run.number:
+            is_busy = was_busy and not _all_caught_up(state, fleet, rings.get(run.name, []))
         if is_busy != was_busy:
             now = journal.unix_time
             revised_at = max(now, run.revised_at + 0.001)
@@ -60,7 +60,7 @@ def follow_rings(journal: Journal, fleet: Fleet) -> None:
 
 
 def _all_caught_up(state: State, fleet: Fleet, rings: list[LiveRing]) -> bool:
-    """Whether all who could send rows to a replaced agent have confirmed its successor."""
+    """Whether all who could send rows to an agent have confirmed that it is replaced, or left."""
     nodes = [fleet.nodes["gateway"].get(name) for name in state.gateways]
     nodes += (fleet.agents.get(host) for ring in rings for host in ring.all_hosts)
     return all(node and node.has(state.sequence) for node in nodes)
