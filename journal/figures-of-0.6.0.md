@@ -52,6 +52,15 @@ E passed 31,500 fresh seeds. F differs from it in one line that usage does not t
 - **650277789625 is not fixed.** A gap was accepted, its log came after all, and then the ledger and that log were both
   lost. The accepted cut hides the second loss. A fix needs a cut that can be accepted twice. The manual states the limit.
 
+The release's source, `f3ccbac`, then failed two of 66,000 fresh seeds. Neither is fixed, and neither gave a wrong answer or count.
+
+- **76768331103:** a request ran in two generations and delivered nothing, so it has a line for each under one key. The rows
+  were really run, so the simulator's rule of one line for an id looks too broad. We left the rule as it is.
+- **861661030458:** a load failed on a wrong digest just after the files had been mended. We did not trace whether a stale
+  error was kept.
+
+A soak of 30 minutes, with 17 loads and 51,515 whole answers, and two drills kept all five promises, before the last fixes.
+
 The whole suite found two more. A draining ring took a resend 9 s before `drain_s` for an answer of 8 s, and cut it, since its
 estimate left out the wait for the first token. And sizing batches by the dearest row of any stage, which no fix needed,
 made one light-load prompt 11 ms late.

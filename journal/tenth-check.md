@@ -126,3 +126,12 @@ Real models, and so schemas, tools and routers. Several rings, PostgreSQL, proxi
 SIGKILL, and `load_s = 120`. The targets for recovery time at 3,000 tokens/s, and an hour without a move. A
 stage's promise to compute nothing without a lease cannot be seen from outside: only its effects on answers
 and rows were checked.
+
+## After the last fixes
+
+A second checker ran six of these cases once each on `f3ccbac`: `takeovers`, `ledger`, `move_in_drain`, `deaf_rollback`, `accepted`
+and `swaps`. Their 9,282 requests broke no rule, and all 128 exports kept their bytes. It did not repeat the open findings. It noted:
+
+- In `move_in_drain`, four resends waited 11 s and got `no_ring`, as two had before.
+- No case sets `drain_s`. With one of at most `queue_s`, a draining ring now refuses every resend.
+- While a known gateway is absent, a host that leaves its ring stays busy, which can widen a gap in usage.
