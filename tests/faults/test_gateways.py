@@ -3,6 +3,7 @@
 import signal
 import time
 from dataclasses import replace
+from urllib.parse import urlsplit
 
 import openai
 import pytest
@@ -13,7 +14,7 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.oracle import Oracle
 from ringserve.proof.processes import alive
 from ringserve.proof.watch import usage
-from tests.faults.scenario import BRISK, COUNTABLE, EAST, WEST, completion
+from tests.faults.scenario import BRISK, COUNTABLE, EAST, WEST, completion, listens
 
 
 def kill_a_gateway_mid_stream(run):
@@ -109,7 +110,10 @@ def test_a_gateway_finishes_its_streams_on_sigterm(cluster, start):
     gateway = cluster.node("gw1").process
     gateway.send_signal(signal.SIGTERM)
     stopped_at = now()
-    wait_for(lambda: run.health() != 200, "the gateway to turn new requests away")
+    # The kernel resets a connection that is queued as the port closes, so no request goes first.
+    port = urlsplit(cluster.gateways[0]).port
+    wait_for(lambda: not listens(port), "the gateway to close its port")
+    assert run.health() != 200
     assert all(e.result().outcome == "complete" and e.result().ended_at > stopped_at for e in sent)
     wait_for(lambda: not alive(gateway), "the gateway to exit")
     cluster.load(cluster.plan(EAST, model=cluster.model(2)))
