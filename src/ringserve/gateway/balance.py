@@ -117,7 +117,7 @@ def _is_worse(home: RingView, rival: RingView, cached_rows: int) -> bool:
     if abs(longer_wait_s) > patience_s:
         return longer_wait_s > 0
 
-    target_gap_s = limits.token_gap_ms / 1000
+    target_gap_s = limits.token_gap_s
     home_gap_s, rival_gap_s = home.report.lap_s, rival.report.lap_s
     if home_gap_s > max(target_gap_s, (FAR_SLOWER if cached_rows else SLOWER) * rival_gap_s):
         return True

@@ -108,8 +108,8 @@ def _lingers(now: float, ring: RingView) -> bool:
 def _tokens_until_start(ring: RingView) -> float:
     """How many tokens the running answers usually make before a new one has its first."""
     limits = ring.generation.limits
-    return (ring.wait_s + limits.first_token_s / 2) / (limits.token_gap_ms / 1000)
+    return (ring.wait_s + limits.first_token_s / 2) / limits.token_gap_s
 
 
 def _is_busy(ring: RingView) -> bool:
-    return ring.report.lap_s > BUSY_SHARE * ring.generation.limits.token_gap_ms / 1000
+    return ring.report.lap_s > BUSY_SHARE * ring.generation.limits.token_gap_s

@@ -171,7 +171,7 @@ class RingView:
 
     @property
     def slow_gap_s(self) -> float:
-        return GAP_SLACK * max(self.report.lap_s, self.generation.limits.token_gap_ms / 1000)
+        return GAP_SLACK * max(self.report.lap_s, self.generation.limits.token_gap_s)
 
     def seconds_for(self, rows: int) -> float:
         return rows / (self.report.rows_per_s or UNMEASURED_ROWS_PER_S)

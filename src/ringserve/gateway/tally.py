@@ -79,7 +79,7 @@ class Tally:
 
         limits = draft.generation.limits
         target_s = limits.first_token_s + limits.first_token_row_ms * prompt_tokens / 1000
-        late = first_token_s > target_s or mean_gap_s > limits.token_gap_ms / 1000
+        late = first_token_s > target_s or mean_gap_s > limits.token_gap_s
         tally = self._of(draft.generation.number)
         tally.endings["completed"] += 1
         tally.late += late

@@ -11,8 +11,7 @@ ring has now, so a flood gets no other tenant refused. What fits depends on the 
   *overloaded*, and its queue is kept so short that the prompts in it are on time.
 
 A backlog is forgotten once it has cleared and refusals have stopped. An answer that has begun is
-never refused for load. journal/admission.md has the
-measurements.
+never refused for load. journal/admission.md has the measurements.
 """
 
 import math
@@ -180,20 +179,20 @@ class Admission:
 
     def _watch_backlogs(self, limits: Limits) -> None:
         backlogged = {
-            tenant.name: tenant
+            tenant.name: (tenant.sessions, wait_s)
             for tenant in self._work.tenants
-            if self._wait_s(tenant) > BACKLOG * limits.first_token_s
+            if (wait_s := self._wait_s(tenant)) > BACKLOG * limits.first_token_s
         }
         for name, backlog in list(self._backlogs.items()):
             if self._served_s > backlog.last_refusal + CALM_S:
                 backlog.first_refusal = math.inf
                 if name not in backlogged:
                     del self._backlogs[name]
-        for name, tenant in backlogged.items():
+        for name, (sessions, wait_s) in backlogged.items():
             backlog = self._backlogs.setdefault(name, _Backlog(self._served_s))
             if self._served_s <= backlog.since + limits.queue_s:
-                backlog.most_sessions = max(backlog.most_sessions, tenant.sessions)
-                backlog.most_wait_s = max(backlog.most_wait_s, self._wait_s(tenant))
+                backlog.most_sessions = max(backlog.most_sessions, sessions)
+                backlog.most_wait_s = max(backlog.most_wait_s, wait_s)
 
     def overdue(self, limits: Limits) -> list[Session]:
         """The prompts whose wait was predicted wrongly, and which must be refused after all."""

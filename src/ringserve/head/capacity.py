@@ -30,9 +30,7 @@ class Capacity:
     def of(
         cls, plan: RoundPlan, waiting_rows: int, streams: int = 0, own_rows: int = 0
     ) -> "Capacity":
-        # Streams end, so some room always comes.
-        least = LEAST_ROOM * plan.conditions.costs.most_rows_per_s
-        rows_per_s = max(plan.fullest.prefill_rows_per_s, least)
+        rows_per_s = max(plan.fullest.prefill_rows_per_s, _least_room(plan))
         transit_s = {
             Lane.DECODE: plan.layout.period_s,
             Lane.PREFILL: plan.transit_s(plan.step_s(waiting_rows)) + plan.prefill_delay_s,
@@ -48,5 +46,9 @@ class Capacity:
         """How many streams this generation can keep on target, with the least room for prefill."""
         if self.plan is None or not self.streams:
             return MAX_SESSIONS
-        least = LEAST_ROOM * self.plan.conditions.costs.most_rows_per_s
-        return self.streams * self.plan.stream_factor(least)
+        return self.streams * self.plan.stream_factor(_least_room(self.plan))
+
+
+def _least_room(plan: RoundPlan) -> float:
+    """In rows of prefill a second. Streams end, so some room always comes."""
+    return LEAST_ROOM * plan.conditions.costs.most_rows_per_s

@@ -82,7 +82,9 @@ class Round:
         first = self.sent[0]
         if first.step.returned_at is not None:
             # The hold rests on estimates, which only more steps can correct. The trip is a fact.
-            usual_s = max(first.step.returned_at - first.starts_at, self.plan.stated_target_s)
+            usual_s = max(
+                first.step.returned_at - first.starts_at, self.plan.conditions.limits.token_gap_s
+            )
             most_s = min(MOST_STRETCH * usual_s, self.plan.longest_wait_s)
             return first.step.returned_at + min(self.hold_s, most_s)
         trip_s = self.plan.conditions.costs.trip_s(first.rows) + self._hops_s

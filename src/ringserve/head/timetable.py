@@ -85,7 +85,7 @@ class Timetable:
             stale = now >= this.began_at + this.plan.layout.period_s
             return stale or any(e.work.ready or e not in this.order for e in epochs)
         ends_at = this.next_at
-        stated_s = this.plan.stated_target_s
+        stated_s = this.plan.conditions.limits.token_gap_s
         if not this.sent[0].is_back:
             # It may have been lost with its epoch, or another generation's stage may hang.
             is_idle = not any(epoch.in_flight for epoch in epochs)
@@ -245,7 +245,7 @@ def _busiest(epochs: Sequence[Epoch]) -> Epoch:
 
 def _is_outdated(plan: RoundPlan, epochs: Sequence[Epoch]) -> bool:
     """A long round that was planned in a slow spell must end with it, or streams wait in vain."""
-    if plan.target_s <= plan.stated_target_s:
+    if plan.target_s <= plan.conditions.limits.token_gap_s:
         return False
     rows = plan.layout.microbatch_rows
     costs = _busiest(epochs).costs

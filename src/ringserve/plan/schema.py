@@ -107,6 +107,10 @@ class Limits(Struct, frozen=True):
     """The most rows of the ring's cache that its standby holds in host memory. 0 is no mirror."""
 
     @property
+    def token_gap_s(self) -> float:
+        return self.token_gap_ms / 1000
+
+    @property
     def mirrored_rows(self) -> int:
         """A mirror is never larger than the cache."""
         return min(self.mirror_rows, self.cache_rows)

@@ -115,10 +115,6 @@ class RoundPlan:
     """How much longer than `transit_s` prefill has lately taken, but for the slowest few steps."""
 
     @property
-    def stated_target_s(self) -> float:
-        return self.conditions.limits.token_gap_ms / 1000
-
-    @property
     def longest_wait_s(self) -> float:
         """No estimate may hold a round up for longer, or streams would be called stalled."""
         return self.conditions.limits.stall_s / 4
@@ -213,7 +209,7 @@ class Planner:
         refused = self.refused.per_s(now)
         most_step_s = reachable_target_s(Conditions(costs, streams, limits))
         self._stretching = (
-            (bool(costs.slow_stages) or most_step_s > limits.token_gap_ms / 1000)
+            (bool(costs.slow_stages) or most_step_s > limits.token_gap_s)
             and (self._stretching or refused > rate)
             and rate + refused > fullest.prefill_rows_per_s
         )
@@ -256,7 +252,7 @@ def reachable_target_s(conditions: Conditions) -> float:
     """The plan's inter-token target, or else the period at which half of a step goes on rows."""
     costs = conditions.costs
     even_rows = min(costs.slowest_stage.step(0) / costs.slowest_stage_row_s, MAX_STEP_ROWS)
-    target_s = conditions.limits.token_gap_ms / 1000
+    target_s = conditions.limits.token_gap_s
     if conditions.period_for(max(1, LEAST_EFFICIENCY * even_rows)) <= target_s:
         return target_s
     return conditions.period_for(max(1, even_rows))

@@ -78,7 +78,7 @@ class Conditions:
         resources = costs.row_s / stage.row_s
         # A short period gets no fewer steps, since it may lengthen while a prompt is on its way.
         # One that is past the inter-token target gives up some of the first token's target too.
-        target_s = self.limits.token_gap_ms / 1000
+        target_s = self.limits.token_gap_s
         round_s = math.sqrt(max(period_s, target_s) * target_s)
         steps = math.ceil(resources * round_s / (TRANSIT_SHARE * self.limits.first_token_s))
         steps = max(1, min(steps, int(prefill_s / shortest_step_s(stage))))
