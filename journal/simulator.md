@@ -172,3 +172,16 @@ The run on 570cae4 covered 617 simulated hours, and reached:
 
 At `4154764`, seeds 12,000,000 to 12,099,999 all passed. Earlier commits met a new kind of failure
 about every 50,000 runs, so one clean set does not show that none is left.
+
+## Two lines under one hash
+
+Seed 76768331103 broke the rule that no two usage lines have one `id`. A request ran 23 rows in generation 1 and 23 in
+generation 2, and no gateway reported it, so both lines had its hash. The rule was wrong, and the product right:
+
+- A row is (generation, request, position), and is booked to its own generation. One merged line would misplace 23 rows.
+- [The manual](../docs/usage.md) lets a request start over, and gives an unreported one a hash. `--request HASH` lists each generation.
+- Putting the generation into the hash would change reports that were already final.
+
+The rule now allows just this case: each line that shares a hash must have exactly the rows that ran in its generation.
+It also refuses two things that the old rule passed: a completion's id on another generation's line, and one request under
+both its id and its hash. Eight forged reports test it.

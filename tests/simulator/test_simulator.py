@@ -6,7 +6,9 @@ from collections import Counter
 
 import pytest
 
+from ringserve.api.ids import parse_completion_id
 from ringserve.proof.simulator.run import simulate, write_models
+from ringserve.usage.search import Search
 
 RUNS_A_TEST = 50
 MUST_BE_REACHED = [
@@ -104,12 +106,71 @@ ONCE_BROKEN = {
     "a complete report that lacked rows, 2": 326857008150,
     "a complete report that lacked rows, 3": 78642107065,
     "a stage on two hosts": 844101770200,
+    "an unreported request in two generations": 76768331103,
 }
 
 
 @pytest.mark.parametrize("case", ONCE_BROKEN)
 def test_rare_runs(case, models):
     assert not simulate(ONCE_BROKEN[case], models).failure
+
+
+def _is_hash(line):
+    return "-" not in line["id"]
+
+
+def _hash_of(line):
+    return parse_completion_id(line["id"]).request.hex()
+
+
+NOTHING = {"result": "unknown", "prompt_tokens": 0, "cached_tokens": 0, "completion_tokens": 0}
+FORGERIES = {
+    "a completion twice": (False, lambda line: [line, line], "two lines"),
+    "a hash twice": (True, lambda line: [line, line], "two lines"),
+    "a completion also under its hash": (
+        False,
+        lambda line: [line, line | NOTHING | {"id": _hash_of(line)}],
+        "two lines",
+    ),
+    "a completion in a second generation": (
+        False,
+        lambda line: [line, line | {"generation": 99}],
+        "another generation's id",
+    ),
+    "a hash in a generation that never ran it": (
+        True,
+        lambda line: [line, line | {"generation": 99, "rows": 0}],
+        "shares its id",
+    ),
+    "a shared hash with a row too many": (
+        True,
+        lambda line: [line | {"rows": line["rows"] + 1}],
+        "shares its id",
+    ),
+    "tokens on the first line of a shared hash": (
+        True,
+        lambda line: [line | {"completion_tokens": int(line["generation"] == 1)}],
+        "is booked as",
+    ),
+    "no completion": (False, lambda line: [], "no line"),
+}
+
+
+@pytest.mark.parametrize("case", FORGERIES)
+def test_a_wrong_line_of_a_request_is_caught(case, models, monkeypatch):
+    of_hashes, forge, complaint = FORGERIES[case]
+    real = Search._lines
+
+    def forged(search):
+        return [
+            each
+            for line in real(search)
+            for each in (forge(line) if "id" in line and _is_hash(line) == of_hashes else [line])
+        ]
+
+    monkeypatch.setattr(Search, "_lines", forged)
+    seed = ONCE_BROKEN["an unreported request in two generations"]
+    assert complaint in simulate(seed, models).failure.splitlines()[-1]
 
 
 def test_a_seed_replays_exactly():

@@ -7,6 +7,7 @@ A period that was complete once must read the same ever after.
 
 import shutil
 import sqlite3
+from collections import Counter
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -16,6 +17,7 @@ from tempfile import TemporaryDirectory
 import msgspec
 from msgspec.structs import replace
 
+from ringserve.api.ids import parse_completion_id
 from ringserve.gateway.instructions import Passed, Text
 from ringserve.loader.core import Loader as Core
 from ringserve.proof.check.usage import rows_by_layer
@@ -310,25 +312,50 @@ class Books:
         strangers = hosts - self.site.usage.hosts
         self._world.require(not strangers, f"usage has rows for {strangers}, which ran none")
 
+    def _check_ids(self, lines: list[Line]) -> None:
+        """A request has one line in a generation.
+
+        A completion's id names its generation, so no two lines share one. A hash does not, so lines
+        may share it, if each has exactly the rows that the request ran in that generation.
+        """
+        world = self._world
+        uses = Counter(line["id"] for line in lines)
+        seen = set()
+        for line in lines:
+            name, generation = str(line["id"]), int(line["generation"])
+            completion = parse_completion_id(name)
+            request = completion.request if completion else bytes.fromhex(name)
+            world.require((request, generation) not in seen, f"usage has two lines like {line}")
+            seen.add((request, generation))
+            if completion:
+                is_own = completion.generation == generation
+                world.require(is_own, f"{line} has another generation's id")
+            elif uses[name] > 1:
+                world.reached["unreported request in several generations"] += 1
+                ran = self.site.usage.rows_of(request, generation)
+                world.require(0 < ran == line["rows"], f"{line} shares its id, and ran {ran} rows")
+
     def _check_tokens(self) -> None:
         """Each request's line has the most that a client was sent, whatever was lost."""
         lines, _ = self._search(Query(("request",)))
-        booked = {line["id"]: line for line in lines}
-        self._world.require(len(booked) == len(lines), "usage has two lines for one completion")
+        self._check_ids(lines)
         sent = list(self._sent.values())
         for gateway in self.gateways.values():
             sent += gateway.core.answers.deliveries() if gateway.alive else ()
-        for name in {each.completion_id for each in sent if each.completion_tokens} | set(booked):
+        names = {each.completion_id for each in sent if each.completion_tokens}
+        missing = names - {line["id"] for line in lines}
+        self._world.require(not missing, f"usage has no line for {missing}")
+        for line in lines:
+            name = line["id"]
             own = [each for each in sent if each.completion_id == name and each.completion_tokens]
-            line = booked.get(name, {})
             most = max((each.completion_tokens for each in own), default=0)
-            billed = int(line.get("completion_tokens", 0))
+            billed = int(line["completion_tokens"])
             is_whole = any(each.result == "completed" for each in own)
             cached = min((each.cached_tokens for each in own), default=0)
             self._world.reached["tokens checked"] += 1
             self._world.require(
                 billed == most
-                and (line.get("result") == "completed") == is_whole
+                and (line["result"] == "completed") == is_whole
                 and line["cached_tokens"] == cached,
                 f"{own} is booked as {line}",
             )

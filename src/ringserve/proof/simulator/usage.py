@@ -77,6 +77,11 @@ class Usage:
                 ran[generation, layer].update(rows)
         return {key: len(rows) for key, rows in ran.items()}
 
+    def rows_of(self, request: bytes, generation: int) -> int:
+        """How many of its rows have run at least once."""
+        runs = (rows for (of, _), rows in self._runs.items() if of == generation)
+        return len({position for rows in runs for whose, position in rows if whose == request})
+
     def report(self) -> UsageReport:
         """Book every report, some twice and in any order, and compare with what really ran."""
         world = self._world
