@@ -78,3 +78,10 @@ of the others cancels it. But the busiest processes suffer most, and which those
 after another, in its replay. A stage is now also compared with the worst recent ratio of any other host, halved every
 15 s. Links are not judged while two hosts have such a peak, and nothing is called slow for 15 s after a move. The price
 is that a second slow host is found 20 s or more later.
+
+## Links of mixed speeds
+
+A link's past was kept by its place in the ring, like a stage's. Once a 2.5 Gbit/s host had replaced a 10 Gbit/s one,
+that place was slow for good, and the tenth check saw six moves in 3.5 minutes. The past now belongs to the pair of
+hosts. A stage's stays with its place, because nothing else tests a spare's device, while a spare's links are timed
+before it returns. The price is that a named standby whose link was slow from the start is not left.

@@ -150,6 +150,18 @@ def test_a_host_that_was_always_the_slowest_stays():
     assert in_force(world) == UNMOVED
 
 
+def test_a_standby_with_a_slower_link_stays_until_that_link_slows_down():
+    world = World(f"{HOSTS} h7 h8")
+    world["h7"].bytes_per_s = 2.5e8
+    world.load(plan("a", RING, "h7 h8"))
+    world.run(6)
+    lose(world, "h3", 40)
+    assert in_force(world) == (1, "h1 h2 h7 h4")
+    world["h7"].bytes_per_s = 5e7
+    world.run(8)
+    assert in_force(world) == (2, "h1 h2 h8 h4")
+
+
 def test_a_slow_stage_with_little_to_do_stays(world):
     world["h3"].step_s = 0.05
     world["h3"].share_busy = 0.1

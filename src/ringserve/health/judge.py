@@ -14,9 +14,8 @@ share, which no move would mend. There are three kinds of evidence:
 import math
 from collections.abc import Collection, Hashable, Iterator, Sequence
 from dataclasses import dataclass
-from itertools import pairwise
 
-from ringserve.health.links import Link, links
+from ringserve.health.links import Link, links, row_links
 from ringserve.health.slowness import Sample, Slowness
 from ringserve.health.stalls import Place, Stalls, Words
 from ringserve.plan.schema import Ring
@@ -81,8 +80,8 @@ class Judge:
         self._widest = (0.0, -math.inf)
         """The most hosts that were lately in trouble at once, and when."""
         self._stalls = Stalls()
-        self._stage_costs = Slowness(SLOW_STAGE, SLOW_EXCESS_S, keeps_peaks=True)
-        self._link_costs = Slowness(SLOW_LINK, 0, keeps_peaks=False)
+        self._stage_costs = Slowness[int](SLOW_STAGE, SLOW_EXCESS_S, keeps_peaks=True)
+        self._link_costs = Slowness[Link](SLOW_LINK, 0, keeps_peaks=False)
         self._sampled_at = -math.inf
         self._slow: list[Suspicion] = []
         self._strained = False
@@ -193,21 +192,19 @@ class Judge:
             yield Suspicion((hosts[index],), reason, stops=slow[index] >= AS_GOOD_AS_STOPPED)
 
     def _slow_links(self, evidence: Evidence) -> Iterator[Suspicion]:
-        hosts = evidence.ring.stage_hosts
         samples = {}
-        for index, (start, end) in enumerate(pairwise(hosts)):
+        for start, end in sorted(row_links(evidence.ring)):
             word = evidence.words.get(start, {}).get(end)
             if evidence.stages and word and word.byte_s:
-                samples[index] = Sample(start, word.byte_s, word.busy)
+                samples[start, end] = Sample(start, word.byte_s, word.busy)
         slow = self._link_costs.find(samples, self._now)
         if self._strained:
             return
-        if ends := _single_out({(hosts[index], hosts[index + 1]) for index in slow}):
-            index = max(slow, key=slow.__getitem__)
-            speed = 1 / samples[index].cost
-            link = _between((hosts[index], hosts[index + 1]))
-            reason = f"rows are {slow[index]:.1f} times slower {link}, at {speed / 1e6:,.0f} MB/s"
-            yield Suspicion(ends, reason, stops=slow[index] >= AS_GOOD_AS_STOPPED)
+        if ends := _single_out(slow):
+            link = max(slow, key=slow.__getitem__)
+            speed = f"{1 / samples[link].cost / 1e6:,.0f} MB/s"
+            reason = f"rows are {slow[link]:.1f} times slower {_between(link)}, at {speed}"
+            yield Suspicion(ends, reason, stops=slow[link] >= AS_GOOD_AS_STOPPED)
 
 
 def _is_unheard_by(listener: str, host: str, words: Words) -> bool:

@@ -5,13 +5,15 @@
   compared with those of the other hosts, since a heavier workload slows them all.
 - Hosts that are all short of something are slow in turn. So a stage is also compared with the worst
   that any other host's has lately been.
-- The past belongs to the place in the ring, so a standby that is no better is found slow too.
+- A stage's past belongs to its place in the ring, so a standby that is no better is found slow too.
+  A link's belongs to its two hosts, since a network may have several speeds.
 """
 
 import math
+from collections.abc import Hashable
 from dataclasses import dataclass
 from statistics import median
-from typing import NamedTuple
+from typing import Generic, NamedTuple, TypeVar
 
 SLOW_FOR_S = 3.0
 BUSY = 0.4
@@ -19,6 +21,9 @@ BUSY = 0.4
 slow may work for half of that."""
 SMOOTHING = 0.1
 PEAK_HALF_LIFE_S = 15.0
+
+Key = TypeVar("Key", bound=Hashable)
+"""What a past belongs to."""
 
 
 class Sample(NamedTuple):
@@ -54,7 +59,7 @@ class _Past:
         return cost / self.usual
 
 
-class Slowness:
+class Slowness(Generic[Key]):
     """What is `limit` times as costly as it should be, and by `excess` at least, is slow."""
 
     def __init__(self, limit: float, excess: float, *, keeps_peaks: bool) -> None:
@@ -62,27 +67,27 @@ class Slowness:
         self._keeps_peaks = keeps_peaks
         self._limit = limit
         self._excess = excess
-        self._pasts: dict[int, _Past] = {}
+        self._pasts: dict[Key, _Past] = {}
 
     def start_again(self) -> None:
         for past in self._pasts.values():
             past.slow_since = None
 
-    def find(self, samples: dict[int, Sample], now: float) -> dict[int, float]:
-        """How many times too costly each slow one is. The keys are stage indexes."""
+    def find(self, samples: dict[Key, Sample], now: float) -> dict[Key, float]:
+        """How many times too costly each slow one is."""
         ratios = {
-            index: self._pasts.setdefault(index, _Past()).ratio(sample.cost)
-            for index, sample in samples.items()
+            key: self._pasts.setdefault(key, _Past()).ratio(sample.cost)
+            for key, sample in samples.items()
         }
-        for index, ratio in ratios.items():
-            past = self._pasts[index]
+        for key, ratio in ratios.items():
+            past = self._pasts[key]
             is_peak = self._keeps_peaks and ratio > past.recent_peak(now)
-            if is_peak and self._is_slow(samples[index].cost, ratio):
+            if is_peak and self._is_slow(samples[key].cost, ratio):
                 past.peak, past.peaked_at = ratio, now
         slow = {}
-        for index, (host, cost, busy) in samples.items():
-            past = self._pasts[index]
-            ratio = ratios[index]
+        for key, (host, cost, busy) in samples.items():
+            past = self._pasts[key]
+            ratio = ratios[key]
             if ratio >= self._limit:
                 others = [other for other in samples if samples[other].host != host]
                 peaks = (self._pasts[other].recent_peak(now) for other in others)
@@ -96,11 +101,11 @@ class Slowness:
             is_slow = matters and self._is_slow(cost, ratio)
             past.slow_since = since if is_slow else None
             if is_slow and established:
-                slow[index] = ratio
+                slow[key] = ratio
         return slow
 
-    def lately_slow(self, samples: dict[int, Sample], now: float) -> set[str]:
-        peaks = ((self._pasts[index].recent_peak(now), each) for index, each in samples.items())
+    def lately_slow(self, samples: dict[Key, Sample], now: float) -> set[str]:
+        peaks = ((self._pasts[key].recent_peak(now), each) for key, each in samples.items())
         return {sample.host for peak, sample in peaks if peak >= self._limit}
 
     def _is_slow(self, cost: float, ratio: float) -> bool:
