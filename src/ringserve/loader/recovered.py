@@ -4,6 +4,8 @@
   time doubles whenever the same host is given up again.
 - It must then pass a standby's check of the weights, and carry rows to and from the ring about as
   fast as the ring's own links do. If it fails, its time starts again.
+- A link to a host that is itself suspected says nothing of this one, and is not timed. So a ring
+  that has lost another host gets its spare just when it needs one.
 - A host that an operator replaced is left alone, since it may be about to be switched off.
 """
 
@@ -67,8 +69,9 @@ def _fault(
     back = [
         agent.name if h == review.state.replaced[agent.name] else h for h in ring.ring.stage_hosts
     ]
+    suspected = {host for each in review.suspicions.get(ring.id, ()) for host in each.hosts}
     for start, end in sorted(links(ring.ring.placed_on(back))):
-        if agent.name in (start, end):
+        if agent.name in (start, end) and suspected.isdisjoint((start, end)):
             speed = preflight.time_link(review, (purpose, start, end), load, start, end)
             if speed is None:
                 return None

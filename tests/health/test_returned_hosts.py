@@ -1,0 +1,37 @@
+"""A host that was given up returns while its ring has trouble with another."""
+
+import pytest
+
+from tests.health.test_sick_hosts import cut_off, loaded, spares
+from tests.loader.test_moves import in_force, lose
+
+
+def returned():
+    """h7 stands in for h3, which is back but not yet a spare."""
+    world = loaded()
+    lose(world, "h3", 20)
+    world["h3"].up = True
+    world.run(30)
+    return world
+
+
+@pytest.mark.parametrize("fault", ["dead", "cut off"])
+@pytest.mark.parametrize("host", ["h1", "h2", "h7", "h4"])
+def test_it_mends_a_ring_that_broke_before_it_was_a_spare(host, fault):
+    world = returned()
+    if fault == "dead":
+        world[host].up = False
+    else:
+        cut_off(world, host)
+    world.run(20)
+    assert in_force(world) == (1, "h1 h2 h7 h4")
+    world.run(20)
+    assert in_force(world) == (2, "h1 h2 h7 h4".replace(host, "h3"))
+
+
+def test_its_links_to_the_sound_hosts_of_a_broken_ring_must_still_work():
+    world = returned()
+    world["h2"].up = False
+    world["h3"].unreachable.add("h4")
+    world.run(40)
+    assert spares(world) == () and in_force(world) == (1, "h1 h2 h7 h4")
