@@ -13,7 +13,7 @@ from ringserve.gateway.balance import Homes
 from ringserve.gateway.draining import LINGER_S
 from ringserve.gateway.rings import Rings
 from tests.gateway.fleet import Fleet, many_short_prompts, one_long_prompt
-from tests.gateway.rig import DRAINING, PLACING, SERVING, WAITING, Rig, load, ring_id
+from tests.gateway.rig import DRAINING, LIMITS, PLACING, SERVING, WAITING, Rig, load, ring_id
 from tests.safeguards.rig import RING, assignment
 
 FOUR = dict.fromkeys("abcd", SERVING)
@@ -223,6 +223,21 @@ def test_a_resend_that_fits_a_drain_only_if_it_starts_at_once_is_refused():
     rig.report(1, "a", lap_s=0.1)
     rig.assign(load(1, a=DRAINING, drain_s=60), load(2, a=SERVING))
     assert rig.ask("hello", key=str(first.heading.id), **body).code == "generation_retired"
+
+
+@pytest.mark.parametrize(
+    ("max_tokens", "wait_s", "taken"),
+    [(20, 0, True), (20, 6, False), (99, 0, False), (None, 0, False)],
+)
+def test_a_drain_as_short_as_the_queue_takes_the_resends_that_end_in_it(max_tokens, wait_s, taken):
+    rig = Rig(load(1, a=SERVING))
+    first = rig.ask("hello", max_tokens=max_tokens)
+    rig.give(rig.opens[0], 0)
+    rig.report(1, "a", lap_s=0.1, wait_s=wait_s)
+    rig.assign(load(1, a=DRAINING, drain_s=LIMITS.queue_s), load(2, a=SERVING))
+    rig.wait(1)
+    resend = rig.ask("hello", key=str(first.heading.id), max_tokens=max_tokens)
+    assert (resend.code, len(rig.opens)) == ((None, 2) if taken else ("generation_retired", 1))
 
 
 def test_with_no_limit_on_a_drain_any_turn_may_stay_but_only_for_a_while():

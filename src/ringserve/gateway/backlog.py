@@ -37,16 +37,16 @@ class Backlog:
         if self._rows.total() >= bound and self._rows[tenant] >= bound / tenants:
             text = "no ring can take this request yet, and too many are waiting for one"
             raise ApiError("overloaded", text, retry_after_s=limits.queue_s)
-        self._rows[tenant] += _rows(request)
+        self._rows[tenant] += likely_rows(request)
 
     def recount(self, waiting: Iterable[Request]) -> None:
         self._rows.clear()
         for request in waiting:
             if request.held and request.draft is None:
-                self._rows[request.arrival.tenant] += _rows(request)
+                self._rows[request.arrival.tenant] += likely_rows(request)
 
 
-def _rows(request: Request) -> int:
+def likely_rows(request: Request) -> int:
     ask = request.arrival.ask
     is_text = isinstance(ask.prompt, str) or ask.chat
     return max(LEAST_ROWS, ask.size // CHARACTERS_A_TOKEN if is_text else ask.size)

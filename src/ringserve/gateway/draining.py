@@ -10,6 +10,7 @@
 
 import math
 
+from ringserve.gateway.backlog import likely_rows
 from ringserve.gateway.balance import WAIT_SHARE
 from ringserve.gateway.requests import Request
 from ringserve.gateway.rings import Generation, Rings, RingView
@@ -56,14 +57,20 @@ class Drains:
         return tokens <= ring.report.tokens_left and ends_at <= last_at
 
     def takes_resend(self, now: float, request: Request, ring: RingView) -> bool:
-        """False once the ring has stopped lingering, or if even the shortest answer may be cut."""
+        """False once the ring has stopped lingering, or if the answer is likely to be cut.
+
+        There must be time for the shortest answer after the longest wait, or for the longest
+        answer after the present wait. A refusal now is better than an error in mid-answer.
+        """
         if ring.state != RingState.DRAINING:
             return True
         ask = request.arrival.ask
         least_tokens = (ask.max_tokens if ask.ignore_eos and not ask.stop else 0) or ask.min_tokens
-        # It may queue first. A refusal now is better than an error in mid-answer.
-        needs_s = ring.generation.limits.queue_s + least_tokens * ring.report.lap_s
-        return _lingers(now, ring) and now + needs_s <= self._cut_at(ring)
+        shortest_s = ring.generation.limits.queue_s + least_tokens * ring.report.lap_s
+        rows = likely_rows(request)
+        start_s = ring.wait_s + ring.generation.first_token_target_s(rows)
+        longest_s = start_s + (ask.max_tokens or math.inf) * ring.slow_gap_s
+        return _lingers(now, ring) and now + min(shortest_s, longest_s) <= self._cut_at(ring)
 
     def is_wanted(self, now: float, ring: RingView, *, successor_up: bool) -> bool:
         """Whether this gateway may yet send the ring a request, though it has none there now.
