@@ -80,3 +80,22 @@ planner kept 75% of prefill's room whatever the demand, so the gap stayed at 170
 every prompt. Capping that room by the demand everywhere made first tokens slower at light load (430 ms against 273).
 It is now given up only while every generation on the devices drains. Good shares at 3,000 tokens/s were 71.6 to 73.9%
 before (three runs), and 75.1 and 76.1% after. A third run had 9% of its CPU time stolen, and gave 54%.
+
+## Faults in a drain, from the tenth check
+
+Each was reproduced on the cores, by a test that fails without its fix.
+
+| Seen | Cause | Now |
+|---|---|---|
+| After a host's loss in a swap's drain, requests with no token ended as `stalled`. | Only the generation that they had first tried could extend their wait. | At that limit they drop their draft, and wait for the new load as a new request does. |
+| Found beside it: a request that had waited over `stall_s` for a load ended within 0.5 s of the load's start, unless a token came first. | Its wait counted as the new ring's stall. | The clock starts again when a load is first given the request. That is once for each load, so the wait stays bounded. |
+| After a live move in a drain, resends got `no_ring`. A stream would also have been cut if the old placement had then broken. | The new placement had no session, so the gateway reported it drained and never used it. | It stays open while the gateway has a session on the outgoing one. |
+| A `drain_s` of at most `queue_s` refused every resend. | The estimate always allowed for the longest queue. | A resend is also taken if its whole `max_tokens` fits after the ring's present wait. |
+| A returned host did not become a spare while its ring was broken. | Its proof timed a link to the lost host, if that was its neighbour. | Links to suspected hosts are not timed. The move still needs its own links to work. |
+
+Rejected:
+
+- Only a longer limit for the stranded requests. Their sessions would keep the broken ring's drain open for twice the load
+  time, and so delay the load that they wait for.
+- A shorter allowance for the queue in a short drain. It would take resends of unknown length, and cut them.
+- Skipping `spare_after_s` for a broken ring. That wait is what keeps a host that comes and goes out of a ring.

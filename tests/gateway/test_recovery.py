@@ -15,7 +15,7 @@ from ringserve.protocol.fence import Move, Tombstones
 from ringserve.protocol.sessions import Cancel, Ended, Progress, RingReport, Tokens
 from ringserve.protocol.signing import refusal
 from ringserve.protocol.usage import Delivered, Delivery
-from tests.gateway.rig import DRAINING, LIMITS, PLACING, SERVING, Rig, load, ring_id
+from tests.gateway.rig import DRAINING, LIMITS, PLACING, SERVING, WAITING, Rig, load, ring_id
 from tests.gateway.test_answers import END, begun
 
 MOVE = Move(1, "a", 1, ("spare",))
@@ -279,6 +279,73 @@ def test_an_outgoing_placement_finishes_its_streams_and_takes_nothing_new():
     assert [(each.ring, each.generated) for each in rig.opens[2:]] == [(new, 2), (new, 0)]
     rig.assign(moved(before), addresses={"spare": "spare:1"}, moves=[MOVE])
     assert rig.core.healthy and list(rig.core.rings.views) == [new]
+
+
+def moved_in_a_drain():
+    """A stream on the outgoing placement of a draining ring, and the placement that follows it."""
+    rig = Rig(load(1, a=SERVING))
+    client = rig.ask("hello")
+    rig.give(opened := rig.opens[0], 0)
+    rig.give(opened, 1)
+    before, newer = load(1, a=DRAINING), load(2, b=SERVING)
+    rig.assign(before, newer)
+    after = replace(moved(before), outgoing={"a": before.load.plan.rings[0]})
+    rig.reports[new := after.load.ring_id("a")] = None
+    rig.assign(after, newer, addresses={"a": "a:1", "b": "b:1", "spare": "spare:1"})
+    rig.call("from_head", "spare", RingReport(new, 0, healthy=True))
+    return rig, client, opened, new
+
+
+def test_a_draining_ring_takes_resends_after_a_live_move_and_its_drain_still_ends():
+    rig, client, opened, new = moved_in_a_drain()
+    resend = rig.ask("hello", key=str(client.heading.id))
+    assert rig.opens[-1].ring == new
+    rig.call("hung_up", resend.number)
+    assert not rig.status.drained
+    rig.give(opened, 2, finish=END)
+    assert set(rig.status.drained) == {opened.ring, new}
+    assert rig.ask("hello", key=str(client.heading.id)).code == "generation_retired"
+
+
+def test_a_stream_outlives_the_outgoing_placement_of_a_draining_ring():
+    rig, client, _, new = moved_in_a_drain()
+    reset(rig, "a")
+    rig.call("dial_failed", Unreachable("a", "a:1", "connection refused"))
+    assert client.code is None and (rig.opens[-1].ring, rig.opens[-1].generated) == (new, 2)
+
+
+@pytest.mark.parametrize("new_ring_serves", [True, False])
+def test_a_host_lost_in_a_swap_s_drain_costs_only_the_streams_that_have_begun(new_ring_serves):
+    rig = Rig(load(1, a=SERVING))
+    stream, _ = begun(rig)
+    whole, _ = begun(rig, stream=False)
+    fresh = rig.ask()
+    rig.assign(load(1, a=DRAINING), load(2, a=WAITING))
+    rig.report(1, "a", healthy=False)
+    rig.wait(LIMITS.stall_s + 1)
+    assert (stream.code, whole.code, fresh.code) == ("stalled", None, None)
+    assert rig.status.drained == (ring_id(1, "a"),)
+    rig.assign(load(2, a=PLACING), retired=[1])
+    if not new_ring_serves:
+        rig.wait(Reload().place_s + 1)
+        assert whole.code == fresh.code == "no_ring"
+        return
+    rig.assign(load(2, a=SERVING), retired=[1])
+    rig.wait(2)
+    for opened in rig.opens[3:]:
+        rig.give(opened, 0, finish=END)
+    assert [(each.text, each.heading.id.generation) for each in (whole, fresh)] == [(" t0", 2)] * 2
+
+
+def test_a_long_wait_for_a_load_leaves_its_ring_the_whole_time_for_a_first_token():
+    rig = Rig(load(1, a=PLACING))
+    short, long = rig.ask(stream=False), rig.ask("word " * 5000, stream=False)
+    rig.wait(LIMITS.stall_s + 1)
+    rig.assign(load(1, a=SERVING))
+    rig.wait(LIMITS.stall_s - 1)
+    assert (short.code, long.code) == (None, None)
+    rig.wait(2)
+    assert (short.code, long.code) == ("stalled", "overloaded")
 
 
 def test_every_draft_leaves_a_delivery_here_and_with_its_head():

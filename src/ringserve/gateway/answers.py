@@ -10,6 +10,7 @@
   has given a token, the request returns to its cache there.
 - A request is stalled only if neither its head nor a recovery shows progress. A recovery has a
   limit of its own, so a stage that crashes at every start cannot hold a stream for ever.
+- A request that may still start over does not stall with its ring while another load is on its way.
 """
 
 import math
@@ -280,8 +281,15 @@ class Answers:
                 self.fail(request, ApiError("store_unavailable", text))
             # Safeguard: the time limit with no token
             elif not draft.finish and idle_s > _patience_s(now, draft.generation):
-                text = f"no ring of generation {draft.generation.number} gave a token"
-                self.fail(request, ApiError("stalled", f"{text} for {idle_s:.0f} s"))
+                may_leave = request.fixed is None and request.arrival.client in self.waiting
+                if may_leave and self._ring_is_coming(now, request, idle_s):
+                    # Its session or its tokens would keep the old ring's drain open.
+                    self._start_over(request)
+                    request.held = True  # It was accepted, so the backlog may not refuse it.
+                    self._place(now, request)
+                else:
+                    text = f"no ring of generation {draft.generation.number} gave a token"
+                    self.fail(request, ApiError("stalled", f"{text} for {idle_s:.0f} s"))
 
     def queued(self) -> int:
         """How many requests wait, here or at a head, and are in neither prefill nor decode.
@@ -372,7 +380,7 @@ class Answers:
             ring = self._router.choose(now, request)
             if refusal and not (ring and len(request.avoid) < MAX_REFUSALS):
                 self.fail(request, refusal)
-            elif ring and (prompt := self._prompt(request, ring.generation)):
+            elif ring and (prompt := self._prompt(now, request, ring.generation)):
                 self._open(now, request, ring, prompt)
             elif not (ring or request.draft or request.held):
                 self._hold(request)
@@ -387,11 +395,13 @@ class Answers:
         share = request.arrival.share
         request.resumed |= not (share.sessions or share.cache_rows)
 
-    def _prompt(self, request: Request, generation: Generation) -> Prompt | None:
+    def _prompt(self, now: float, request: Request, generation: Generation) -> Prompt | None:
         arrival = request.arrival
         load_id = generation.load.load_id
         tokenizer = generation.tokenizer
         if load_id not in request.prompts and tokenizer:
+            # The wait for this load is no stall of its ring, which has yet to see the request.
+            request.progress_at = now
             work = arrival.ask, tokenizer, generation.context_tokens, request.id
             check_size(arrival.ask, generation.context_tokens)
             size = arrival.ask.size
@@ -412,11 +422,7 @@ class Answers:
             self._tally.replays += bool(draft.tokens)
             draft.last_ring = ring
         else:
-            self._conclude(request, "unknown")
-            self._tally.restarts += bool(request.made)
-            # An answer to the old question would say nothing about the new draft.
-            self._questions.pop(request.question, None)
-            request.question = 0
+            self._start_over(request)
             draft = request.draft = Draft(ring.generation, prompt, prompt.answer_text(), ring)
         if request.cached_on and not request.cached_on.healthy:
             request.cached_on.fled[request.arrival.client] = request.made
@@ -452,6 +458,15 @@ class Answers:
             began=request.began + (now - request.arrived_at),
         )
         self._out.append(ToHead(ring.head, message))
+
+    def _start_over(self, request: Request) -> None:
+        """Drop the request's draft, of which nothing has left."""
+        self._conclude(request, "unknown")
+        self._tally.restarts += bool(request.made)
+        # An answer to the old question would say nothing about the new draft.
+        self._questions.pop(request.question, None)
+        request.question = 0
+        request.draft = None
 
     def _replay(self, now: float, request: Request, ring: RingView) -> None:
         self._interrupt(request, cancel=True)

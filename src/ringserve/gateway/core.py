@@ -310,8 +310,13 @@ class Gateway:
             return
         self.answers.emptied = False
         wanted = {request.wanted for request in self.answers.waiting.values()}
+        # An outgoing placement's answers need the next one if it breaks, and so do their resends.
+        in_use = {view.id.unplaced for view in self.rings.views.values() if view.sessions}
         for view in self.rings.views.values():
-            unused = not view.sessions and (view.outgoing or view.id.generation not in wanted)
+            if view.outgoing:
+                unused = not view.sessions
+            else:
+                unused = view.id.unplaced not in in_use and view.id.generation not in wanted
             if view.leaving and unused and not self.router.may_use(now, view):
                 view.drained = True
         self._send_status(now, only_news=True)
