@@ -86,3 +86,12 @@ The simulator first damaged the next non-zero byte after a random offset. With v
 100 runs still passed. That byte was nearly always in a probe's block, and wider damage hit stamps,
 which the head's survey catches anyway. It now mostly damages blocks' contents and spares their seals.
 With every death doing damage, 9 of 40 runs then gave wrong answers without verification, and none with it.
+
+## A failed read that outlived its load
+
+In the simulator's seed 861661030458, a load failed on a wrong digest 9 s after the host's files had been mended. A failed
+read was remembered by its weights alone, so a later load of the same weights was told the old error for up to 10 s. A failure
+now belongs to the load and revision that the read was begun for, and any other reads again at once.
+
+The loader had the same fault for an amendment, which keeps its generation: it failed the swap on a status sent before the host
+had heard of it. It now waits for a status that follows the amendment.

@@ -1,5 +1,6 @@
 """What is kept, staged and parked."""
 
+import pytest
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Layout
@@ -97,6 +98,26 @@ def test_slices_are_read_two_at_a_time_and_a_failure_is_reported_and_tried_later
     assert (shelf.status, shelf.host_bytes) == ((Staged(7, 3, 3),), 3000)
     shelf.assign([])
     assert (shelf.status, shelf.host_bytes) == ((), 0)
+
+
+@pytest.mark.parametrize("change", [{"generation": 8, "load_id": 99}, {"revision": 1}])
+@pytest.mark.parametrize("ends_late", [False, True])
+def test_a_failed_read_is_not_held_against_a_later_load_of_the_same_weights(change, ends_late):
+    earlier = replace(STAGING, slices=((0, 2),))
+    later = replace(earlier, load=replace(earlier.load, **change))
+    shelf = Shelf()
+    shelf.assign([earlier])
+    weights = shelf.next_read(0)
+    if ends_late:
+        shelf.assign([later])
+    shelf.read_ended(weights, Failed("other bytes", bad_model=True), 1)
+    shelf.assign([later])
+    assert shelf.status == (Staged(later.load.generation, 0, 1),)
+    assert shelf.next_read(1) == weights
+    shelf.read_ended(weights, Failed("still other bytes", bad_model=True), 2)
+    shelf.assign([later])
+    assert shelf.status == (Staged(later.load.generation, 0, 1, "still other bytes", True),)
+    assert shelf.next_read(2) is None
 
 
 def test_a_process_is_parked_for_each_device_that_may_need_one():

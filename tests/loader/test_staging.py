@@ -80,3 +80,18 @@ def test_a_host_that_stages_too_slowly_fails_the_swap_by_name_and_costs_nothing(
     assert "60 s (reload.place_s" in message and "on host h2" in message
     assert world.routes() == {(1, "east")}
     assert staged(world, "h1") == {}
+
+
+def test_a_swap_is_not_failed_by_what_a_host_said_before_it_heard_of_the_swap():
+    world = World("h1 h2 h3 h7")
+    world.load(plan("a", EAST, "h7", strategy="swap"))
+    world["h7"].bad_models.add("a")
+    world.run(2)
+    world["h7"].up = False
+    world["h7"].bad_models.clear()
+    world.ask(Amend(plan("a", {"north": "h1 h1 h2 h7"}, strategy="swap"), PIN))
+    waiting = world.begin(Wait(1))
+    world.run(0.5)
+    world["h7"].up = True
+    assert isinstance(answer := world.answer(waiting), Settled), answer
+    assert world.routes() == {(1, "north")}

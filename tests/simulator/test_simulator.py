@@ -107,6 +107,7 @@ ONCE_BROKEN = {
     "a complete report that lacked rows, 3": 78642107065,
     "a stage on two hosts": 844101770200,
     "an unreported request in two generations": 76768331103,
+    "a load that failed on an earlier load's bad read": 861661030458,
 }
 
 

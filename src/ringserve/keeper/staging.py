@@ -1,7 +1,8 @@
 """Which weights a host reads into its memory ahead of time, and how many processes it parks.
 
 - The host holds exactly the slices that its assignment stages, and reads `READERS` at a time.
-- A read that fails is reported, and tried again after `RETRY_S`.
+- A read that fails is reported, and tried again after `RETRY_S`. Its failure counts only against
+  the load that it was begun for: the files may be mended by the next, or lie in another folder.
 - A parked process has started and waits for a job. There is one for each stage that a swap or a
   takeover would start. Against crashes there is one for each device slot, up to `CRASHES_AT_ONCE`.
 """
@@ -48,14 +49,14 @@ class Shelf(Generic[Memory]):
         self.held: dict[WeightsId, Shelved[Memory]] = {}
         self.wanted: dict[WeightsId, Load] = {}
         self._generations: dict[int, list[WeightsId]] = {}
-        self._reading: set[WeightsId] = set()
+        self._reading: dict[WeightsId, Load] = {}
         self._failed: dict[WeightsId, tuple[Failed, float]] = {}
 
     def inherit(self, note: WeightsNote, memory: Memory, expires_at: float) -> None:
         self.held[note.id] = Shelved(note, memory, expires_at)
 
     def assign(self, staging: Sequence[Staging]) -> None:
-        self.wanted = {}
+        earlier, self.wanted = self.wanted, {}
         self._generations = {}
         for each in staging:
             slices = [WeightsId.of(each.load.pin, layers) for layers in each.slices]
@@ -66,7 +67,11 @@ class Shelf(Generic[Memory]):
             for weights, held in self.held.items()
             if weights in self.wanted
         }
-        self._failed = {key: why for key, why in self._failed.items() if key in self.wanted}
+        self._failed = {
+            weights: why
+            for weights, why in self._failed.items()
+            if self.wanted.get(weights) == earlier[weights]
+        }
 
     def expire(self, now: float) -> None:
         for weights, held in list(self.held.items()):
@@ -76,24 +81,24 @@ class Shelf(Generic[Memory]):
     def next_read(self, now: float) -> WeightsId | None:
         """Return a slice to read now. One `read_ended` must follow."""
         if len(self._reading) < READERS:
-            for weights in self.wanted:
+            for weights, load in self.wanted.items():
                 resting = weights in self._failed and now < self._failed[weights][1] + RETRY_S
                 if not (resting or weights in self.held or weights in self._reading):
-                    self._reading.add(weights)
+                    self._reading[weights] = load
                     return weights
         return None
 
     def read_ended(
         self, weights: WeightsId, result: tuple[Layout, Memory] | Failed, now: float
     ) -> None:
-        self._reading.remove(weights)
+        load = self._reading.pop(weights)
         if weights not in self.wanted:
             return
-        if isinstance(result, Failed):
-            self._failed[weights] = result, now
-        else:
+        if not isinstance(result, Failed):
             self._failed.pop(weights, None)
             self.held[weights] = Shelved(WeightsNote(weights, result[0]), result[1])
+        elif load == self.wanted[weights]:
+            self._failed[weights] = result, now
 
     def doubt(self, weights: WeightsId) -> None:
         """A stage has failed on these, so they are read again."""

@@ -311,12 +311,14 @@ class _Rollout:
         hosts = {host: ring for ring in due for host in ring.hosts if host in self.fleet.agents}
         done = True
         for host, ring in hosts.items():
-            staged = self.fleet.agents[host].staged.get(self.live.generation)
+            agent = self.fleet.agents[host]
+            staged = agent.staged.get(self.live.generation)
             if staged and staged.ready == staged.total:
                 continue
             done = False
             why = f"reading the weights on host {host}"
-            if staged and staged.bad_model:
+            # Until it has heard of an amendment, a host tells of its reads for the earlier plan.
+            if staged and staged.bad_model and agent.has(self.live.sequence):
                 self._fail(f"{ring.id} on host {host}: {staged.error}", ring.id, host)
             elif staged:
                 why += f", {staged.error or f'{staged.ready} of {staged.total} slices done'}"
