@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.interface import Layout
 from ringserve.keeper.holdings import SECOND_CRASH_S, Holdings, StageId, StageNote, WeightsId
-from ringserve.keeper.staging import RETRY_S, Shelf, to_park
+from ringserve.keeper.staging import RETRY_S, Shelf, WeightsNote, to_park
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import Load, Staged, Staging
 from ringserve.protocol.fence import RingId
@@ -80,6 +80,18 @@ def test_an_orphan_expires_unless_it_was_claimed():
     assert killed == []
     holdings.expire(60)
     assert killed == ["left"] and list(holdings.kept) == [STAGE]
+
+
+def test_inherited_weights_expire_unless_they_are_assigned():
+    for staging, host_bytes in ([], 0), ([STAGING], 1000):
+        shelf = Shelf()
+        shelf.inherit(WeightsNote(WeightsId.of(PIN, (0, 2)), LAYOUT), "memory", expires_at=60)
+        shelf.expire(59)
+        assert shelf.host_bytes == 1000
+        if staging:
+            shelf.assign(staging)
+        shelf.expire(60)
+        assert shelf.host_bytes == host_bytes
 
 
 def test_slices_are_read_two_at_a_time_and_a_failure_is_reported_and_tried_later():

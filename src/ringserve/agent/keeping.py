@@ -89,7 +89,7 @@ class Keeping:
             return Source.KEPT, kept.memory, self._unpark()
         cache = Descriptor(memory_file("ringserve-cache"))
         os.ftruncate(cache.number, seals_bytes(stage.blocks))
-        if staged := self.shelf.held.get(stage.weights):
+        if staged := self.shelf.kept.get(stage.weights):
             return Source.STAGED, Memory(staged.memory, cache), self._unpark()
         # A new process starts while it reads, so the parked ones are left for a crash.
         weights = Descriptor(memory_file("ringserve-weights"))
@@ -103,7 +103,7 @@ class Keeping:
     def ended(self, stage: StageId, memory: Memory, process: Child) -> None:
         memory.process = None
         self.holdings.ended(stage, process.failed, clock.now())
-        staged = self.shelf.held.get(stage.weights)
+        staged = self.shelf.kept.get(stage.weights)
         if process.failed and staged and staged.memory is memory.weights:
             self.shelf.doubt(stage.weights)
         self.deposit()
@@ -138,7 +138,7 @@ class Keeping:
 
     def deposit(self) -> None:
         parcels = [
-            _parcel(held.note, held.expires_at, held.memory) for held in self.shelf.held.values()
+            _parcel(held.note, held.expires_at, held.memory) for held in self.shelf.kept.values()
         ]
         for kept in self.holdings.kept.values():
             memory = kept.memory

@@ -13,7 +13,7 @@ import hashlib
 import math
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
-from typing import Generic, TypeVar
+from typing import Any, Generic, Protocol, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -73,29 +73,51 @@ class StageNote(Struct, tag=True):
             self.cost = cost.fixed_s, cost.row_s, cost.handover_s
 
 
-@dataclass
-class Kept(Generic[Memory]):
-    """One stage's weights and KV cache."""
+class _Note(Protocol):
+    @property
+    def id(self) -> Any: ...
 
-    note: StageNote
+
+Note = TypeVar("Note", bound=_Note)
+Id = TypeVar("Id")
+"""The type of a note's `id`."""
+
+
+@dataclass
+class Kept(Generic[Note, Memory]):
+    """Some memory, and what the next agent is told about it."""
+
+    note: Note
     memory: Memory
     expires_at: float | None = None
     """Set while it is an earlier agent's."""
 
 
-class Holdings(Generic[Memory]):
-    """The kept memory of one host's stages."""
+class Inheritable(Generic[Id, Note, Memory]):
+    """Memory that passes to the next agent, and is dropped if that one finds no use for it."""
 
-    def __init__(self, abandon: Callable[[Memory], None]) -> None:
+    def __init__(self, abandon: Callable[[Memory], None] = lambda memory: None) -> None:
         """`abandon` kills the orphan that an earlier agent left with this memory, if any."""
-        self.kept: dict[StageId, Kept[Memory]] = {}
+        self.kept: dict[Id, Kept[Note, Memory]] = {}
         self._abandon = abandon
-        self._assigned: Collection[tuple[RingId, int]] = ()
 
-    def inherit(self, note: StageNote, memory: Memory, expires_at: float) -> None:
+    def inherit(self, note: Note, memory: Memory, expires_at: float) -> None:
         self.kept[note.id] = Kept(note, memory, expires_at)
 
-    def claim(self, stage: StageId) -> Kept[Memory] | None:
+    def expire(self, now: float) -> None:
+        for key, kept in list(self.kept.items()):
+            if kept.expires_at is not None and kept.expires_at <= now:
+                self._abandon(self.kept.pop(key).memory)
+
+
+class Holdings(Inheritable[StageId, StageNote, Memory]):
+    """The weights and KV caches of one host's stages."""
+
+    def __init__(self, abandon: Callable[[Memory], None]) -> None:
+        super().__init__(abandon)
+        self._assigned: Collection[tuple[RingId, int]] = ()
+
+    def claim(self, stage: StageId) -> Kept[StageNote, Memory] | None:
         """Return what a start may use. If it has a pid, that process is to be adopted."""
         if kept := self.kept.get(stage):
             kept.expires_at = None
@@ -124,11 +146,6 @@ class Holdings(Generic[Memory]):
         for stage in list(self.kept):
             if (stage.ring, stage.index) not in stages:
                 del self.kept[stage]
-
-    def expire(self, now: float) -> None:
-        for stage, kept in list(self.kept.items()):
-            if kept.expires_at is not None and kept.expires_at <= now:
-                self._abandon(self.kept.pop(stage).memory)
 
     @property
     def device_bytes(self) -> int:

@@ -9,13 +9,11 @@
 
 from collections import Counter
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
-from typing import Generic
 
 from msgspec import Struct
 
 from ringserve.backends.interface import Layout
-from ringserve.keeper.holdings import Memory, WeightsId
+from ringserve.keeper.holdings import Inheritable, Kept, Memory, WeightsId
 from ringserve.protocol.control import Load, Staged, Staging
 from ringserve.stage.messages import Failed
 
@@ -32,28 +30,15 @@ class WeightsNote(Struct, frozen=True, tag=True):
     layout: Layout
 
 
-@dataclass
-class Shelved(Generic[Memory]):
-    """One slice's weights, read and verified."""
-
-    note: WeightsNote
-    memory: Memory
-    expires_at: float | None = None
-    """Set while they are an earlier agent's."""
-
-
-class Shelf(Generic[Memory]):
-    """The weights that wait in one host's memory."""
+class Shelf(Inheritable[WeightsId, WeightsNote, Memory]):
+    """The weights that wait in one host's memory, read and verified."""
 
     def __init__(self) -> None:
-        self.held: dict[WeightsId, Shelved[Memory]] = {}
+        super().__init__()
         self.wanted: dict[WeightsId, Load] = {}
         self._generations: dict[int, list[WeightsId]] = {}
         self._reading: dict[WeightsId, Load] = {}
         self._failed: dict[WeightsId, tuple[Failed, float]] = {}
-
-    def inherit(self, note: WeightsNote, memory: Memory, expires_at: float) -> None:
-        self.held[note.id] = Shelved(note, memory, expires_at)
 
     def assign(self, staging: Sequence[Staging]) -> None:
         earlier, self.wanted = self.wanted, {}
@@ -62,9 +47,9 @@ class Shelf(Generic[Memory]):
             slices = [WeightsId.of(each.load.pin, layers) for layers in each.slices]
             self._generations[each.load.generation] = slices
             self.wanted |= dict.fromkeys(slices, each.load)
-        self.held = {
-            weights: Shelved(held.note, held.memory)
-            for weights, held in self.held.items()
+        self.kept = {
+            weights: Kept(kept.note, kept.memory)
+            for weights, kept in self.kept.items()
             if weights in self.wanted
         }
         self._failed = {
@@ -73,17 +58,12 @@ class Shelf(Generic[Memory]):
             if self.wanted.get(weights) == earlier[weights]
         }
 
-    def expire(self, now: float) -> None:
-        for weights, held in list(self.held.items()):
-            if held.expires_at is not None and held.expires_at <= now:
-                del self.held[weights]
-
     def next_read(self, now: float) -> WeightsId | None:
         """Return a slice to read now. One `read_ended` must follow."""
         if len(self._reading) < READERS:
             for weights, load in self.wanted.items():
                 resting = weights in self._failed and now < self._failed[weights][1] + RETRY_S
-                if not (resting or weights in self.held or weights in self._reading):
+                if not (resting or weights in self.kept or weights in self._reading):
                     self._reading[weights] = load
                     return weights
         return None
@@ -96,26 +76,26 @@ class Shelf(Generic[Memory]):
             return
         if not isinstance(result, Failed):
             self._failed.pop(weights, None)
-            self.held[weights] = Shelved(WeightsNote(weights, result[0]), result[1])
+            self.kept[weights] = Kept(WeightsNote(weights, result[0]), result[1])
         elif load == self.wanted[weights]:
             self._failed[weights] = result, now
 
     def doubt(self, weights: WeightsId) -> None:
         """A stage has failed on these, so they are read again."""
-        self.held.pop(weights, None)
+        self.kept.pop(weights, None)
 
     @property
     def status(self) -> tuple[Staged, ...]:
         statuses = []
         for generation, slices in self._generations.items():
-            ready = sum(each in self.held for each in slices)
+            ready = sum(each in self.kept for each in slices)
             why = next((self._failed[e][0] for e in slices if e in self._failed), Failed(""))
             statuses.append(Staged(generation, ready, len(slices), why.error, why.bad_model))
         return tuple(statuses)
 
     @property
     def host_bytes(self) -> int:
-        return sum(held.note.layout.weight_bytes for held in self.held.values())
+        return sum(kept.note.layout.weight_bytes for kept in self.kept.values())
 
 
 def to_park(host: str, slots: Collection[tuple[str, int]], staging: Sequence[Staging]) -> int:

@@ -48,7 +48,7 @@ class Keeper:
             expires_at = world.now + ORPHAN_S
             for kept in earlier.holdings.kept.values():
                 self.holdings.inherit(kept.note, kept.memory, kept.expires_at or expires_at)
-            for held in earlier.shelf.held.values():
+            for held in earlier.shelf.kept.values():
                 self.shelf.inherit(held.note, held.memory, held.expires_at or expires_at)
 
     def expire(self) -> None:
@@ -58,7 +58,7 @@ class Keeper:
     def take(self, stage: StageId, size: int) -> tuple[Source, Memory]:
         if kept := self.holdings.claim(stage):
             return Source.ORPHAN if kept.memory.process else Source.KEPT, kept.memory
-        if staged := self.shelf.held.get(stage.weights):
+        if staged := self.shelf.kept.get(stage.weights):
             return Source.STAGED, Memory(staged.memory.copy(), bytearray(size))
         return Source.DISK, Memory(bytearray(), bytearray(size))
 
@@ -74,7 +74,7 @@ class Keeper:
         for kept in self.holdings.kept.values():
             kept.expires_at = kept.expires_at or self._world.now + ORPHAN_S
             self._damage(kept.note.id, kept.memory)
-        for held in self.shelf.held.values():
+        for held in self.shelf.kept.values():
             held.expires_at = held.expires_at or self._world.now + ORPHAN_S
             if self._world.chance(DAMAGE_SHARE / 10):
                 self._flip(held.memory)
