@@ -92,6 +92,9 @@ class Books:
     def resend(self):
         self._unsent = defaultdict(list, {node: log[:] for node, log in self._logs.items()})
 
+    def send_only(self, node, entries):
+        self.ledger.book([replace_time(each, self.now) for each in self._logs[node][:entries]])
+
     def deliver(self, *deliveries, node="g"):
         self.report(node, deliveries=deliveries)
 

@@ -112,3 +112,49 @@ class Periods(RuleBasedStateMachine):
 
 TestPeriods = Periods.TestCase
 TestPeriods.settings = settings(max_examples=150, stateful_step_count=40, deadline=None)
+
+
+class PeriodsWithLostLogs(Periods):
+    """A new ledger may get only the start of a log. A period is then the same, or has a gap."""
+
+    def __init__(self):
+        super().__init__()
+        self.is_lacking = False
+
+    @rule(node=NODES, host=st.sampled_from(["h1", "h3", "h4"]), accept=st.booleans())
+    def report_after_a_cut(self, node, host, accept):
+        self.lose_a_host_from_its_ring(host)
+        self.run_rows(len(self.attempts) % 6 + 1, host, 0, 3)
+        self.one_checkpoint(node, 1)
+        if accept:
+            self.accept_every_gap()
+        self.export(5, 0, 0, "stage")
+        self.books.now += 1
+        self.books.silent.clear()
+        self.books.checkpoint()
+        self.export(1, 1, 0, "stage")
+
+    @rule(node=NODES, entries=st.integers(0, 4))
+    def lose_the_ledger_and_the_end_of_a_log(self, node, entries):
+        self.books.now += 1
+        self.books.lose_ledger()
+        self.books.send_only(node, entries)
+        self.books.silent = {node}
+        self.books.checkpoint()
+        self.is_lacking = True
+
+    @rule()
+    def accept_every_gap(self):
+        if self.is_lacking and self.books.gaps():
+            self.final.clear()  # What is written off now may have been in an earlier report.
+        super().accept_every_gap()
+
+    @invariant()
+    def is_final(self):
+        for (by, since, until), lines in self.final.items():
+            again, answer = self.books.ask(by, since=since, until=until)
+            assert again == lines or not all(gap.accepted for gap in answer.gaps)
+
+
+TestPeriodsWithLostLogs = PeriodsWithLostLogs.TestCase
+TestPeriodsWithLostLogs.settings = TestPeriods.settings

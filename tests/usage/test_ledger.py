@@ -427,3 +427,58 @@ def test_a_ledger_and_logs_of_the_second_format_open_whole(db, tmp_path, ledger_
                 scribe.booked.update(booked.positions)
     assert_reports(reports["after"], "attempts", "began")
     assert not books.gaps()
+
+
+@pytest.mark.parametrize("accepted", [False, True])
+@pytest.mark.parametrize("then", ["the log returns", "it is written off"])
+def test_a_late_log_that_is_lost_with_the_ledger_is_a_gap_where_it_was_booked(
+    books, accepted, then
+):
+    began = books.now
+    books.silent.add("h2")
+    books.checkpoint(10)
+    books.leave("h2")
+    books.checkpoint(10)
+    if accepted:
+        books.ledger.accept(books.only_gap().id, books.now)
+    assert not books.gaps(since=began + 11)
+    books.now += 10
+    books.silent.clear()
+    books.report("h2", part("east", 2, (1, 1, 0, 10, began + 1)))
+    books.checkpoint(10)
+    period = {"since": began + 25, "until": began + 35}
+    assert (books.rows(**period), books.gaps(**period)) == (10, "")
+
+    books.silent.add("h2")
+    books.lose_ledger()
+    books.send_only("h2", 1)  # All that had come before the cut.
+    books.checkpoint(10)
+    assert "h2 did not report" in books.gaps(**period)
+    if then == "it is written off":
+        (gap,) = (gap for gap in books.ask()[1].gaps if not gap.accepted)
+        books.ledger.accept(gap.id, books.now)
+        assert (books.rows(**period), books.gaps()) == (0, "")
+    books.now += 10
+    books.silent.clear()
+    for _ in range(2):
+        books.checkpoint(10)
+        expected = 10 if then == "the log returns" else 0
+        assert (books.rows(**period), books.rows(), books.gaps()) == (expected, 10, "")
+        books.lose_ledger()
+
+
+def test_accepting_the_loss_of_dropped_runs_does_not_cover_those_dropped_later(books, monkeypatch):
+    monkeypatch.setattr(ledger, "MAX_ENDED_RUNS", 2)
+    for _ in range(2):
+        for _ in range(5):
+            books.now += 10
+            books.restart("g", closing=True)
+            books.checkpoint()
+        assert not books.gaps()
+        books.now += 1
+        books.lose_ledger()
+        books.checkpoint(1)
+        assert "stopped long ago" in books.gaps()
+        for gap in books.ask()[1].gaps:
+            books.ledger.accept(gap.id, books.now)
+        assert not books.gaps()

@@ -59,6 +59,8 @@ class Cut(Struct, frozen=True, array_like=True):
     """When more of the log came. None of that is booked any earlier."""
     accepted: Gap | None = None
     """An operator has written the rest off."""
+    number: Number = 0
+    """Among the cuts at this position. A ledger that forgot may come to a stop there again."""
 
 
 class Run(Struct, frozen=True, array_like=True):
@@ -80,16 +82,16 @@ class Run(Struct, frozen=True, array_like=True):
 
     def merge(self, other: "Run") -> "Run":
         """Copies merge in any order, any number of times."""
-        cuts: dict[int, Cut] = {}
+        cuts: dict[tuple[int, int], Cut] = {}
         for cut in *self.cuts, *other.cuts:
-            known = cuts.get(cut.position, cut)
+            known = cuts.get(key := (cut.position, cut.number), cut)
             resumed_at = min(cut.resumed_at, known.resumed_at)
-            cuts[cut.position] = Cut(cut.position, resumed_at, cut.accepted or known.accepted)
+            cuts[key] = replace(cut, resumed_at=resumed_at, accepted=cut.accepted or known.accepted)
         return replace(
             max(self, other, key=lambda run: (run.revised_at, run.idle_since)),
             since=min(self.since, other.since),
             ended_at=min(self.ended_at, other.ended_at),
-            cuts=tuple(cuts[position] for position in sorted(cuts)),
+            cuts=tuple(cuts[key] for key in sorted(cuts)),
         )
 
 

@@ -48,9 +48,10 @@ def touching(db: Database, generation: int | None, since: float, until: float) -
 
 def close(db: Database, until: float) -> None:
     """From now on, book nothing before that time."""
-    accounts = [account for account, _ in behind(db, until) if not account.cut]
+    forgot_at = last_restart(db)
+    accounts = [account for account, _ in behind(db, until) if not account.cut(forgot_at)]
     for account in accounts:
-        account.cut_here()
+        account.cut_here(forgot_at)
     write_accounts(db, accounts)
     db.execute("UPDATE usage_ledger SET closed = ? WHERE closed < ?", (until, until))
 
@@ -58,7 +59,7 @@ def close(db: Database, until: float) -> None:
 def accept(db: Database, name: str, now: float) -> None:
     for account, gap in behind(db, now):
         if gap.id == name:
-            account.cut_here(replace(gap, accepted=True))
+            account.cut_here(last_restart(db), replace(gap, accepted=True))
             write_accounts(db, [account])
             return
     db.execute(

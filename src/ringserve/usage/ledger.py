@@ -60,11 +60,12 @@ class Ledger:
                     account = accounts.setdefault(number, Account(run))
                     account.run = account.run.merge(run)
                     changed.append(account)
-            ended = {n for n, each in accounts.items() if each.whole or each.is_written_off}
+            forgot_at = gaps.last_restart(db)
+            ended = {n for n, a in accounts.items() if a.whole or a.is_written_off(forgot_at)}
             ended.discard(FORGOTTEN)
             dropped = sorted(ended & journaled.keys(), key=lambda number: journaled[number].since)
             if dropped := dropped[:-MAX_ENDED_RUNS]:
-                changed.append(_forget(accounts, dropped, now))
+                changed.append(_forget(accounts, dropped, now, forgot_at))
             write_accounts(db, changed)
         wanted = (each.run for n, each in accounts.items() if n in journaled or n not in ended)
         return [run for run in wanted if run != journaled.get(run.number)] + mark, dropped
@@ -139,13 +140,17 @@ class Ledger:
         return len(oldest) == EXPIRE_AT_ONCE
 
 
-def _forget(accounts: dict[int, Account], dropped: list[int], now: float) -> Account:
+def _forget(
+    accounts: dict[int, Account], dropped: list[int], now: float, forgot_at: float
+) -> Account:
     """Only this ledger knows that they are booked. To any other, their whole time is a gap."""
     gone = [accounts[number] for number in dropped]
     until = max(each.through if each.run.ended_at == NEVER else each.run.ended_at for each in gone)
     run = Run(FORGOTTEN, "", "", min(each.run.since for each in gone), until, now)
     account = accounts.setdefault(FORGOTTEN, Account(run, through=until))
-    is_booked = not account.gap(now, 0)
+    is_booked = not account.gap(now, forgot_at)
+    # Safeguard: accepting the loss of dropped runs covers none that is dropped later
+    account.earliest_date(account.position, now)
     until = max(until, account.run.idle_since)
     account.run = account.run.merge(Run(FORGOTTEN, "", "", run.since, until, now))
     if is_booked:

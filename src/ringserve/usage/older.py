@@ -135,5 +135,5 @@ def _from_format_2(db: Database) -> list[Account]:
         accounts.append(account := Account(run, position, through, whole))
         gap = account.gap(last_seen + 1, 0)
         if gap and make_gap(number, "", 0, 0).id in accepted and ended_at < NEVER:
-            account.cut_here(msgspec.structs.replace(gap, accepted=True))
+            account.cut_here(0, msgspec.structs.replace(gap, accepted=True))
     return accounts

@@ -28,20 +28,28 @@ class Account(msgspec.Struct, array_like=True):
     whole: bool = False
     """It has ended, and all that it did is booked."""
 
-    @property
-    def cut(self) -> Cut | None:
-        return next((cut for cut in self.run.cuts if cut.position == self.position), None)
+    def cut(self, forgot_at: float) -> Cut | None:
+        """The one that stands here, in a ledger that last lost its own data at `forgot_at`."""
+        # Safeguard: a cut that a lost ledger had passed excuses nothing
+        return next((cut for cut in self._cuts_here if cut.resumed_at > forgot_at), None)
+
+    def is_written_off(self, forgot_at: float) -> bool:
+        return bool((cut := self.cut(forgot_at)) and cut.accepted)
 
     @property
-    def is_written_off(self) -> bool:
-        return bool(self.cut and self.cut.accepted)
+    def _cuts_here(self) -> list[Cut]:
+        return [cut for cut in self.run.cuts if cut.position == self.position]
 
     @property
     def node(self) -> str:
         return f"{'host' if self.run.role == 'agent' else 'gateway'} {self.run.name}"
 
-    def cut_here(self, accepted: Gap | None = None) -> None:
-        self.run = self.run.merge(replace(self.run, cuts=(Cut(self.position, NEVER, accepted),)))
+    def cut_here(self, forgot_at: float, accepted: Gap | None = None) -> None:
+        cut = Cut(self.position, NEVER, accepted, self._cut_number(forgot_at))
+        self.run = self.run.merge(replace(self.run, cuts=(cut,)))
+
+    def _cut_number(self, forgot_at: float) -> int:
+        return cut.number if (cut := self.cut(forgot_at)) else len(self._cuts_here)
 
     def earliest_date(self, position: int, now: float) -> float:
         """For the facts of the entry that has just come, at this position of the log."""
@@ -58,17 +66,17 @@ class Account(msgspec.Struct, array_like=True):
         return earliest
 
     def gap(self, now: float, forgot_at: float, *, is_replaced: bool = False) -> Gap | None:
-        """What may be missing up to `now`. The ledger last lost its own data at `forgot_at`."""
+        """What may be missing up to `now`."""
         run = self.run
         since = max(run.since, self.through)
         is_dead = since <= run.ended_at < NEVER  # One that has reported since was not.
         # Safeguard: a gap ends where its host left the ring
         until = min(now, run.idle_since, run.ended_at if is_dead else NEVER)
-        if self.whole or self.is_written_off or until <= since:
+        if self.whole or self.is_written_off(forgot_at) or until <= since:
             return None
         # A cut here would move what an earlier report may have shown, so the gap goes on.
         # Safeguard: a ledger that forgot cuts no run by itself
-        if since < forgot_at and not self.cut:
+        if since < forgot_at and not self.cut(forgot_at):
             until = now
         if run.number == FORGOTTEN:
             cause = "the ledger was lost, with the usage of nodes that stopped long ago"
@@ -76,7 +84,9 @@ class Account(msgspec.Struct, array_like=True):
             cause = f"{self.node} lost power or its disk, or could not write its log"
         else:
             cause = f"{self.node} did not report"
-        return make_gap((run.number, self.position), cause, since, until)
+        key = run.number, self.position
+        again = self._cut_number(forgot_at)
+        return make_gap((*key, again) if again else key, cause, since, until)
 
 
 def make_gap(key: object, cause: str, since: float, until: float) -> Gap:
