@@ -50,7 +50,7 @@ E passed 31,500 fresh seeds. F differs from it in one line that usage does not t
 - **210530731273:** a replaced one-host ring went on serving a gateway that had not heard of the move, after the journal had
   called the host idle. So a complete report lacked 81 rows. A host now stays busy until every gateway has the news.
 - **650277789625 is not fixed.** A gap was accepted, its log came after all, and then the ledger and that log were both
-  lost. The accepted cut hides the second loss. A fix needs a cut that can be accepted twice. The manual states the limit.
+  lost. The accepted cut hides the second loss. It was [fixed after the release](final-bills.md#a-cut-that-a-lost-ledger-had-passed).
 
 The release's source, `f3ccbac`, then failed two of 66,000 fresh seeds. Neither is fixed, and neither gave a wrong answer or count.
 

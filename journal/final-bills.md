@@ -86,3 +86,32 @@ next thing to try is to vectorise requests that have one attempt and one date.
 I expected less code, and was wrong again. Gaps went from 318 lines to about 200. But reading the
 older formats, the reporter's thread, the streams' file, reserved room and dated counts took more: `usage/` went from
 2,759 lines to 3,300.
+
+## A cut that a lost ledger had passed
+
+Seed 650277789625 changed a complete period. A gap was accepted, its log came after all and was dated then, and later
+the ledger and that log were both lost. The new ledger stopped at the same position, found the accepted cut there,
+and called the run written off.
+
+We had taken it for a fault of accepting. Writing the test showed two more of its kind, which no seed had found:
+
+- A cut that nobody accepted hid the same loss. It ended the gap where the host left its ring, though the late log
+  had been booked after that.
+- The made-up run for all that the journal has dropped is always at position 0. Once its gap was accepted, it was
+  written off for every later loss of the ledger too.
+
+One rule covers all three: **a cut that had resumed before the ledger forgot counts for nothing.** The run is then
+like any other that a new ledger lacks, and its gap goes on until it reports or is accepted. Dropping more runs
+resumes the made-up run's cut.
+
+| Option | Why not |
+|---|---|
+| Any resumed cut counts for nothing | Records that a dead agent left behind resume its cut without moving its position. An accepted gap would open again with nothing lost |
+| Keep the second acceptance in the ledger, as for a hole in a log | The journal would not know it, so a third loss would date the log into a closed period |
+| Replace the cut's accepted gap | Earlier exports list that gap, and would change |
+
+These three were weighed and not built. A position may now have several cuts, told apart by a number at the end of
+the stored array. It defaults to 0, so 0.6.0's stores open unchanged.
+
+The property test had missed all this because its lost ledger always got every log back. A second state machine
+loses the end of a log too. It fails without the rule, and the seed passes with it on the source where it had failed.
