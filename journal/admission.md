@@ -97,3 +97,31 @@ The independent check found two faults that no model run had.
   cost of any stage. A stage's own floor under its row cost would still have allowed rounds of seconds.
 - **A prompt that waited for ever.** What a gateway had held through a recovery could not be refused, so on a ring that
   stayed overloaded it had no token and no error for over 120 s. It is now refused after `stall_s`.
+
+## Begun answers that were silent for minutes
+
+The [tenth check](tenth-check.md) moved the head of an overloaded ring, and 189 begun streams had no token for 120 s.
+`experiments/silent_replays.py` shows the same on the head's cores, with a ring of 1,000 or 2,500 rows/s. There were two causes:
+
+- Replays left the timetable only while *every* tenant had some. Once the smallest was done, the rest had only the time
+  that streams left, and each replay added a stream. The last waited for most other answers to end.
+- A replay step needs fewer than two decode steps for each stage in the ring. A crowded round alone can have that many.
+
+Replays now also leave the timetable once one has been silent for half of `stall_s`, and a round's microbatches count for
+at most half of the places. Seconds until the last answer resumed, with one seed:
+
+| Case | Its rows at top speed | Before | Resting instead | Now |
+|---|---|---|---|---|
+| `three`: 2,400 answers of three tenants | 93 | 394 | 630 | 152 |
+| `slow`: 830 answers on the slower ring | 82 | 359 | 280 | 172 |
+| `streams`: 2,400 of one tenant, beside a small one | 93 | 301 | 329 | 133 |
+| `one`: the same, alone | 93 | 124 | 101 | 124 |
+| `others`: 800, while two other tenants flood | 32 | 257 | 72 | 142 |
+| `cache`: 800, more than the cache holds | 32 | 242 | 128 | 252 |
+
+The first guess was to keep the rounds, and rest 96% of the streams of a tenant that is 10 s behind. That was worse in the
+largest cases, left resumed streams silent for up to 56 s more, and refused most of a small tenant's prompts.
+
+Replays do not go ahead of other tenants' prompts, since promise 4 gives those an equal share. That is the wait in `others`.
+Shortest first was no cause here, but let each later loss pass a long replay again, so the order now counts silence too.
+The check's own case was not run again.

@@ -246,6 +246,53 @@ def test_replays_run_at_the_rings_full_speed_and_are_never_refused():
     assert 600_000 / (max(request.times[0] for request in requests) - began) > 0.85 * 25_000
 
 
+def test_replays_do_not_wait_for_the_answers_that_were_resumed_before_them():
+    ring = small()
+    began = ring.now
+    replays = [ring.replay(150, 250, tenant="big") for _ in range(900)]
+    new = ring.offer(2, 120, 50, 30, tenant="big")
+    quiet = ring.offer(1, 120, 50, 30, tenant="quiet")
+    ring.run(ring.limits.stall_s / 2 + 900 * 150 / 2000)
+    assert all(request.times for request in replays)
+    resumed_at = max(request.times[0] for request in replays)
+    behind = [each for each in new if began + ring.limits.stall_s / 2 + 1 < each.arrived]
+    behind = [each for each in behind if each.arrived < resumed_at - 5]
+    assert behind and refused(behind) == behind and at_once(behind)
+    ring.run_dry()
+    assert all(request.finished for request in (*replays, *quiet))
+
+
+def test_replays_get_their_share_of_a_ring_whose_rounds_are_crowded():
+    ring = Pipeline(12, row_s=4e-4)
+    replays = [ring.replay(100, 100, tenant="big") for _ in range(800)]
+    for tenant in ("a", "b"):
+        ring.offer(10, 300, 100, 70, tenant=tenant)
+    # Streams may take half of each step, and two other tenants share the rest.
+    ring.run(ring.limits.stall_s / 2 + 2 * 3 * 800 * 100 * 4e-4)
+    assert all(request.times for request in replays)
+
+
+def test_a_tenant_with_a_long_silent_answer_gets_no_new_prompt_in_until_it_is_resumed():
+    ring = small()
+    replay = ring.replay(3000, 2, waited_s=40)
+    ring.run(0.5)
+    own, other = ring.ask(50, 2), ring.ask(50, 2, tenant="other")
+    assert own.ended == "overloaded"
+    ring.run_dry()
+    assert replay.finished and other.finished
+    assert not ring.ask(50, 2).ended
+
+
+def test_an_answer_that_an_earlier_loss_silenced_goes_before_shorter_replays():
+    ring = small()
+    ring.stopped = True
+    shorter = [ring.replay(200, 2) for _ in range(50)]
+    silent = ring.replay(2000, 2, waited_s=20)
+    ring.stopped = False
+    ring.run_dry()
+    assert silent.times[0] <= min(request.times[0] for request in shorter)
+
+
 def test_a_started_prompt_goes_on_behind_any_number_that_wait_for_its_room():
     ring = small(cache_rows=4000)
     long = ring.replay(3000, 2)

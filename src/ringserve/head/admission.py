@@ -40,6 +40,9 @@ CALM_S = 5.0
 OWN_TIME_SHARE = 0.5
 """How much of its own prefill time a prompt's deadline allows for. With none, a passing overload
 makes mostly long prompts late, and with all of it mostly short ones."""
+LONG_SILENCE = 0.5
+"""Of `stall_s`. A tenant whose next replay has been silent for longer is behind: it gets no new
+prompt in, and the other tenants' streams give up their pace to its replays."""
 RESERVED_SESSIONS = 0.25
 """Of `sessions`, on top of it, for tenants that are below their share."""
 
@@ -85,6 +88,8 @@ class Admission:
         # Safeguard: the limit on sessions
         if not self._has_seat(session, limits):
             return 1
+        if session.tenant.is_behind:
+            return max(1, limits.queue_s / 2)
 
         backlog = self._backlogs.get(session.tenant.name) or _Backlog(self._served_s)
         wait_s = self._wait_s(session.tenant)
@@ -166,6 +171,9 @@ class Admission:
         work = self._work
         self._watch_backlogs(limits)
         work.flooded = any(backlog.overloaded for backlog in self._backlogs.values())
+        long_ago = self._served_s - LONG_SILENCE * limits.stall_s
+        for tenant in work.tenants:
+            tenant.is_behind = work.waiting.silent_since(tenant) < long_ago
         if work.has_replays:
             # All that a recovery holds up is one burst, which starts to wait when that is over.
             for backlog in self._backlogs.values():

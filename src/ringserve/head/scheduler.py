@@ -5,9 +5,9 @@ In this order:
 1. Probes, since a ring that waits for one can do nothing else.
 2. Streams that lack only a few rows after a loss. They are silent, so their rows go back to back
    in the decode lane, whatever the timetable says.
-3. Replays, in the same way and in large steps, if every tenant has some. Streams then get a token
-   with each trip, which can take a second. Otherwise replays are only their tenant's most urgent
-   prefill, so that the other tenants keep their pace.
+3. Replays, in the same way and in large steps, if every tenant has some or one has waited long.
+   Streams then get a token with each trip, which can take a second. Otherwise replays are only
+   their tenant's most urgent prefill, so that the other tenants keep their pace.
 4. Whatever the timetable has next. It decides when a step leaves and how many rows it has, and
    `work` decides whose rows those are.
 """
@@ -84,12 +84,21 @@ def _catch_up_step(epoch: Epoch) -> Step | None:
     return Step(epoch, Lane.DECODE, spans, hint) if spans else None
 
 
+def _is_busy(epoch: Epoch, stages: int) -> bool:
+    """A step at each stage and one on each link keep the ring busy. More would only queue.
+
+    A crowded round can have that many microbatches, so they count for only half of the places.
+    """
+    steps = (flight.ends for flight in epoch.flights[Lane.DECODE])
+    microbatches = sum(1 for step in steps if step and step.hint.round)
+    return epoch.decode_steps - max(0, microbatches - stages) >= 2 * stages
+
+
 def _replay_step(epoch: Epoch, now: float) -> Step | None:
     work, costs = epoch.work, epoch.costs
     if not costs or epoch.in_flight > MAX_BATCHES_IN_FLIGHT - MAX_STEP_ROWS // MAX_BATCH_ROWS:
         return None
-    # A step at each stage and one on each link keep the ring busy. More would only queue.
-    if epoch.decode_steps >= 2 * len(costs.stages) or not work.all_replaying:
+    if not work.replays_lead or _is_busy(epoch, len(costs.stages)):
         return None
     # Each step adds a fixed cost, and each row of the last step adds to its trip. This is the size
     # at which their sum is least. A few replays thus go in steps that hold no stream up for long.

@@ -62,6 +62,8 @@ class Tenant:
     """For how long it has had prompts waiting, and none has started."""
     to_rest: int = 0
     """How many should (see `tenants`)."""
+    is_behind: bool = False
+    """Its next replay is of an answer that has been silent for too long."""
 
     @property
     def weighted_blocks(self) -> float:
@@ -129,6 +131,8 @@ class Session:
         self.priority = Priority.REPLAY if request.generated else Priority.PROMPT
         if request.purpose == "warm":
             self.priority = Priority.WARMING
+        self.silent_since = served_s - request.waited_s
+        """When it last had a token before it came here, by the clock of `opened_at`."""
         self.replay_rows = 0
         """What it lacked when its replay was queued."""
         self.deadline = 0.0

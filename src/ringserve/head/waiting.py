@@ -3,8 +3,8 @@
 1. By tenant: the one that has had the fewest rows for its weight goes first. So a flood, and the
    replay of a flood, delay only their sender.
 2. Within a tenant, by `Priority`.
-3. Within a priority, replays go shortest first, preempted answers oldest first, and new prompts by
-   their deadlines.
+3. Within a priority, replays go longest silent first, preempted answers oldest first, and new
+   prompts by their deadlines.
 """
 
 import bisect
@@ -17,6 +17,9 @@ from ringserve.head.session import Priority, Session, Tenant
 
 LOOK_AHEAD = 32
 """How far into a queue, and into how many queues, to look for a prompt that suits a step."""
+REPLAY_ROW_S = 0.002
+"""Each row that a replay lacks counts as this much less silence. So those of one loss go shortest
+first, which ends most silences soonest, and later ones cannot pass a long one for ever."""
 _VIRTUAL_TIME = attrgetter("virtual_time")
 
 
@@ -63,6 +66,11 @@ class Waiting:
     def has_replays(self, tenant: Tenant) -> bool:
         queue = self._queues.get(tenant)
         return queue is not None and queue.sessions[0].priority is Priority.REPLAY
+
+    def silent_since(self, tenant: Tenant) -> float:
+        """That of the tenant's next replay."""
+        has_replays = self.has_replays(tenant)
+        return self._queues[tenant].sessions[0].silent_since if has_replays else math.inf
 
     def add(self, session: Session) -> None:
         if session.priority is Priority.REPLAY:
@@ -154,7 +162,7 @@ class Waiting:
 
 def _order(session: Session) -> tuple[int, float]:
     if session.priority is Priority.REPLAY:
-        return session.priority, session.replay_rows
+        return session.priority, session.silent_since + REPLAY_ROW_S * session.replay_rows
     if session.priority is Priority.PREEMPTED:
         return session.priority, session.opened_at
     return session.priority, session.deadline

@@ -144,9 +144,14 @@ class Work:
         return any(map(self.waiting.has_replays, self.tenants))
 
     @property
-    def all_replaying(self) -> bool:
-        """Whether every tenant waits for replays, so that those take nobody else's share."""
-        return bool(self.waiting) and all(map(self.waiting.has_replays, self.tenants))
+    def replays_lead(self) -> bool:
+        """Whether replays go ahead of the rounds: if all tenants have some, or one is behind.
+
+        Rounds leave replays only the time that streams do not need, and each replay adds a stream.
+        So on a full ring the last would wait until most other answers had ended.
+        """
+        replaying = [tenant for tenant in self.tenants if self.waiting.has_replays(tenant)]
+        return 0 < len(replaying) == len(self.tenants) or any(each.is_behind for each in replaying)
 
     @property
     def has_rests(self) -> bool:
