@@ -85,3 +85,17 @@ A link's past was kept by its place in the ring, like a stage's. Once a 2.5 Gbit
 that place was slow for good, and the tenth check saw six moves in 3.5 minutes. The past now belongs to the pair of
 hosts. A stage's stays with its place, because nothing else tests a spare's device, while a spare's links are timed
 before it returns. The price is that a named standby whose link was slow from the start is not left.
+
+## Stutters
+
+The tenth check stopped a head for 80 ms of every 100, and one stage for 40 ms of every 50. Neither was left. The guess
+was that the rule for hosts that are slow in turn hid them. A trace of the judge's evidence showed that there was
+none to hide: both stages' costs stayed at 6 ms, since costs leave lone pauses out, and the head's link had 0.2 s
+of stalls in 20 s. A head also has only one link for rows, so its stalls cannot tell it from its neighbour.
+
+Each stage now reports the time by which its decode steps ran far over their cost, and that counts as a stop of its
+host. So it is compared with all other places, as every stop is. Prefill is left out, since its steps vary with the
+length of the prompt. The lateness of the agent's own tick was rejected on paper: an overloaded head is late too.
+
+On shaped hosts, with two runs on four cores, neither host was left in 35 s before. Afterwards the head was left after
+16 s and the stage's host after 21 s, and no other host was. That is one run each, and none with a real model.

@@ -106,6 +106,28 @@ def test_a_host_goes_if_its_stage_keeps_crashing(world, crashes, hosts):
     assert in_force(world)[1] == hosts
 
 
+def stutter(world, hosts, seconds):
+    for _ in range(seconds):
+        for host in hosts.split():
+            world[host].stalled_s += 0.25
+        world.run(1)
+
+
+@pytest.mark.parametrize(
+    ("stuttering", "hosts"), [("h1", "h7 h2 h3 h4"), ("h3", "h1 h2 h7 h4"), ("h1 h3", HOSTS)]
+)
+def test_a_host_goes_if_its_steps_alone_keep_standing_still(world, stuttering, hosts):
+    stutter(world, stuttering, 20)
+    assert in_force(world)[1] == hosts
+
+
+def test_uneven_steps_do_not_move_a_ring_of_one_host():
+    world = World("h1 h7")
+    world.load(plan("a", {"east": "h1"}, "h7"))
+    stutter(world, "h1", 30)
+    assert in_force(world) == (0, "h1")
+
+
 def test_a_cut_that_all_share_moves_nothing_even_if_one_host_comes_back_last(world):
     for host in HOSTS.split():
         world[host].unreachable.update(HOSTS.split())

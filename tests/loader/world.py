@@ -65,6 +65,8 @@ class Node:
     stage_state: str = "ready"
     step_s: float = 0.01
     share_busy: float = 0.9
+    stalled_s: float = 0
+    """Of each of its stages."""
     bytes_per_s: float = 1e9
     """Of the rows that it sends."""
     takes_bytes_per_s: float = 1e9
@@ -107,9 +109,8 @@ class Node:
         if model in self.crashing_models:
             return control.StageStatus(ring_id, index, "failed", error="no memory", failures=3)
         state = "starting" if model in self.slow_models | self.slow_starts else self.stage_state
-        return control.StageStatus(
-            ring_id, index, state, 1, busy=self.share_busy, fixed_s=self.step_s, row_s=1e-6
-        )
+        costs = {"fixed_s": self.step_s, "row_s": 1e-6, "stalled_s": self.stalled_s}
+        return control.StageStatus(ring_id, index, state, 1, busy=self.share_busy, **costs)
 
     def staged(self):
         for staging in self.known.staging if self.known else ():

@@ -35,6 +35,11 @@ OVERDUE_FACTOR = 20
 """A step is overdue after this many times its measured cost, and `MIN_OVERDUE_S` at least."""
 MIN_OVERDUE_S = 1.0
 UNTIMED_OVERDUE_S = 20.0
+STALL_FACTOR = 3
+MIN_STALL_S = 0.025
+"""A step has stood still if it took `STALL_FACTOR` times its cost, and this much more."""
+MAX_STALL_S = 0.25
+"""No step counts for more, so that a few long pauses are not taken for a stutter."""
 
 
 class State(Enum):
@@ -168,6 +173,7 @@ class Supervisor:
         self._timed = False
         self._busy = 0.0
         self._ran_s = 0.0
+        self._stalled_s = 0.0
 
     @property
     def loaded(self) -> bool:
@@ -241,6 +247,9 @@ class Supervisor:
         if not first.probe or first.number >= CALIBRATING_BATCHES:
             self._timed = self.cost.row_s > 0
         if self._timed:
+            # A prompt's steps differ too much with its length for one to be called late.
+            if first.lane is Lane.DECODE:
+                self._stalled_s += _stall_s(seconds, self.cost.of(step.rows))
             self.cost.observe(step.rows, seconds)
         else:
             self.cost.calibrate(step.rows, seconds)
@@ -299,6 +308,7 @@ class Supervisor:
             self._bad_model,
             self.cost.fixed_s if self.cost.row_s else 0,
             self.cost.row_s,
+            round(self._stalled_s, 3),
         )
 
     def check_invariants(self) -> None:
@@ -314,3 +324,8 @@ def wanted(stages: Iterable[Supervisor]) -> set[tuple[RingId, int]]:
     return {
         (each.ring_id.unplaced, each.index) for each in stages if each.state is not State.RETIRING
     }
+
+
+def _stall_s(seconds: float, cost_s: float) -> float:
+    is_late = seconds >= max(STALL_FACTOR * cost_s, cost_s + MIN_STALL_S)
+    return min(seconds - cost_s, MAX_STALL_S) if is_late else 0

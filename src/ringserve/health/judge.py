@@ -95,6 +95,8 @@ class Judge:
             self._moved(evidence.ring)
         stops, stalling = self._stops(evidence)
         self._stalls.observe(stalling, evidence.words, now)
+        stages = zip(evidence.ring.stage_hosts, evidence.stages, strict=False)
+        self._stalls.observe_stages({(at, s.index): s.stalled_s for at, s in stages if s}, now)
         if now >= self._sampled_at + SAMPLE_S:
             self._sampled_at = now
             self._slow = [*self._slow_stages(evidence), *self._slow_links(evidence)]

@@ -2,15 +2,17 @@
 
 - A stop is the time for which a neighbour was unheard or a stage was stuck or down, or for which a
   link's receiver waited for rows that were due. A link that loses packets has several each second.
+  So has a stage whose steps stand still, as under a CPU quota.
 - A place keeps stalling once its stops are many, long in all, and a fair share of the time since
   the first. So one long pause does not count, and nor do a few hiccups an hour.
 - It is then compared with all other places over that same time, since a fault that they share
   reaches the limit somewhere first.
 """
 
-from collections import deque
-from collections.abc import Collection, Mapping
+from collections import defaultdict, deque
+from collections.abc import Collection, Hashable, Mapping
 
+from ringserve.protocol.control import STATUS_S
 from ringserve.protocol.health import Neighbour
 
 STALLS = 5
@@ -38,7 +40,8 @@ class Stalls:
         self._stopped_at: dict[Place, float] = {}
         self._stops: dict[Place, deque[tuple[float, float]]] = {}
         """When each began, and how long it was."""
-        self._waited_s: dict[tuple[str, str], float] = {}
+        self._totals_s: dict[Hashable, float] = {}
+        """The last that each stage, and each link's receiver, has reported."""
         self._hosts: Place = frozenset()
 
     def keep(self, hosts: Collection[str]) -> None:
@@ -46,7 +49,7 @@ class Stalls:
         self._hosts = frozenset(hosts)
         self._stops = {place: each for place, each in self._stops.items() if place <= self._hosts}
         self._stopped_at = {}
-        self._waited_s = {}
+        self._totals_s = {}
 
     def observe(self, stopped: set[Place], words: Words, now: float) -> None:
         for place in self._stopped_at.keys() - stopped:
@@ -54,10 +57,19 @@ class Stalls:
         self._stopped_at = {place: self._stopped_at.get(place, now) for place in stopped}
         for receiver, neighbours in words.items():
             for sender, word in neighbours.items():
-                more_s = word.stalled_s - self._waited_s.get((sender, receiver), word.stalled_s)
-                self._waited_s[sender, receiver] = word.stalled_s
+                more_s = self._growth((sender, receiver), word.stalled_s)
                 if more_s > 0 and sender in self._hosts:
                     self._add(frozenset((sender, receiver)), more_s, now)
+
+    def observe_stages(self, stalled_s: Mapping[tuple[str, int], float], now: float) -> None:
+        """The keys are hosts and stage indexes. A host's report makes one stop at most."""
+        more_s: dict[str, float] = defaultdict(float)
+        for (host, index), total_s in stalled_s.items():
+            more_s[host] += self._growth((host, index), total_s)
+        for host, length_s in more_s.items():
+            # A ring of one host has no other to show that the work itself is not uneven.
+            if length_s and len(self._hosts) > 1:
+                self._add(frozenset([host]), min(length_s, STATUS_S), now)
 
     def worst(self, now: float) -> tuple[list[Place], bool]:
         """If one keeps stalling: all that are about as bad, and whether rows mostly stand still."""
@@ -72,6 +84,11 @@ class Stalls:
         most_s = max(lost_s.values())
         places = [place for place, each in lost_s.items() if each >= AS_BAD * most_s]
         return places, most_s >= MOSTLY_STALLED * (now - since)
+
+    def _growth(self, source: Hashable, total_s: float) -> float:
+        before_s = self._totals_s.get(source, total_s)
+        self._totals_s[source] = total_s
+        return max(0, total_s - before_s)
 
     def _add(self, place: Place, length_s: float, now: float) -> None:
         stops = self._stops.setdefault(place, deque(maxlen=MOST_REMEMBERED))

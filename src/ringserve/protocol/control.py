@@ -175,6 +175,8 @@ class StageStatus(Struct, frozen=True):
     fixed_s: float = 0
     row_s: float = 0
     """What a step and each of its rows cost. Both are 0 until they have been measured."""
+    stalled_s: float = 0
+    """For how long in all its steps have stood still, which those costs leave out."""
 
 
 class Staged(Struct, frozen=True):

@@ -1,0 +1,25 @@
+"""Which of a stage's steps its agent reports as having stood still."""
+
+import pytest
+
+from ringserve.protocol.ring import Lane
+from ringserve.stage.messages import Done
+from tests.safeguards.rig import Follower
+
+
+@pytest.mark.parametrize(
+    ("lane", "cost_s", "seconds", "stalled_s"),
+    [
+        (Lane.DECODE, 0.005, 0.085, 0.08),
+        (Lane.DECODE, 0.005, 0.9, 0.25),
+        (Lane.DECODE, 0.005, 0.025, 0),
+        (Lane.DECODE, 0.05, 0.14, 0),
+        (Lane.PREFILL, 0.005, 0.085, 0),
+    ],
+)
+def test_only_a_decode_step_far_over_its_cost_has_stood_still(lane, cost_s, seconds, stalled_s):
+    agent = Follower()
+    agent.stage.recall_cost(cost_s, 1e-9, 0)
+    agent.arrive(1 if lane is Lane.DECODE else 0, lane=lane)
+    agent.say(Done(seconds, [[]]))
+    assert agent.stage.status(0, leased=True).stalled_s == stalled_s
