@@ -49,10 +49,12 @@ E passed 31,500 fresh seeds. F differs from it in one line that usage does not t
 
 - **210530731273:** a replaced one-host ring went on serving a gateway that had not heard of the move, after the journal had
   called the host idle. So a complete report lacked 81 rows. A host now stays busy until every gateway has the news.
-- **650277789625 is not fixed.** A gap was accepted, its log came after all, and then the ledger and that log were both
+- **650277789625 was not fixed in 0.6.0.** A gap was accepted, its log came after all, and then the ledger and that log were both
   lost. The accepted cut hides the second loss. It was [fixed after the release](final-bills.md#a-cut-that-a-lost-ledger-had-passed).
 
-The release's source, `f3ccbac`, then failed two of 66,000 fresh seeds. Neither is fixed, and neither gave a wrong answer or count.
+The release's source, `f3ccbac`, then failed two of 66,000 fresh seeds. Neither gave a wrong answer or count.
+Both were traced after the release: [the first](simulator.md#two-lines-under-one-hash) was the rule's fault, and
+[the second](keeper.md#a-failed-read-that-outlived-its-load) is fixed.
 
 - **76768331103:** a request ran in two generations and delivered nothing, so it has a line for each under one key. The rows
   were really run, so the simulator's rule of one line for an id looks too broad. We left the rule as it is.
