@@ -155,12 +155,12 @@ async def main(folder):
             await service._call(lambda gap=gap: service._ledger.accept(gap.id, time.time()))
     tasks.append(asyncio.create_task(keep_loop_busy()))
     for by in ("stage",), ("tenant",), ("day", "tenant"):
-        lines, began = [], time.monotonic()
+        lines, began, cpu = [], time.monotonic(), time.process_time()
         link = SimpleNamespace(send=lambda message, lines=lines: lines.extend(message.lines))
         answer = await service._search(link, Query(by))
-        took_s = time.monotonic() - began
+        took_s, cpu_s = time.monotonic() - began, time.process_time() - cpu
         gaps = sum(not gap.accepted for gap in answer.gaps)
-        print(f"by {by}: {len(lines)} lines, {gaps} gaps, {took_s:.2f} s")
+        print(f"by {by}: {len(lines)} lines, {gaps} gaps, {took_s:.2f} s, {cpu_s:.2f} s of CPU")
     for task in tasks:
         task.cancel()
 

@@ -35,6 +35,9 @@ NOT_SYNCHRONOUS = (
     "lose it; name the replica there"
 )
 
+# Without an adapter, each `bytes` that is bound costs a failed search for one.
+sqlite3.register_adapter(bytes, bytearray)
+
 
 class StoreError(RingserveError):
     """The store cannot be reached, or did not do what was asked."""

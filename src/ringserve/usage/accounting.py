@@ -15,6 +15,7 @@ fact that is dated before a period's end can change it.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable
 from typing import get_args
 
@@ -31,6 +32,7 @@ RANKED: tuple[Result, ...] = get_args(Result)
 Measure = tuple[str, int, str]
 """A placement of a ring, a layer and `ROWS` or `REPEATED`: the rows that got that far and no
 further. Tokens and results have no ring and layer 0."""
+Counts = defaultdict[Measure, int]
 Claim = tuple[float, int, int, int, int]
 """A date, a result's place in `RANKED`, and `TOKENS`."""
 _PROMPT, _CACHED, _COMPLETION = (("", 0, name) for name in TOKENS)
@@ -108,22 +110,27 @@ class Request(Struct, array_like=True, gc=False):
         ranks = [claim[1] for claim in self.claims if claim[0] < before]
         return RANKED[max(ranks)] if ranks else None
 
-    def counts(self, before: float = math.inf) -> dict[Measure, int]:
-        """What it had added to the totals by then."""
-        counts: dict[Measure, int] = {}
+    def counts(self, since: float = -math.inf, until: float = math.inf) -> Counts:
+        """What it adds to that period."""
+        counts = Counts(int)
+        self.count_into(counts, until, 1)
+        self.count_into(counts, since, -1)
+        return counts
+
+    def count_into(self, counts: Counts, before: float, sign: int) -> None:
+        """Add what it had counted for by then, or with a `sign` of -1, take that back."""
         if len(self.attempts) == 1:  # Nearly all do, and a report waits for each running one.
             only = self.attempts[0]
             start = only.start
             for layer, end, at in only.steps:
                 if end > start and at < before:
-                    counts[only.ring, layer, ROWS] = end - start
+                    counts[only.ring, layer, ROWS] += sign * (end - start)
                     start = end
         elif self.attempts:
             credits = _credit([(each, each.stretches(before)) for each in self.attempts])
-            for attempt, layer, *rows in credits:
-                for name, amount in zip((ROWS, REPEATED), rows, strict=True):
-                    measure = attempt.ring, layer, name
-                    counts[measure] = counts.get(measure, 0) + amount
+            for attempt, layer, rows, repeated in credits:
+                counts[attempt.ring, layer, ROWS] += sign * rows
+                counts[attempt.ring, layer, REPEATED] += sign * repeated
         rank = cached = -1
         prompt = completion = 0
         for at, its_rank, its_prompt, its_cached, its_completion in self.claims:
@@ -136,10 +143,11 @@ class Request(Struct, array_like=True, gc=False):
                 if its_completion and not 0 <= cached <= its_cached:
                     cached = its_cached
         if rank >= 0:
-            counts[_RESULTS[rank]] = 1
+            counts[_RESULTS[rank]] += sign
         if completion:
-            counts[_PROMPT], counts[_CACHED], counts[_COMPLETION] = prompt, cached, completion
-        return counts
+            counts[_PROMPT] += sign * prompt
+            counts[_CACHED] += sign * cached
+            counts[_COMPLETION] += sign * completion
 
     def shed_repeats(self) -> list[Attempt]:
         """Remove the attempts that earlier ones had wholly covered before they were dated.

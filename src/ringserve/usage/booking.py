@@ -11,10 +11,11 @@ import math
 import zlib
 from collections import defaultdict
 from dataclasses import dataclass
-from operator import itemgetter
+from itertools import starmap
 
 import msgspec
 import numpy as np
+import numpy.typing as npt
 from msgspec.structs import replace
 
 from ringserve.protocol.fence import RingId
@@ -30,9 +31,9 @@ from ringserve.protocol.usage import (
     Run,
 )
 from ringserve.rows import tenant_id
-from ringserve.sql import VALUES_AT_ONCE, Database
+from ringserve.sql import Database
 from ringserve.usage import older
-from ringserve.usage.accounting import RANKED, Claim, Measure, Request
+from ringserve.usage.accounting import RANKED, Claim, Counts, Request
 from ringserve.usage.gaps import NO_OUTCOMES
 from ringserve.usage.log import LENGTH
 from ringserve.usage.runs import Account, read_accounts, write_accounts
@@ -53,12 +54,17 @@ AHEAD_S = 60
 MAX_ATTEMPTS = 8
 """Past this, a request's attempts that hold no credit are stored apart from it."""
 MAX_ENTRY_BYTES = 4 << 20
+FACTS_AT_ONCE = 1000
+"""Few enough that their objects stay in the processor's cache, and die before a collection."""
+_DATED = np.dtype([*RANGE.descr, ("at", "<f8"), ("layer", "<u4"), ("ring", "<u4")])
+"""A range with its date. `ring` is a place in `Booking._rings`."""
 _FIRST_ARRAY_BYTE = 0x90
 """An entry of format 1 is an array in MessagePack, and a later one a map."""
 _RANKS = {result: rank for rank, result in enumerate(RANKED)}
 
 Key = tuple[bytes, int]
 """Request and generation."""
+_Ranges = npt.NDArray[np.void]
 _decode_entry = msgspec.msgpack.Decoder(Entry).decode
 
 
@@ -93,12 +99,15 @@ class Booking:
         self._accounts: dict[int, Account] = {}
         self._parts: defaultdict[RingId, list[tuple[Part, float, float]]] = defaultdict(list)
         """With the earliest and the latest date that each part's facts may have."""
+        self._rings: list[tuple[int, str]] = []
+        """Generation and name."""
+        self._deliveries: list[Delivery] = []
+        self._bounds: list[tuple[float, float]] = []
+        """The earliest and the latest date of each delivery."""
         self._news: dict[Key, _News] = {}
         self._unwitnessed: set[Key] = set()
         self._tenants: dict[str, tuple[int, float]] = {}
-        self._totals: defaultdict[tuple[int, int, int], defaultdict[Measure, int]] = defaultdict(
-            lambda: defaultdict(int)
-        )
+        self._totals: defaultdict[tuple[int, int, int], Counts] = defaultdict(lambda: Counts(int))
         """Changes, by hour, generation and tenant."""
 
     def take(self, arrival: Arrival) -> Booked:
@@ -150,8 +159,8 @@ class Booking:
         earliest = max(0 if is_old and not account.run.cuts else earliest, self._closed)
         for ring_id, ring in entry.rings:
             put_ring(self._db, ring_id, ring)
-        for delivery in entry.deliveries:
-            self._take_delivery(delivery, earliest, now)
+        self._deliveries += entry.deliveries
+        self._bounds += [(earliest, now)] * len(entry.deliveries)
         for part in entry.parts:
             self._parts[part.ring].append((part, earliest, now))
             generation = part.ring.generation
@@ -206,9 +215,8 @@ class Booking:
             news.began = min(news.began, began)
         return news
 
-    def _take_ranges(self, ring_id: RingId, parts: list[tuple[Part, float, float]]) -> None:
+    def _sift(self, ring_id: RingId, parts: list[tuple[Part, float, float]]) -> _Ranges:
         """Most ranges are implied by a later layer's of their date, and are dropped in bulk."""
-        name = find_ring(self._db, ring_id)
         parts.sort(key=lambda each: -each[0].layer)
         ranges = np.frombuffer(b"".join(part.ranges for part, _, _ in parts), RANGE)
         sizes = [len(part.ranges) // RANGE.itemsize for part, _, _ in parts]
@@ -224,25 +232,35 @@ class Booking:
             is_first[1:] |= column[1:] != column[:-1]
         furthest = np.maximum.accumulate(np.cumsum(is_first) << 32 | ranges["end"][order])
         kept = order[np.diff(furthest, prepend=-1) > 0]
+        kept = kept[ranges["start"][kept] < ranges["end"][kept]]
+        dated = np.empty(len(kept), _DATED)
+        dated[list(RANGE.names or ())] = ranges.take(kept)
+        dated["tenant"] &= LARGEST
+        dated["began"], dated["at"], dated["layer"] = began[kept], dates[kept], layers[kept]
+        dated["ring"] = len(self._rings)
         # Safeguard: the usage key has the generation
         generation = ring_id.generation
-        for (request, session, tenant, _, start, end), its_began, layer, at in zip(
-            ranges.take(kept).tolist(),
-            began[kept].tolist(),
-            layers[kept].astype(int).tolist(),
-            dates[kept].tolist(),
-            strict=True,
+        self._rings.append((generation, find_ring(self._db, ring_id)))
+        return dated
+
+    def _take_ranges(self, ranges: _Ranges) -> None:
+        columns = (ranges[name].tolist() for name in _DATED.names or ())
+        for request, session, tenant, began, start, end, at, layer, ring in zip(
+            *columns, strict=True
         ):
-            if start < end:
-                news = self._about((request, generation), tenant & LARGEST, its_began, at)
-                news.ranges.append((session, name, start, its_began, layer, end, at))
+            generation, name = self._rings[ring]
+            news = self._about((request, generation), tenant, began, at)
+            news.ranges.append((session, name, start, began, layer, end, at))
 
     def write(self) -> None:
-        for ring_id, parts in self._parts.items():
-            self._take_ranges(ring_id, parts)
-        keys = sorted(self._news, key=itemgetter(0))  # In the store's order, a few at a time.
-        for at in range(0, len(keys), VALUES_AT_ONCE):
-            self._write_requests(keys[at : at + VALUES_AT_ONCE])
+        ranges = np.concatenate([np.empty(0, _DATED), *starmap(self._sift, self._parts.items())])
+        ids = b"".join([each.request for each in self._deliveries]) + ranges["request"].tobytes()
+        count = len(self._deliveries)
+        for batch in _batches(ids):
+            for index in batch[batch < count].tolist():
+                self._take_delivery(self._deliveries[index], *self._bounds[index])
+            self._take_ranges(ranges.take(batch[batch >= count] - count))
+            self._write_requests()
         self._write_totals()
         self._db.execute_many(
             "INSERT INTO usage_tenants AS t VALUES (?, ?, ?) ON CONFLICT (tenant) "
@@ -251,8 +269,8 @@ class Booking:
         )
         write_accounts(self._db, self._accounts.values())
 
-    def _write_requests(self, keys: list[Key]) -> None:
-        db = self._db
+    def _write_requests(self) -> None:
+        db, keys = self._db, sorted(self._news)
         sql = "SELECT request, generation, details, began, latest FROM usage_requests WHERE request"
         stored = {row[:2]: row for row in db.among(sql, (request for request, _ in keys))}
         filed, grown = [], []
@@ -320,10 +338,8 @@ class Booking:
     def _apply(self, key: Key, request: Request, news: _News) -> None:
         if news.latest > request.latest:
             request.latest = news.latest
-        # Only the hours from the first new date on can change.
-        hours = range(int(news.first // HOUR_S), int(request.latest // HOUR_S) + 1)
         # Safeguard: a request's earlier count is taken back
-        before = [request.counts((hour + 1) * HOUR_S) for hour in hours]
+        self._count(request, key[1], news.first, -1)
         if news.first < request.first:
             request.first = news.first
         for each in news.ranges:
@@ -331,21 +347,29 @@ class Booking:
         for claim in news.claims:
             request.claim(claim)
         request.completion_id = request.completion_id or news.completion_id
-        carried: dict[Measure, int] = {}
-        for hour, old in zip(hours, before, strict=True):
-            totals = self._totals[hour, key[1], request.tenant]
-            change = request.counts((hour + 1) * HOUR_S)
-            for measure, amount in old.items():
-                change[measure] = change.get(measure, 0) - amount
-            for measure, amount in change.items():
-                if amount:
-                    totals[measure] += amount
-            for measure, amount in carried.items():
-                totals[measure] -= amount
-            carried = change
+        self._count(request, key[1], news.first, 1)
         if len(request.attempts) > MAX_ATTEMPTS:
             self._db.execute_many(
                 "INSERT INTO usage_repeats VALUES (?, ?, ?, ?) ON CONFLICT "
                 "(request, generation, session) DO UPDATE SET attempt = excluded.attempt",
                 [(*key, each.session.to_bytes(8), encode(each)) for each in request.shed_repeats()],
             )
+
+    def _count(self, request: Request, generation: int, since: float, sign: int) -> None:
+        """Only the hours from the first new date on can change."""
+        hour = int(since // HOUR_S)
+        totals = self._totals[hour, generation, request.tenant]
+        while (end := (hour + 1.0) * HOUR_S) <= request.latest:
+            request.count_into(totals, end, sign)
+            hour += 1
+            totals = self._totals[hour, generation, request.tenant]
+            request.count_into(totals, end, -sign)
+        request.count_into(totals, end, sign)
+
+
+def _batches(ids: bytes) -> list[npt.NDArray[np.intp]]:
+    """Split facts by their requests' ids, in the store's order. A request's facts stay together."""
+    halves = np.frombuffer(ids, ">u8")[::2].astype(np.uint64)
+    order = np.argsort(halves, kind="stable")
+    halves = halves[order]
+    return np.split(order, np.unique(halves.searchsorted(halves[FACTS_AT_ONCE::FACTS_AT_ONCE])))

@@ -7,7 +7,7 @@ single requests, come from the details.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from datetime import UTC, datetime
 
@@ -20,7 +20,7 @@ from ringserve.usage.accounting import (
     RESULTS,
     ROWS,
     TOKENS,
-    Measure,
+    Counts,
     Request,
     by_stage,
 )
@@ -62,8 +62,8 @@ class Search:
         self._tenant = None if query.tenant is None else tenant_id(query.tenant)
         self._since = -FOR_EVER if query.since is None else query.since
         self._until = FOR_EVER if query.until is None else query.until
-        self._sums: defaultdict[_Group, Counter[Measure]] = defaultdict(Counter)
-        self._requests: list[tuple[bytes, int, Request, Counter[Measure]]] = []
+        self._sums: defaultdict[_Group, Counts] = defaultdict(lambda: Counts(int))
+        self._requests: list[tuple[bytes, int, Request, Counts]] = []
         self._names: dict[int, bytes] = {}
         self._gaps: list[Gap] = []
         self._more: Cursor | None = None
@@ -205,14 +205,15 @@ class Search:
         if request.has_shed:
             read_repeats(self._db, (key, generation), request)
         if "request" in query.by:
-            counts = _between(request, since, until)
+            counts = request.counts(since, until)
             if request.first >= since or any(counts.values()):
                 self._requests.append((key, generation, request, counts))
             return
         first_day = int(max(since, request.first) // DAY_S)
         for day in range(first_day, int(min(until, request.latest) // DAY_S) + 1):
-            counts = _between(request, max(since, day * DAY_S), min(until, (day + 1) * DAY_S))
-            self._sums[self._group(day, request.tenant, generation)].update(counts)
+            sums = self._sums[self._group(day, request.tenant, generation)]
+            request.count_into(sums, min(until, (day + 1) * DAY_S), 1)
+            request.count_into(sums, max(since, day * DAY_S), -1)
 
     def _named(self, tenant: int) -> str:
         return self._names[tenant].decode() if tenant in self._names else f"#{tenant:016x}"
@@ -243,14 +244,12 @@ class Search:
             if "stage" in by:
                 stages = _stage_lines(rings[generation], sums, idle_too=idle_too)
                 lines += ({**line, "generation": generation, **each} for each in stages)
-            elif any((counts := _summary(sums.items(), *shown)).values()):
+            elif any((counts := _summary(sums, *shown)).values()):
                 lines.append({**line, **counts})
         order = [key.replace("stage", "generation") for key in by]
         return sorted(lines, key=lambda line: [line[key] for key in order])
 
-    def _request_line(
-        self, key: bytes, generation: int, request: Request, counts: Counter[Measure]
-    ) -> Line:
+    def _request_line(self, key: bytes, generation: int, request: Request, counts: Counts) -> Line:
         result = request.result(self._until)
         return {
             "id": (result and request.completion_id) or key.hex(),
@@ -258,18 +257,12 @@ class Search:
             "tenant": self._named(request.tenant),
             "began": utc(request.first),
             "result": result or "unknown",
-            **_summary(counts.items(), ROWS, REPEATED, *TOKENS),
+            **_summary(counts, ROWS, REPEATED, *TOKENS),
             "attempts": sum(bool(each.stretches(self._until)) for each in request.attempts),
         }
 
 
-def _between(request: Request, since: float, until: float) -> Counter[Measure]:
-    counts = Counter(request.counts(until))
-    counts.subtract(request.counts(since))
-    return counts
-
-
-def _stage_lines(rings: dict[str, bytes], sums: Counter[Measure], *, idle_too: bool) -> list[Line]:
+def _stage_lines(rings: dict[str, bytes], sums: Counts, *, idle_too: bool) -> list[Line]:
     """A stage that has moved has a line for each of its hosts."""
     ended: defaultdict[tuple[str, str], dict[int, int]] = defaultdict(dict)
     for (name, layer, measure), amount in sums.items():
@@ -290,10 +283,10 @@ def _stage_lines(rings: dict[str, bytes], sums: Counter[Measure], *, idle_too: b
     ]
 
 
-def _summary(counts: Iterable[tuple[Measure, int]], *names: str) -> Line:
+def _summary(counts: Counts, *names: str) -> Line:
     """Every row passes the first layer, so the sum over where rows ended counts each once."""
     sums: Counter[str] = Counter()
-    for (_, _, measure), amount in counts:
+    for (_, _, measure), amount in counts.items():
         sums[measure] += amount
     return {name: sums[name] for name in names}
 
