@@ -99,3 +99,12 @@ length of the prompt. The lateness of the agent's own tick was rejected on paper
 
 On shaped hosts, with two runs on four cores, neither host was left in 35 s before. Afterwards the head was left after
 16 s and the stage's host after 21 s, and no other host was. That is one run each, and none with a real model.
+
+## Hosts that are all short of CPU
+
+The tenth check's needless moves, about one in three minutes, did not come back in four runs of about 160 s. Each had
+the whole cluster on two cores, beside 1 to 16 processes that were busy on and off. Two also had an overload and a
+reload. Stage costs rose from 6 ms to as much as 300 ms, and none was called slow. No stage stood still for over 0.6 s in all.
+But one overloaded head was suspected twice, for under a second, because its probes were late. A longer delay would
+have moved it, as the check saw. So the finding stays open. More patience for a strained ring was not built: it would
+delay every real takeover on a busy machine, and there was no move to test it against.
