@@ -44,7 +44,7 @@ from ringserve.protocol.signing import Signer
 from ringserve.protocol.usage import Run
 
 TICK_S = 0.02
-"""How often to call `tick`, and so the least time between reviews."""
+"""How often to call `tick` when there is no news."""
 REVIEW_S = 0.1
 """The most time between reviews. Each commit also shows the standbys that the leader is alive."""
 LISTEN_S = 2.0
@@ -190,6 +190,11 @@ class Loader:
             # Safeguard: a rotation signs every assignment again
             self._signer = signer
             self._assigned = 0
+
+    @property
+    def wants_review(self) -> bool:
+        """There is news, and a `tick` would act on it now."""
+        return self._news and not self._committing
 
     def tick(self, now: float) -> None:
         if self._committing:

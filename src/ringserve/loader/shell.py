@@ -33,6 +33,9 @@ RESIGN_S = 1.0
 REPLAY_S = 600.0
 REREAD_S = 0.5
 INSPECT_STORE_S = 5.0
+REST_FACTOR = 9
+"""News ends the wait for a tick, but only after this many times what the last tick took. So a large
+fleet's news is still gathered into few reviews."""
 FROM_NODE: dict[str, msgspec.msgpack.Decoder[Any]] = {
     "agent": msgspec.msgpack.Decoder(AgentToLoader),
     "gateway": msgspec.msgpack.Decoder(GatewayToLoader),
@@ -53,6 +56,7 @@ class Leadership:
         self._links: dict[int, Link] = {}
         self._numbers = itertools.count()
         self._commits: asyncio.Queue[Commit] = asyncio.Queue()
+        self._news = asyncio.Event()
 
     async def run(self, store: Store, worker: Worker) -> None:
         try:
@@ -84,6 +88,7 @@ class Leadership:
                         self._keys.restore(link, said)
                     else:
                         core.node_said(clock.now(), number, said)
+                        self._wake_for_news()
         finally:
             del self._links[number]
             self._keys.disconnected(link)
@@ -91,11 +96,21 @@ class Leadership:
 
     async def _tick(self) -> NoReturn:
         while True:
+            began = clock.now()
+            self._news.clear()
             self.core.ledger_problem = self._ledger.problem
             self.core.usage_problems = self._ledger.problems()
             self.core.tick(clock.now())
             self._obey()
-            await asyncio.sleep(TICK_S)
+            rest_s = min(REST_FACTOR * (clock.now() - began), TICK_S)
+            await asyncio.sleep(rest_s)
+            timer = asyncio.get_running_loop().call_later(TICK_S - rest_s, self._news.set)
+            await self._news.wait()
+            timer.cancel()
+
+    def _wake_for_news(self) -> None:
+        if self.core.wants_review:
+            self._news.set()
 
     async def _commit(self, store: Store, worker: Worker) -> NoReturn:
         inspect_at = clock.now()
@@ -110,6 +125,7 @@ class Leadership:
             self.term = commit.term
             self.core.committed(clock.now())
             self._obey()
+            self._wake_for_news()
             for entry in commit.entries:
                 _log(entry.record)
 

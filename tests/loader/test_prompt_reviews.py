@@ -1,0 +1,53 @@
+"""A swap or a failover is a chain of reviews, so none of them may wait for a timer."""
+
+import asyncio
+from contextlib import closing
+from unittest.mock import Mock
+
+import pytest
+
+from ringserve import clock
+from ringserve.loader import records, shell
+from ringserve.loader.core import Loader
+from ringserve.loader.state import State
+from ringserve.proof.simulator.loader import SIGNER
+from ringserve.protocol.control import Join
+from ringserve.sql_worker import Worker
+
+PATIENCE_S = 30
+
+
+class EnoughError(Exception):
+    pass
+
+
+def test_a_commit_and_a_nodes_news_each_bring_a_review_without_a_tick(tmp_path, monkeypatch):
+    monkeypatch.setattr(shell, "TICK_S", 3600)
+    commits = []
+
+    def commit(commit):
+        commits.append(commit)
+        if any(isinstance(entry.record, records.NodeJoined) for entry in commit.entries):
+            raise EnoughError
+
+    async def join_once_all_is_quiet(leadership):
+        while len(commits) < 2 or leadership.core._committing:
+            await asyncio.sleep(0.01)
+        said = asyncio.Queue()
+        said.put_nowait(Join("127.0.0.1:1", None))
+        peer = Mock(purpose="control", role="agent", incarnation=1)
+        peer.name = "h1"
+        await leadership.converse(Mock(peer=peer, receive=lambda _: said.get()))
+
+    async def lead(worker):
+        core = Loader("l", SIGNER, 1, State(), clock.now(), 0)
+        leadership = shell.Leadership(core, 1, tmp_path)
+        store = Mock(commit=commit, weakness=str, disk_problem=str)
+        joining = asyncio.create_task(join_once_all_is_quiet(leadership))
+        try:
+            await asyncio.wait_for(leadership.run(store, worker), PATIENCE_S)
+        finally:
+            joining.cancel()
+
+    with closing(Worker(lambda: None)) as worker, pytest.raises(EnoughError):
+        asyncio.run(lead(worker))
