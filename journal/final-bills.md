@@ -80,12 +80,41 @@ which the report names as a gap.
 Gone gateways no longer cost anything, and a period that has ended needs no collection. But the aim
 of 3 s for a report of 64,000 running sessions is missed again. The profile is flat: 1.1 s in SQLite,
 0.9 s to unpack, 0.5 s in numpy and 2.2 s in the loop over requests. Booking in the store's order
-gained nothing that I could measure, and turning the garbage collector off gained 0.3 to 0.7 s. The
-next thing to try is to vectorise requests that have one attempt and one date.
+gained nothing that I could measure, and turning the garbage collector off gained 0.3 to 0.7 s.
+
+A second try took a quarter off, and still misses the aim. Old and new ran alternately, three times
+each, with 50 gateways gone and a load of 19 to 25 on 32 cores:
+
+| | First report | Its CPU time | Later ones | Their CPU time |
+|---|---|---|---|---|
+| Before | 4.7 to 4.8 s | 4.6 to 4.7 s | 5.4 to 5.7 s | 5.3 to 5.5 s |
+| After | 3.5 to 3.7 s | 3.3 to 3.5 s | 4.0 to 4.4 s | 3.8 to 4.2 s |
+
+An earlier series, at a load of 19 to 45, gave 3.5 to 5.7 s before and 3.2 to 4.3 s after. The same
+code's CPU time varied by 1.7 times with the machine's other work. So to compare single changes,
+the variants booked the same recorded logs at the same time on one core. Each left the same rows in
+every table that booking writes.
+
+| Change | CPU time of booking | Kept |
+|---|---|---|
+| Counts go straight into the totals, with no dictionary for each request and hour | 3% less | Yes |
+| Facts become objects 1,000 at a time, and not all at once | 19% less | Yes |
+| SQLite is given an adapter for `bytes` | 3% less | Yes |
+| Batches of 250 | No gain | No |
+| Deliveries packed in an array too, and all facts grouped by request with numpy | No gain | No |
+| Totals written in order, no count taken back for a new request, and `min` written out | No gain | No |
+| Tenants share the keys of their totals, or changes are listed and summed at the end | No gain | No |
+
+I expected most from numpy and from the totals' keys, and was wrong about both. Of a later report's
+3.8 s, about 1.7 s is a floor for this format: 0.2 s to wait for the nodes, 0.3 s to unpack, 0.15 s
+to sift ranges, 0.85 s in SQLite with the commit, and 0.15 s to judge and read. The rest is about
+33 µs of Python for each request, with no large part. Counting nothing at all would save only about
+a third of booking. So 3 s with room to spare needs booking in several processes, or a format in
+which a running request's details are not rewritten for each report. Neither has been tried.
 
 I expected less code, and was wrong again. Gaps went from 318 lines to about 200. But reading the
 older formats, the reporter's thread, the streams' file, reserved room and dated counts took more: `usage/` went from
-2,759 lines to 3,300.
+2,759 lines to 3,300, and the batches added 40. A search for unused names found none.
 
 ## A cut that a lost ledger had passed
 
