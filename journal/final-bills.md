@@ -140,7 +140,17 @@ resumes the made-up run's cut.
 | Replace the cut's accepted gap | Earlier exports list that gap, and would change |
 
 These three were weighed and not built. A position may now have several cuts, told apart by a number at the end of
-the stored array. It defaults to 0, so 0.6.0's stores open unchanged.
+the stored array. It defaults to 0, so 0.6.0's stores open.
 
 The property test had missed all this because its lost ledger always got every log back. A second state machine
 loses the end of a log too. It fails without the rule, and the seed passes with it on the source where it had failed.
+
+**That first fix had a fault of its own**, which an independent review found. What a dead run left unlogged is logged by
+its successor, and resumed the dead run's cut without moving its position. After a ledger's loss the cut looked passed,
+a needless gap opened, and once that was accepted, the next loss dated those rows anew. 0.6.0 had a plainer form of it:
+accept the gap after the host has returned, lose the ledger, and a complete period loses those rows. No state machine
+had ever made such an entry. Both now do.
+
+So those entries count as the continuation of the dead run's log. An account and each of its cuts say how many they had,
+a cut dates only the later ones, and an acceptance is carried past each. Cuts that 0.6.0 made have no count, and are read
+as having had none. For those, a ledger's loss may ask for a second acceptance, and the plainer fault remains.

@@ -72,6 +72,9 @@ guesses, a wrong link cost and resting tenants, were wrong: a log of the timetab
 
 ## Open
 
+This is the list at the release. Findings 3 to 6 were fixed after it, and 1 was shortened: see
+[the eleventh check](eleventh-check.md).
+
 1. **Begun streams can be silent for minutes.** `calm` on afdc136 overloaded a ring on four cores, which
    other work shared. The ring had taken 2,400 requests, at 5 s a token, when its head was moved for missing
    probes. 189 streams then got no token and no error for 120 s, while others were served. In all, 306

@@ -70,11 +70,16 @@ class Books:
             self.report(node, through=self.now)
         self.share()
 
-    def restart(self, node, *, closing=None):
-        """`closing` is whether the old run was whole, or None if its log is gone."""
+    def restart(self, node, *, closing=None, left=()):
+        """`closing` is whether the old run was whole, or None if its log is gone.
+
+        `left` is the parts that it had run and not logged.
+        """
         old = self.runs[node]
         self.begin(node)
         self.silent.discard(node)
+        for each in left:
+            self.report(node, each, left_by=old)
         closed = (
             () if closing is None else (Closed(old, self.positions[old], closing, not closing),)
         )

@@ -71,6 +71,16 @@ class Periods(RuleBasedStateMachine):
         self.books.now += 1
         self.books.restart(node, closing=True)
 
+    @rule(host=st.sampled_from(["h1", "h3", "h4"]), whole=st.booleans(), parts=st.integers(1, 2))
+    def restart_with_rows_left_behind(self, host, whole, parts):
+        left = []
+        for _ in range(parts):
+            session = len(self.attempts) + 7
+            began = self.attempts[session] = self.books.now
+            left.append(part("east", 0, (session, session, 0, 5, began)))
+        self.books.now += 1
+        self.books.restart(host, closing=whole, left=left)
+
     @rule()
     def accept_every_gap(self):
         for gap in self.books.ask()[1].gaps:

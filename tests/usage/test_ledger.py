@@ -482,3 +482,27 @@ def test_accepting_the_loss_of_dropped_runs_does_not_cover_those_dropped_later(b
         for gap in books.ask()[1].gaps:
             books.ledger.accept(gap.id, books.now)
         assert not books.gaps()
+
+
+@pytest.mark.parametrize("accepted", ["before", "after"])
+def test_rows_that_a_dead_run_left_keep_their_date_through_every_loss_of_the_ledger(
+    books, accepted
+):
+    books.checkpoint(10)
+    books.silent.add("h2")
+    books.checkpoint(10)
+    if accepted == "before":
+        books.ledger.accept(books.only_gap().id, books.now)
+    books.now += 10
+    left = [part("east", 2, (number, number, 0, 10, NOW + 11)) for number in (1, 2)]
+    books.restart("h2", closing=False, left=left)
+    books.checkpoint(10)
+    if accepted == "after":
+        books.ledger.accept(books.only_gap().id, books.now)
+    first = books.ask(until=books.now)
+    assert (books.rows(), books.gaps(), len(first[1].gaps)) == (20, "", 1)
+    for _ in range(2):
+        books.now += 100
+        books.lose_ledger()
+        books.checkpoint(10)
+        assert books.ask(until=first[1].until) == first and not books.gaps()

@@ -60,7 +60,9 @@ class Cut(Struct, frozen=True, array_like=True):
     accepted: Gap | None = None
     """An operator has written the rest off."""
     number: Number = 0
-    """Among the cuts at this position. A ledger that forgot may come to a stop there again."""
+    """Among the cuts at this place. A ledger that forgot may come to a stop there again."""
+    left: Number = 0
+    """How many of the entries that later runs logged for this one the ledger had."""
 
 
 class Run(Struct, frozen=True, array_like=True):
@@ -82,9 +84,9 @@ class Run(Struct, frozen=True, array_like=True):
 
     def merge(self, other: "Run") -> "Run":
         """Copies merge in any order, any number of times."""
-        cuts: dict[tuple[int, int], Cut] = {}
+        cuts: dict[tuple[int, ...], Cut] = {}
         for cut in *self.cuts, *other.cuts:
-            known = cuts.get(key := (cut.position, cut.number), cut)
+            known = cuts.get(key := (cut.position, cut.left, cut.number), cut)
             resumed_at = min(cut.resumed_at, known.resumed_at)
             cuts[key] = replace(cut, resumed_at=resumed_at, accepted=cut.accepted or known.accepted)
         return replace(

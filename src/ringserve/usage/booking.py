@@ -154,7 +154,7 @@ class Booking:
             self._note_hole(account, min(entry.at or now, now))
         earliest = account.earliest_date(position, now)
         if entry.left_by and not (earlier := self._account(arrival, entry.left_by)).whole:
-            earliest = earlier.earliest_date(earlier.position, now)
+            earliest = earlier.take_left(now)
         # Safeguard: nothing is booked into a closed period
         earliest = max(0 if is_old and not account.run.cuts else earliest, self._closed)
         for ring_id, ring in entry.rings:

@@ -38,7 +38,7 @@ def touching(db: Database, generation: int | None, since: float, until: float) -
     """The gaps of a period that has ended, accepted or not."""
     found = [gap for _, gap in behind(db, until)]
     for account in read_accounts(db).values():
-        found += (cut.accepted for cut in account.run.cuts if cut.accepted)
+        found += {cut.accepted for cut in account.run.cuts if cut.accepted}
     found += _lasting(db, generation, until)
     # What happens to a gap after the period must not show in its report.
     touched = (gap for gap in found if gap.until >= since and gap.since < until)

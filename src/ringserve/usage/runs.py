@@ -7,6 +7,7 @@
 """
 
 import hashlib
+import math
 from collections.abc import Collection, Iterable
 
 import msgspec
@@ -27,6 +28,8 @@ class Account(msgspec.Struct, array_like=True):
     """All that it did before this time is booked."""
     whole: bool = False
     """It has ended, and all that it did is booked."""
+    left: int = 0
+    """How many entries that later runs logged for it are booked. They continue its own log."""
 
     def cut(self, forgot_at: float) -> Cut | None:
         """The one that stands here, in a ledger that last lost its own data at `forgot_at`."""
@@ -38,27 +41,39 @@ class Account(msgspec.Struct, array_like=True):
 
     @property
     def _cuts_here(self) -> list[Cut]:
-        return [cut for cut in self.run.cuts if cut.position == self.position]
+        here = self.position, self.left
+        return [cut for cut in self.run.cuts if (cut.position, cut.left) == here]
 
     @property
     def node(self) -> str:
         return f"{'host' if self.run.role == 'agent' else 'gateway'} {self.run.name}"
 
     def cut_here(self, forgot_at: float, accepted: Gap | None = None) -> None:
-        cut = Cut(self.position, NEVER, accepted, self._cut_number(forgot_at))
+        cut = Cut(self.position, NEVER, accepted, self._cut_number(forgot_at), self.left)
         self.run = self.run.merge(replace(self.run, cuts=(cut,)))
 
     def _cut_number(self, forgot_at: float) -> int:
         return cut.number if (cut := self.cut(forgot_at)) else len(self._cuts_here)
 
-    def earliest_date(self, position: int, now: float) -> float:
+    def take_left(self, now: float) -> float:
+        """Count an entry that a later run logged for this one, and return its earliest date."""
+        waiting = (cut.accepted for cut in self._cuts_here if cut.resumed_at == NEVER)
+        accepted = next(waiting, None)
+        # Safeguard: a cut does not move what a dead run left if that was booked before it
+        earliest = self.earliest_date(self.position, now, left=self.left)
+        self.left += 1
+        if accepted:  # The rest of its own log is still written off.
+            self.cut_here(now, accepted)
+        return earliest
+
+    def earliest_date(self, position: int, now: float, left: float = math.inf) -> float:
         """For the facts of the entry that has just come, at this position of the log."""
         run = self.run
         # Safeguard: no fact is dated before its run's checkpoint
         earliest = max(run.since, self.through)
         for cut in run.cuts:
             # Safeguard: a log that comes after a period has closed is dated when it comes
-            if cut.position <= position:
+            if cut.position <= position and cut.left <= left:
                 if cut.resumed_at == NEVER:
                     cut = replace(cut, resumed_at=now)
                     self.run = self.run.merge(replace(run, cuts=(cut,)))
@@ -85,8 +100,8 @@ class Account(msgspec.Struct, array_like=True):
         else:
             cause = f"{self.node} did not report"
         key = run.number, self.position
-        again = self._cut_number(forgot_at)
-        return make_gap((*key, again) if again else key, cause, since, until)
+        later = self.left, self._cut_number(forgot_at)
+        return make_gap(key + later if any(later) else key, cause, since, until)
 
 
 def make_gap(key: object, cause: str, since: float, until: float) -> Gap:
