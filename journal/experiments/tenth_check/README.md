@@ -1,7 +1,8 @@
 # The tenth check
 
 Directed runs against kept memory, takeovers, sick hosts and final bills. [The report](../../tenth-check.md)
-has the results. Nothing here imports ringserve. The traffic and the recorded commands come from
+has the results, and [the eleventh](../../eleventh-check.md) those of the last five rows of cases.
+Nothing here imports ringserve. The traffic and the recorded commands come from
 [the ninth check](../ninth_check/README.md), and the stand-in's definition from
 [`tests/outside`](../../../tests/outside/README.md).
 
@@ -37,6 +38,11 @@ exported again, and must have the same bytes.
 | `full_disks`, `stalled_disks` | Full and frozen file systems on hosts, a gateway and the loader |
 | `upgrade` | Starts on the program that a fifth argument names, and then on its stored data |
 | `chaos` | Random kills, crashes, pauses, unplugged hosts, resets and reloads |
+| `saturated`, `short_of_cpu` | A lost head in a deep overload; other work on the same cores. Run them under `taskset` on 2 to 4 cores |
+| `mixed_links` | A takeover by a standby whose link has a quarter of the ring's speed |
+| `lost_in_swaps`, `short_drain` | Four swaps that each lose a host in the drain; reloads with `drain_s = 10` |
+| `back_while_broken` | The only host that can mend a broken ring returns |
+| `late_host_log`, `late_gateway_log` | A log that comes after its gap was accepted, and is then lost with the newer ledger |
 
 The verdict exits with 1 after `BROKEN` and a rule. It is stricter than the promises: in a window nothing
 may fail but for an overload before the first token, a resend's refusal, or a key that cannot be stored.

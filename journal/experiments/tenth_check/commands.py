@@ -63,13 +63,16 @@ def keep_exporting():
         time.sleep(random.uniform(3, 7))
 
 
-def compare_exports():
+def compare_exports(may_be_refused=False):
     """A complete period never changes, and the periods add up to the whole."""
     tried = list(map(json.loads, Path("exports.jsonl").read_text().splitlines()))
     whole = [each for each in tried if not each["rc"]]
     sums = Counter()
     for each in whole:
         status, text, said = export(*each["words"])
+        if status and may_be_refused:
+            sums["refused"] += 1
+            continue
         changes = difflib.unified_diff(each["text"].splitlines(), text.splitlines(), n=0)
         same = not status and text == each["text"]
         expect("5: a complete period is final", same, each["words"], said, [*changes][2:12])

@@ -589,6 +589,145 @@ def chaos():
     until("the ring is whole", placement, 200)
 
 
+@contextlib.contextmanager
+def busy_cores(count):
+    """Other work on the same machine."""
+    spin = [sys.executable, "-c", "while True: pass"]
+    spinners = [subprocess.Popen(spin, start_new_session=True) for _ in range(count)]
+    try:
+        yield
+    finally:
+        for spinner in spinners:
+            spinner.kill()
+            spinner.wait()
+
+
+def saturated():
+    """A ring has taken far more than it can serve in time, and then loses its head."""
+    begin(rate=10, answer=100)
+    with lossless("an overload, and a lost head"):
+        traffic(rate=22, answer=100, flood=-10)
+        time.sleep(45)
+        with h.unplugged(head := whole()[0]):
+            h.moved_from(head)
+            time.sleep(110)
+
+
+def short_of_cpu():
+    begin(rate=6, more=SPARE_SOON)
+    with busy_cores(2 * len(os.sched_getaffinity(0))):
+        watch("other work takes most of the CPU", 240)
+
+
+def watch(name, seconds):
+    """A host that is left may return, so this looks all the time."""
+    used, left, end = set(whole()), [], time.time() + seconds
+    with lossless(name):
+        while time.time() < end:
+            time.sleep(2)
+            stages = cli("status").get("stages", [])
+            if now := {each["host"] for each in stages if each["state"] != "outgoing"}:
+                used, left = now, left + sorted(used - now)
+    expect("no healthy host is left", not left, name, left)
+
+
+def mixed_links():
+    """Both spares have a quarter of the ring's speed."""
+    for node in NODES:
+        speed = "2500mbit" if node in ("h7", "h8") else "10gbit"
+        h.sh(f"tc qdisc change dev eth0 root tbf rate {speed} burst 256k latency 20ms", node)
+    begin(rate=8, standby=("h7", "h8"), more=SPARE_SOON)
+    time.sleep(25)
+    with step("a host is lost", moves="h3"), h.unplugged("h3"):
+        h.moved_from("h3")
+    watch("a slower standby serves", 180)
+
+
+def lost_in_swaps():
+    more = f'[reload]\nstrategy = "swap"\n{SPARE_SOON}'
+    begin(rate=6, answer=35, more=more)
+
+    def draining():
+        return any(each["state"] == "draining" for each in cli("status")["loads"])
+
+    for weights in 2, 3, 4, 1:
+        spare()
+        with step("a host is lost in a swap's drain") as used:
+            load(
+                weights, "--keep-hosts", more=more, wait=False, hosts=used[::2], standby=idle(used)
+            )
+            end = time.time() + 7
+            while time.time() < end and not draining():
+                time.sleep(0.1)
+            time.sleep(rng.uniform(0, 2))
+            with h.unplugged(rng.choice(used)):
+                note("outcome", done=(done := finish("--keep-hosts")))
+                expect("the swap ends", not done["rc"], done)
+                time.sleep(3)
+
+
+def idle(used):
+    return [host for host in HOSTS if host not in used]
+
+
+def short_drain():
+    """`drain_s` is no longer than `queue_s`, and short resends arrive all through the drain."""
+    more = "[reload]\ndrain_s = 10\n"
+    begin(rate=5, answer=15, more=more)
+    for weights in 2, 3, 4:
+        time.sleep(8)
+        must_load(weights, more=more)
+
+
+def back_while_broken():
+    """The only host that can mend the ring returns once its old neighbour is lost too."""
+    begin(rate=4, more=SPARE_SOON)
+    with lossless("a returned host mends the ring", may_refuse=True):
+        with contextlib.ExitStack() as second:
+            with h.unplugged("h3"):
+                h.moved_from("h3")
+                time.sleep(10)
+                second.enter_context(h.unplugged("h4"))
+                time.sleep(3)
+            h.moved_from("h4", 45)
+        time.sleep(10)
+
+
+def late_log(node):
+    """A gap is accepted, its log comes after all, and is then lost with the newer ledger."""
+    begin(rate=4, answer=70, more="[limits]\nspare_after_s = 0\n")
+    time.sleep(10)
+    with down(node):
+        time.sleep(15)
+        expect("backup succeeds", not cli("backup", "copy")["rc"])
+        accept_gaps()
+        time.sleep(20)
+    time.sleep(20)
+    h.quiet()
+    time.sleep(8)
+    Path("exported").touch()
+    exporters[0].wait()
+    compare_exports()
+    with down("l", node):
+        erase("ledger.sqlite*")
+        shutil.copy("copy/ledger.sqlite", "state/l")  # It stops where the accepted gap begins.
+        shutil.rmtree(f"state/{node}")
+    time.sleep(15)
+    compare_exports(may_be_refused=True)
+    note("outcome", gaps=cli("usage").get("gap_details"))
+    Path("exports.jsonl").rename("exports-before.jsonl")
+    Path("exports.jsonl").touch()
+    note("may lack")
+
+
+def late_host_log():
+    late_log("h1")
+
+
+def late_gateway_log():
+    late_log("g1")
+
+
 case, folder, seed, new, *old = sys.argv[1:]
 rng.seed(seed)
 os.makedirs(f"{folder}/bin")

@@ -92,7 +92,7 @@ def exchanges():
         how, status, short = seen["how"], seen.get("status"), brief(seen)
         counts[f"{how} {status} {code(seen) or ''}".strip()] += 1
         require(how in ("ended", "left", "broken"), "4: hung or unreadable", short)
-        died = how == "broken" and (outage(seen, "g") or was_cut(seen, "unplug g"))
+        died = how == "broken" and (outage(seen, "g") or was_cut(seen, "unplug g", "plug g"))
         require(how != "broken" or died, "4: broken, and no gateway died", short)
         if how == "ended":
             require(bool(code(seen)) != bool(seen.get("done")), "4: no clear end", short)
@@ -318,7 +318,7 @@ if __name__ == "__main__":
     zero = min(op["end"] for op in ops)
     answered = [seen for seen in record if seen.get("status") == 200]
     jobs = [(weights(seen["generation"]), json.dumps(seen["body"])) for seen in answered]
-    with multiprocessing.Pool(2) as pool:
+    with multiprocessing.Pool(6) as pool:
         for seen, answer in zip(answered, pool.map(reference, jobs, 20), strict=True):
             seen["reference"] = answer
     print(folder, "began at", zero)
