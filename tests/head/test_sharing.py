@@ -272,6 +272,30 @@ def test_replays_get_their_share_of_a_ring_whose_rounds_are_crowded():
     assert all(request.times for request in replays)
 
 
+def test_replays_at_full_speed_leave_another_tenant_its_share_of_prefill():
+    ring = small()
+    other = ring.offer(2, 100, 100, 60, tenant="other")
+    ring.run(10)
+    replays = [ring.replay(1500, 2, tenant="big", waited_s=40) for _ in range(100)]
+    ring.run(90)
+    ring.run_dry()
+    assert all(request.finished for request in (*replays, *other))
+    assert max(request.times[0] - request.arrived for request in other) < 15
+
+
+def test_a_replay_that_waits_for_room_in_the_cache_leaves_the_rounds_alone():
+    ring = small(cache_rows=20_000)
+    ring.ask(8000, 2500, options=FIXED, tenant="big")
+    ring.run(8)
+    ring.offer(2, 30, 50, 30, tenant="other")
+    replay = ring.replay(13_000, 5, tenant="big", waited_s=40)
+    for _ in range(10):
+        ring.run(2)
+        assert not ring.head.epoch.work.replays_lead
+    ring.run_dry()
+    assert replay.finished
+
+
 def test_a_tenant_with_a_long_silent_answer_gets_no_new_prompt_in_until_it_is_resumed():
     ring = small()
     replay = ring.replay(3000, 2, waited_s=40)

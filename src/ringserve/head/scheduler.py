@@ -105,7 +105,7 @@ def _replay_step(epoch: Epoch, now: float) -> Step | None:
     best = math.sqrt(work.waiting.replay_rows * costs.slowest_stage.step(0) / costs.row_s)
     rows = min(max(math.ceil(best), CATCH_UP_ROWS), MAX_STEP_ROWS)
     decodes = min(len(work.ready), rows // 2)
-    spans = work.take_prefill(rows - decodes, Lane.DECODE, now, work.is_owed)
+    spans = work.take_prefill(rows - decodes, Lane.DECODE, now, work.goes_with_replays)
     if not spans:
         return None
     hint = Hint(target_s=work.capacity.inter_token_s)

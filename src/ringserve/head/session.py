@@ -133,6 +133,8 @@ class Session:
             self.priority = Priority.WARMING
         self.silent_since = served_s - request.waited_s
         """When it last had a token before it came here, by the clock of `opened_at`."""
+        self.lacks_room = False
+        """Its turn has come, and it could not start."""
         self.replay_rows = 0
         """What it lacked when its replay was queued."""
         self.deadline = 0.0

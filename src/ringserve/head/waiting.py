@@ -67,10 +67,12 @@ class Waiting:
         queue = self._queues.get(tenant)
         return queue is not None and queue.sessions[0].priority is Priority.REPLAY
 
+    def next_of(self, tenant: Tenant) -> Session:
+        return self._queues[tenant].sessions[0]
+
     def silent_since(self, tenant: Tenant) -> float:
         """That of the tenant's next replay."""
-        has_replays = self.has_replays(tenant)
-        return self._queues[tenant].sessions[0].silent_since if has_replays else math.inf
+        return self.next_of(tenant).silent_since if self.has_replays(tenant) else math.inf
 
     def add(self, session: Session) -> None:
         if session.priority is Priority.REPLAY:

@@ -148,10 +148,12 @@ class Work:
         """Whether replays go ahead of the rounds: if all tenants have some, or one is behind.
 
         Rounds leave replays only the time that streams do not need, and each replay adds a stream.
-        So on a full ring the last would wait until most other answers had ended.
+        So on a full ring the last would wait until most other answers had ended. One that waits for
+        room in the cache gains nothing by leading.
         """
         replaying = [tenant for tenant in self.tenants if self.waiting.has_replays(tenant)]
-        return 0 < len(replaying) == len(self.tenants) or any(each.is_behind for each in replaying)
+        behind = (self.waiting.next_of(tenant) for tenant in replaying if tenant.is_behind)
+        return 0 < len(replaying) == len(self.tenants) or any(not s.lacks_room for s in behind)
 
     @property
     def has_rests(self) -> bool:
@@ -168,6 +170,10 @@ class Work:
         has_few_streams = tenant.streams < self.tenants.share_of(tenant) * self.decoding
         return not session.refusable or (len(self.tenants) > 1 and has_few_streams)
 
+    def goes_with_replays(self, session: Session) -> bool:
+        """Replay steps leave no time for other prefill, so every tenant has its share in them."""
+        return self.is_owed(session) or not self.waiting.has_replays(session.tenant)
+
     def rides(self, session: Session) -> bool:
         """While some tenant rests, prefill steps are rare. Others' short prompts avoid them."""
         in_prefill_lane = session.started and session.lane is Lane.PREFILL
@@ -178,7 +184,11 @@ class Work:
         self.forecast.stale = True
         is_shared = len(self.tenants) > 1
         self.tenants.plan_rests(self.capacity.room_for_streams() if is_shared else MAX_SESSIONS)
+        replays_lead = self.replays_lead
         for tenant in self.tenants:
+            # Then it is the replays that slow the streams, and other tenants are not to blame.
+            if replays_lead and not self.waiting.has_replays(tenant):
+                tenant.to_rest = 0
             self._wake(tenant, now)
 
     def _wake(self, tenant: Tenant, now: float) -> None:
@@ -241,6 +251,7 @@ class Work:
                 spans.append(self._take_waiting(session, rows, lane))
                 rows -= session.sent - spans[-1][1]
             else:
+                session.lacks_room = True
                 blocked_at = session.tenant.weighted_blocks
         return spans
 
@@ -370,6 +381,7 @@ class Work:
             return False
         self.forecast.remove(session)
         self.cache.allocate(session, prefix)
+        session.lacks_room = False
         if session.refusable:
             session.tenant.stuck_s = 0
         if not session.attempt:
