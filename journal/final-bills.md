@@ -152,5 +152,7 @@ accept the gap after the host has returned, lose the ledger, and a complete peri
 had ever made such an entry. Both now do.
 
 So those entries count as the continuation of the dead run's log. An account and each of its cuts say how many they had,
-a cut dates only the later ones, and an acceptance is carried past each. Cuts that 0.6.0 made have no count, and are read
+a cut dates only the later ones, and a cut is carried past each, at about 100 bytes in the journal. Carrying only accepted
+cuts left a needless gap. A reviewer's random search changed a complete period in 90 of 829 runs on 0.6.0, and in none of
+782 with this. Cuts that 0.6.0 made have no count, and are read
 as having had none. For those, a ledger's loss may ask for a second acceptance, and the plainer fault remains.

@@ -506,3 +506,18 @@ def test_rows_that_a_dead_run_left_keep_their_date_through_every_loss_of_the_led
         books.lose_ledger()
         books.checkpoint(10)
         assert books.ask(until=first[1].until) == first and not books.gaps()
+
+
+def test_what_a_dead_run_left_does_not_make_its_gap_longer_after_a_loss_of_the_ledger(books):
+    books.silent.add("h2")
+    books.checkpoint(10)
+    books.leave("h2")
+    books.checkpoint(10)
+    period = {"since": NOW + 15, "until": books.now}
+    assert not books.gaps(**period)
+    books.now += 10
+    books.restart("h2", closing=False, left=[part("east", 2, (1, 1, 0, 10, NOW + 1))])
+    books.now += 10
+    books.lose_ledger()
+    books.checkpoint(10)
+    assert (books.rows(**period), books.gaps(**period), books.rows()) == (0, "", 10)

@@ -57,13 +57,12 @@ class Account(msgspec.Struct, array_like=True):
 
     def take_left(self, now: float) -> float:
         """Count an entry that a later run logged for this one, and return its earliest date."""
-        waiting = (cut.accepted for cut in self._cuts_here if cut.resumed_at == NEVER)
-        accepted = next(waiting, None)
+        waiting = next((cut for cut in self._cuts_here if cut.resumed_at == NEVER), None)
         # Safeguard: a cut does not move what a dead run left if that was booked before it
         earliest = self.earliest_date(self.position, now, left=self.left)
         self.left += 1
-        if accepted:  # The rest of its own log is still written off.
-            self.cut_here(now, accepted)
+        if waiting:  # The rest of its own log is still cut off.
+            self.cut_here(now, waiting.accepted)
         return earliest
 
     def earliest_date(self, position: int, now: float, left: float = math.inf) -> float:
