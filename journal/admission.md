@@ -110,14 +110,14 @@ The [tenth check](tenth-check.md) moved the head of an overloaded ring, and 189 
 Replays now also leave the timetable once one has been silent for half of `stall_s`, and a round's microbatches count for
 at most half of the places. Seconds until the last answer resumed, with one seed:
 
-| Case | Its rows at top speed | Before | Resting instead | Now |
-|---|---|---|---|---|
-| `three`: 2,400 answers of three tenants | 93 | 394 | 630 | 152 |
-| `slow`: 830 answers on the slower ring | 82 | 359 | 280 | 172 |
-| `streams`: 2,400 of one tenant, beside a small one | 93 | 301 | 329 | 133 |
-| `one`: the same, alone | 93 | 124 | 101 | 124 |
-| `others`: 800, while two other tenants flood | 32 | 257 | 72 | 142 |
-| `cache`: 800, more than the cache holds | 32 | 242 | 128 | 252 |
+| Case | Its rows at top speed | Before | Resting instead | Large steps | Short steps (now) |
+|---|---|---|---|---|---|
+| `three`: 2,400 answers of three tenants | 93 | 394 | 630 | 152 | 224 |
+| `slow`: 830 answers on the slower ring | 82 | 359 | 280 | 172 | 230 |
+| `streams`: 2,400 of one tenant, beside a small one | 93 | 301 | 329 | 133 | 171 |
+| `one`: the same, alone | 93 | 124 | 101 | 124 | 124 |
+| `others`: 800, while two other tenants flood | 32 | 257 | 72 | 142 | 204 |
+| `cache`: 800, more than the cache holds | 32 | 242 | 128 | 252 | 148 |
 
 The first guess was to keep the rounds, and rest 96% of the streams of a tenant that is 10 s behind. That was worse in the
 largest cases, left resumed streams silent for up to 56 s more, and refused most of a small tenant's prompts.
@@ -125,3 +125,28 @@ largest cases, left resumed streams silent for up to 56 s more, and refused most
 Replays do not go ahead of other tenants' prompts, since promise 4 gives those an equal share. That is the wait in `others`.
 Shortest first was no cause here, but let each later loss pass a long replay again, so the order now counts silence too.
 The check's own case was not run again.
+
+### Large replay steps took other tenants' share
+
+A review of the large steps found four faults, on four stages that run 2,500 rows/s:
+
+- They took only the prompts that were owed a turn, so a tenant with many streams got no prefill.
+- That tenant's streams were made to rest, though the replays had slowed them. That held its prompts back too.
+- Two large steps for each stage made every trip last a second.
+- A replay that only waited for room in the cache still displaced the rounds.
+
+Beside a tenant with no replays, steps now last 4.5 fixed costs, each stage has one, and no round queues behind them.
+The replaying tenants' streams get an eighth of a step. Shorter steps alone did not do: rounds full of resumed streams
+went between them, gaps stayed at 0.2 to 0.7 s, and replays were too slow for two tests.
+
+| The other tenant | Large steps | First two faults and the last fixed | Now |
+|---|---|---|---|
+| 2 prompts/s beside 150 replays of 1,500 rows: median first token | 45 s, 30 of 119 refused | 2.3 s | 0.3 s, none refused |
+| The same, if the replays' answers have 70 tokens | 17 s | 2.3 s | 0.3 s |
+| 1 prompt/s beside 900 replays of 150 rows: good answers of 50 (44 with rounds only) | 0 | 0 | 50 |
+| Beside one replay that waits for room: good answers of 133 (79 with rounds only) | 60 | 79 | 79 |
+
+The replays pay for it. The last of the 900 resumes after 102 s, against 83 s with large steps and 140 s with rounds only.
+In four cases of the first table it is 29 to 47% later than with large steps, and a resumed stream pauses for up to 10 s.
+Those cases have 12 stages, where a trip of such steps exceeds 0.2 s: the other tenants have almost no good answers there.
+The two constants were tried at one value each, with one seed, and only on the model of a ring.

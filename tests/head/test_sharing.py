@@ -283,6 +283,19 @@ def test_replays_at_full_speed_leave_another_tenant_its_share_of_prefill():
     assert max(request.times[0] - request.arrived for request in other) < 15
 
 
+@pytest.mark.parametrize(("count", "rows", "tokens"), [(40, 1500, 70), (400, 150, 250)])
+def test_a_quiet_tenant_keeps_its_pace_beside_replays_at_full_speed(count, rows, tokens):
+    ring = small()
+    ring.ask(50, 30, tenant="quiet")
+    replays = [ring.replay(rows, tokens, tenant="big", waited_s=40) for _ in range(count)]
+    ring.run(5)
+    quiet = ring.offer(1, 20, 50, 30, tenant="quiet")
+    ring.run(25)
+    ring.run_dry()
+    assert all(request.finished for request in replays)
+    assert sum(request.good for request in quiet) >= 0.9 * len(quiet) > 0
+
+
 def test_a_replay_that_waits_for_room_in_the_cache_leaves_the_rounds_alone():
     ring = small(cache_rows=20_000)
     ring.ask(8000, 2500, options=FIXED, tenant="big")

@@ -6,8 +6,9 @@ In this order:
 2. Streams that lack only a few rows after a loss. They are silent, so their rows go back to back
    in the decode lane, whatever the timetable says.
 3. Replays, in the same way and in large steps, if every tenant has some or one has waited long.
-   Streams then get a token with each trip, which can take a second. Otherwise replays are only
-   their tenant's most urgent prefill, so that the other tenants keep their pace.
+   Streams then get a token with each trip, which can take a second. While some tenant has no
+   replays, the steps are short and never queue, so that its trips stay short. Otherwise replays
+   are only their tenant's most urgent prefill.
 4. Whatever the timetable has next. It decides when a step leaves and how many rows it has, and
    `work` decides whose rows those are.
 """
@@ -26,6 +27,11 @@ from ringserve.schedule.rounds import MAX_STEP_ROWS
 
 SLOW_DRAIN = 1.5
 """A draining placement that is this many times slower than another gets its own timetable."""
+SHARED_STEP = 4.5
+"""The longest replay step beside a tenant with no replays, in fixed costs of a step. A shorter one
+would waste over a quarter of the ring, and a longer one slows that tenant's streams."""
+RESUMED_SHARE = 0.125
+"""Of such a step, for the streams of tenants with replays. They pay for their own replays."""
 
 
 class Scheduler:
@@ -51,6 +57,9 @@ class Scheduler:
             if step := _catch_up_step(epoch) or _replay_step(epoch, now):
                 self._timetable.bypassed_by(step)
                 return epoch.send(step, now)
+        if epochs and all(map(_is_full_of_shared_steps, epochs)):
+            self._timetable.wake_at = self._aside.wake_at = math.inf  # A step will return first.
+            return []
         slow = [epoch for epoch in epochs if _drains_slowly(epoch, epochs)]
         others = [epoch for epoch in epochs if epoch not in slow]
         self._aside.wake_at = math.inf
@@ -94,19 +103,34 @@ def _is_busy(epoch: Epoch, stages: int) -> bool:
     return epoch.decode_steps - max(0, microbatches - stages) >= 2 * stages
 
 
+def _is_full_of_shared_steps(epoch: Epoch) -> bool:
+    """More than a step for each stage would queue, ahead of the tenants that have no replays."""
+    work, costs = epoch.work, epoch.costs
+    if not costs or epoch.decode_steps < len(costs.stages):
+        return False
+    return work.replays_lead and not work.all_replaying
+
+
 def _replay_step(epoch: Epoch, now: float) -> Step | None:
     work, costs = epoch.work, epoch.costs
     if not costs or epoch.in_flight > MAX_BATCHES_IN_FLIGHT - MAX_STEP_ROWS // MAX_BATCH_ROWS:
         return None
     if not work.replays_lead or _is_busy(epoch, len(costs.stages)):
         return None
+    if _is_full_of_shared_steps(epoch):
+        return None
     # Each step adds a fixed cost, and each row of the last step adds to its trip. This is the size
     # at which their sum is least. A few replays thus go in steps that hold no stream up for long.
     best = math.sqrt(work.waiting.replay_rows * costs.slowest_stage.step(0) / costs.row_s)
     rows = min(max(math.ceil(best), CATCH_UP_ROWS), MAX_STEP_ROWS)
-    decodes = min(len(work.ready), rows // 2)
+    most_resumed = rows
+    if not work.all_replaying:
+        stage = costs.slowest_stage
+        rows = min(rows, max(int(stage.rows_within(SHARED_STEP * stage.step(0))), CATCH_UP_ROWS))
+        most_resumed = int(RESUMED_SHARE * rows)
+    decodes = work.line_up(rows // 2, most_resumed)
     spans = work.take_prefill(rows - decodes, Lane.DECODE, now, work.goes_with_replays)
     if not spans:
         return None
     hint = Hint(target_s=work.capacity.inter_token_s)
-    return Step(epoch, Lane.DECODE, spans + work.take_decodes(decodes), hint)
+    return Step(epoch, Lane.DECODE, spans + work.take_lined_up(decodes), hint)

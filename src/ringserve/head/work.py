@@ -144,6 +144,10 @@ class Work:
         return any(map(self.waiting.has_replays, self.tenants))
 
     @property
+    def all_replaying(self) -> bool:
+        return bool(self.waiting) and all(map(self.waiting.has_replays, self.tenants))
+
+    @property
     def replays_lead(self) -> bool:
         """Whether replays go ahead of the rounds: if all tenants have some, or one is behind.
 
@@ -151,9 +155,9 @@ class Work:
         So on a full ring the last would wait until most other answers had ended. One that waits for
         room in the cache gains nothing by leading.
         """
-        replaying = [tenant for tenant in self.tenants if self.waiting.has_replays(tenant)]
+        replaying = filter(self.waiting.has_replays, self.tenants)
         behind = (self.waiting.next_of(tenant) for tenant in replaying if tenant.is_behind)
-        return 0 < len(replaying) == len(self.tenants) or any(not s.lacks_room for s in behind)
+        return self.all_replaying or any(not session.lacks_room for session in behind)
 
     @property
     def has_rests(self) -> bool:
@@ -204,6 +208,21 @@ class Work:
         """Take one row from each of the `rows` most urgent streams."""
         if len(self.ready) > rows:
             self.ready.sort(key=_TOKEN_DUE)
+        return self.take_lined_up(rows)
+
+    def line_up(self, rows: int, most_resumed: int) -> int:
+        """Put up to `rows` streams in front for a replay step, and return how many.
+
+        Tenants with replays get `most_resumed` of the places, and other tenants the rest.
+        """
+        replaying = set(filter(self.waiting.has_replays, self.tenants))
+        self.ready.sort(key=_TOKEN_DUE)
+        resumed = [session for session in self.ready if session.tenant in replaying]
+        others = [session for session in self.ready if session.tenant not in replaying]
+        self.ready[:] = resumed[:most_resumed] + others + resumed[most_resumed:]
+        return min(rows, min(len(resumed), most_resumed) + len(others))
+
+    def take_lined_up(self, rows: int) -> list[Span]:
         taken = self.ready[:rows]
         del self.ready[:rows]
         spans = [(session, session.sent, session.sent + 1) for session in taken]
