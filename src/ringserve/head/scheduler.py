@@ -129,7 +129,7 @@ def _replay_step(epoch: Epoch, now: float) -> Step | None:
         rows = min(rows, max(int(stage.rows_within(SHARED_STEP * stage.step(0))), CATCH_UP_ROWS))
         most_resumed = int(RESUMED_SHARE * rows)
     decodes = work.line_up(rows // 2, most_resumed)
-    spans = work.take_prefill(rows - decodes, Lane.DECODE, now, work.goes_with_replays)
+    spans = work.take_prefill(rows - decodes, Lane.DECODE, now, work.goes_with_replays())
     if not spans:
         return None
     hint = Hint(target_s=work.capacity.inter_token_s)

@@ -174,9 +174,13 @@ class Work:
         has_few_streams = tenant.streams < self.tenants.share_of(tenant) * self.decoding
         return not session.refusable or (len(self.tenants) > 1 and has_few_streams)
 
-    def goes_with_replays(self, session: Session) -> bool:
-        """Replay steps leave no time for other prefill, so every tenant has its share in them."""
-        return self.is_owed(session) or not self.waiting.has_replays(session.tenant)
+    def goes_with_replays(self) -> Callable[[Session], bool]:
+        """Replay steps leave no time for other prefill, so every tenant has its share in them.
+
+        This is decided for a whole step, or a tenant's own prompts would swell its last one.
+        """
+        replaying = set(filter(self.waiting.has_replays, self.tenants))
+        return lambda session: session.tenant not in replaying or self.is_owed(session)
 
     def rides(self, session: Session) -> bool:
         """While some tenant rests, prefill steps are rare. Others' short prompts avoid them."""
