@@ -133,7 +133,6 @@ class Membership:
             keeps = (self.head.keeps() or (0, b"")) if self._draining else None
             # Safeguard: the head vouches only for returned heartbeats
             heartbeat = Heartbeat(self.id, self.head.next_heartbeat(), self._returned, keeps=keeps)
-            heartbeat = replace(heartbeat, opener_leads=True)
             if self._hosted.standby:
                 heartbeat = replace(heartbeat, copy=self.head.copy_order(now))
             if self.head.wants_survey:

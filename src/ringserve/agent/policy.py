@@ -1,6 +1,5 @@
 """Which step a device slot runs next, in every stage but a ring's first.
 
-- Nothing overtakes the probe that opens an epoch, since the next host would drop it.
 - Decode steps go first, as their sender cut them, since each holds up a token of many streams.
 - A step cannot be interrupted, so a prefill step starts only if it will end before the next round's
   first decode step is due. It joins as many prefill batches as have arrived and fit.
@@ -31,7 +30,7 @@ class Policy:
 
     def choose(self, ready: list[StageQueue], now: float) -> tuple[StageQueue, list[Buffer]] | None:
         self.wake_at = math.inf
-        prefills = [queue for queue in ready if queue.lanes[Lane.PREFILL] and not _opens(queue)]
+        prefills = [queue for queue in ready if queue.lanes[Lane.PREFILL]]
         for queue in prefills:
             first = _first_prefill(queue)
             waits_since = max(queue.forecast.prefill_ran_at, queue.lanes[Lane.PREFILL][0].queued_at)
@@ -61,11 +60,6 @@ class Policy:
             if queue.has_step(Lane.PREFILL) or _prefill_rows(queue) >= WORTH_STARTING * rows:
                 return _take_prefill(queue, rows, now)
         return None
-
-
-def _opens(queue: StageQueue) -> bool:
-    decodes = queue.lanes[Lane.DECODE]
-    return bool(decodes) and decodes[0].batch.opens_epoch
 
 
 def _prefill_rows(queue: StageQueue) -> int:

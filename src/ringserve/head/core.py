@@ -237,7 +237,6 @@ class Head:
         work = self.work or self._begin_residence(heartbeat)
         timed = all(cost.row_s for cost in heartbeat.stage_costs())
         self.epoch = Epoch(self.id, number, heartbeat.flight_fingerprint, work, timed=timed)
-        self.epoch.opener_leads = heartbeat.opener_leads
         self._quiet_s = 0
 
     def _begin_residence(self, heartbeat: Heartbeat) -> Work:

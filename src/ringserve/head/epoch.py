@@ -66,8 +66,6 @@ class Epoch:
         self.fingerprint = fingerprint
         self.work = work
         self.probes = deque(QUICK_PROBES if timed else TIMING_PROBES)
-        self.opener_leads = False
-        """Whether other probes may follow the first at once. See `Heartbeat.opener_leads`."""
         self.costs: RingCosts | None = None
         """Set once the epoch may carry sessions."""
         self.limits = Limits()
@@ -93,9 +91,9 @@ class Epoch:
 
     @property
     def has_probe_due(self) -> bool:
-        """A batch that overtook the first would find no epoch open."""
+        """The first goes alone, since a batch that overtook it would find no epoch open."""
         away = self.flights[Lane.DECODE]
-        return bool(self.probes) and (self.opener_leads or not (away and away[0].number == 0))
+        return bool(self.probes) and not (away and away[0].number == 0)
 
     def send_probe(self, now: float) -> list[NewBatch]:
         lane, rows = self.probes.popleft()

@@ -129,9 +129,6 @@ class Heartbeat(Struct, frozen=True, tag=True):
     """The union of what earlier placements keep of this one's stages. None means everything."""
     copy: Copy | None = None
     """For the ring's mirror."""
-    opener_leads: bool = False
-    """No host so far lets a batch overtake the probe that opens its epoch. An agent of 0.6.0 may,
-    and drops this field."""
 
     def stage_costs(self) -> list[StageCost]:
         """By stage index."""
