@@ -37,7 +37,8 @@ for a full default cache. The stamps themselves would be 3 MB at each hop.
   that was waiting for a new block then went round as a plain decode row, without its sampler. It now catches up like
   the others. Reading found that, and no test.
 - **A new stage's timing probes** went one at a time, and took 0.65 s from the new placement to the survey. With all but
-  the first together it was 0.36 to 0.47 s. [All four now go together](#one-lap-of-probes).
+  the first together it was 0.36 to 0.47 s. The first must go alone, since a prefill probe can overtake it and find no
+  epoch open. [Sending all four together](#one-lap-of-probes) was tried and taken out.
 
 ## Measured
 
@@ -49,6 +50,10 @@ First runs, at 3,000 tokens/s on 10 Gbit/s, on a machine that was 83% busy. Both
 | The head's agent is killed, and started again after 1 s | 2.8 s | 25.7 s | 0 |
 
 ## One lap of probes
+
+**The one lap was taken out again**, and is in [`probes_in_one_lap.patch`](experiments/probes_in_one_lap.patch). With it,
+`test_a_light_load_gets_quick_tokens` failed: the slowest first token took 0.351 s and not 0.286, against a limit of 0.35. We
+did not trace why. Waking the loader stays.
 
 A swap was silent for over 2 s, of which the copy to the device is 1.16 s. Two waits in the rest checked nothing.
 
