@@ -92,7 +92,7 @@ def exchanges():
         how, status, short = seen["how"], seen.get("status"), brief(seen)
         counts[f"{how} {status} {code(seen) or ''}".strip()] += 1
         require(how in ("ended", "left", "broken"), "4: hung or unreadable", short)
-        died = how == "broken" and (outage(seen, "g") or was_cut(seen, "unplug g", "plug g"))
+        died = how == "broken" and (outage(seen, "g") or was_unplugged(seen, "g"))
         require(how != "broken" or died, "4: broken, and no gateway died", short)
         if how == "ended":
             require(bool(code(seen)) != bool(seen.get("done")), "4: no clear end", short)
@@ -153,6 +153,14 @@ def windows():
 def was_cut(seen, *faults):
     cuts = [op["end"] for op in of("fault") if op["what"].startswith(faults)]
     return any(seen["sent"] - 30 < at < seen["end"] for at in cuts)
+
+
+def was_unplugged(seen, prefix):
+    """Whether such a node had no link at some time during the request."""
+    words = f"unplug {prefix}", f"plug {prefix}"
+    times = [op["end"] for op in of("fault") if op["what"].startswith(words)]
+    spans = zip(times[::2], times[1::2], strict=True)
+    return any(since < seen["end"] and seen["sent"] < until + 1 for since, until in spans)
 
 
 def processes():
