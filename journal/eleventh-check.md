@@ -27,14 +27,14 @@ runs before used drafts of the late-log and `back_while_broken` cases, which mis
 | Case | Before | After |
 |---|---|---|
 | `late_host_log` | A complete period lost rows in one of two runs, and neither reported a new gap | All four runs reported the gap, and refused the exports that it touches |
-| `mixed_links` | Four needless moves in 180 s | None in two runs |
+| `mixed_links` | Three needless moves in 180 s | None in two runs |
 | `back_while_broken` | The ring stayed broken for 45 s, with 249 `no_ring` | It mended in 19 s, with no error |
 | `move_in_drain` | Three resends got `no_ring` in three runs | None in two runs |
 | `short_drain` | 72 resends got 410 | 58 did. The count includes those for a retired load |
 | `lost_in_swaps`, `swaps` | No `stalled` in 11 losses | None in 10. The fault did not show, so this does not test its fix |
 | `sick_again`: a head under a CPU quota | Left in three of three runs, after 10 to 23 s | The same, after 9 to 13 s |
 | `sick_again`: one stage that stutters | Left in none of three | In one of three, after 31 s |
-| `short_of_cpu` | No move in two runs | None on four cores. On two, the head was left in the warm-up, and again later |
+| `short_of_cpu` | No move in two runs | None on four cores. On two, the head was left once |
 | `calm` | One needless move on three cores, none on four | None on four |
 
 `kept`, `damage`, `orphans`, `takeovers`, `mirrors`, `rollbacks`, `sick_processes`, `sick_links`, `ledger`,
@@ -59,7 +59,7 @@ The later run on three cores had a needless move first, so its overload lasted t
    and no error after 120 s, and six unstreamed answers of 412 to 600 tokens had not ended after 400 s. The manual
    allows a wait while the ring completes rows, but promise 4 asks for a stated time.
 3. **One stage that runs for 10 ms in every 50 usually stays for over 35 s.** No stream was lost.
-4. **Hosts that are short of CPU are still moved needlessly**, each time the head: four times in the three runs
+4. **Hosts that are short of CPU are still moved needlessly**, each time the head: three times in the three runs
    that had two or three cores, against once in four such runs before. No stream was cut by one.
 
 ## The verdict's own mistakes
