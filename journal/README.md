@@ -115,5 +115,6 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [A review by reading](code-review.md) |  |
 | [Independent checks](independent-checks.md) |  |
 | [The ninth check](ninth-check.md) |  |
-| [The tenth check](tenth-check.md) |  |
+| [The tenth check](tenth-check.md) | [The eleventh](eleventh-check.md) has what is still open |
+| [The eleventh check](eleventh-check.md) |  |
 | [Why the soaks failed, and what a soak now bounds](soak-levels.md) |  |

@@ -72,7 +72,7 @@ guesses, a wrong link cost and resting tenants, were wrong: a log of the timetab
 
 ## Open
 
-This is the list at the release. Findings 3 to 6 were fixed after it, and 1 was shortened: see
+This is the list at the release. Findings 3, 5 and 6 were fixed after it, 4 in part, and 1 only on a model ring: see
 [the eleventh check](eleventh-check.md).
 
 1. **Begun streams can be silent for minutes.** `calm` on afdc136 overloaded a ring on four cores, which
