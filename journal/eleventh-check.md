@@ -79,3 +79,7 @@ an id. In all else the rule is as strict as before, or stricter. This is from re
 
 Real models, several rings, PostgreSQL, nodes on separate machines, a real loss of power, upgrades from stored data,
 full or stalled disks, and the speed of reports and swaps.
+
+## Fresh seeds
+
+The same source passed 34,000 fresh seeds of the simulator: 40 runs of 750 on separate machines, and one of 4,000.
