@@ -10,9 +10,13 @@ from pathlib import Path
 import httpx
 import psutil
 import pytest
+from msgspec.structs import replace
 
+from ringserve.backends.interface import Pin
 from ringserve.cli.local.ports import reserve
 from ringserve.cli.local.processes import MAX_LOG_BYTES
+from ringserve.cli.local.start import _digests
+from ringserve.plan.schema import Limits, Plan, Reload
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive
@@ -189,3 +193,49 @@ def test_a_long_log_is_moved_aside_and_the_node_logs_on(cluster):
     cluster.load(cluster.plan(EAST), "--force")
     wait_for(lambda: "the load is complete" in log.read_text(), "the next line")
     assert log.read_text().startswith("{")
+
+
+def test_it_leaves_a_folder_that_init_made_on_this_machine_alone(cluster):
+    cluster.run("init", "--state-dir", cluster.root / "journal")
+    before = (cluster.folder / "cluster.json").read_bytes()
+    assert "that `up` did not make" in cluster.run("up", "--port", 0, check=False).stderr
+    assert (cluster.folder / "cluster.json").read_bytes() == before
+
+
+def test_the_plan_of_an_interrupted_up_is_not_resumed_in_place_of_the_one_given(cluster):
+    right = cluster.plan(EAST)
+    cluster.up(right)
+    stop(cluster)
+    wrong = cluster.plan(EAST, model=cluster.model(seed=2), stand_in={"load_s": 600})
+    cluster.launcher = cluster.spawn(cluster.argv("up", wrong, "--port", 0))
+    assert any("generation 2 is saved" in line for line in cluster.launcher.stderr)
+    stop(cluster)
+    cluster.up(right)
+    newest = cluster.json("status")["loads"][-1]
+    assert (newest["model"], answered_by(cluster)) == (str(right.model), newest["generation"])
+
+
+def test_with_up_json_deleted_it_resumes_and_does_not_load_the_example(cluster):
+    cluster.up(cluster.plan(ring("west", "far", 12)))
+    stop(cluster)
+    (cluster.folder / "up.json").unlink()
+    up = cluster.spawn(cluster.argv("up", "--port", 0))
+    assert any(line.startswith("curl ") for line in up.stdout)
+    cluster.adopt()
+    assert (answered_by(cluster), placed(cluster)) == (1, [(1, "west", 0, "far")])
+
+
+@pytest.mark.parametrize(
+    ("settings", "stored"),
+    [
+        ({}, "d4e36934b562de2aeefe3558a93cb19d551893c537003905b32938f7c3d05ab0"),
+        (
+            {"limits": Limits(lost_s=5), "reload": Reload(drain_s=9)},
+            "c0f5bf1560af2c88eac47ab42c5782dc7dea29e1c72b369b9da6675ac2068433",
+        ),
+    ],
+)
+def test_a_plan_is_known_by_the_digest_that_0_5_0_stored_for_it(settings, stored):
+    plan, pin = Plan("m", "/models/v7", (EAST,), **settings), Pin("fake", "1", 12, 8, {})
+    assert stored in _digests(plan, pin)
+    assert stored not in _digests(replace(plan, model="/models/v8"), pin)

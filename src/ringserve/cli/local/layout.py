@@ -33,12 +33,28 @@ class Memory(msgspec.Struct):
         try:
             return msgspec.json.decode((folder / "up.json").read_bytes(), type=Memory)
         except FileNotFoundError:
-            return Memory()
+            return Memory._found_in(folder) if made_by_up(folder) else Memory()
         except msgspec.DecodeError as error:
             raise RingserveError(f"{folder / 'up.json'} is damaged ({error}); delete it") from error
 
+    @staticmethod
+    def _found_in(folder: Path) -> "Memory":
+        """With up.json gone, the state folders still name the nodes that the journal needs."""
+        ports = {
+            role: {
+                path.name.removeprefix(f"{role}-"): 0 for path in sorted(folder.glob(f"{role}-*/"))
+            }
+            for role in ("agent", "gateway")
+        }
+        return Memory(ports, example=False)
+
     def write(self, folder: Path) -> None:
         write_durably(folder / "up.json", msgspec.json.encode(self))
+
+
+def made_by_up(folder: Path) -> bool:
+    """Only `up` keeps a loader's log in its state folder."""
+    return (folder / "up.json").exists() or (folder / "loader-loader" / "node.log").exists()
 
 
 Names = dict[str, list[str]]

@@ -5,6 +5,7 @@ import fcntl
 import hashlib
 import http.client
 import os
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,7 +15,7 @@ from ringserve.backends.interface import Pin
 from ringserve.cli.changes import new_save
 from ringserve.cli.client import Client, whoami
 from ringserve.cli.init import create_cluster
-from ringserve.cli.local.layout import Memory
+from ringserve.cli.local.layout import Memory, made_by_up
 from ringserve.cli.local.ports import HOST
 from ringserve.cli.local.processes import Listing, Node, find_running
 from ringserve.cli.terminal import say
@@ -28,6 +29,8 @@ EXPLAIN_S = 15.0
 """How often a start that drags on says what it is waiting for."""
 STRAGGLER_S = 30.0
 """Once some ring serves, how long a resumed cluster's other rings are waited for."""
+DRAIN_S_OF_050 = 180
+LOST_S_OF_050 = 5
 
 
 def lock_folder(folder: Path) -> None:
@@ -48,6 +51,12 @@ def refuse_foreign(folder: Path) -> None:
                     f"{folder} belongs to a cluster whose loader is at {address}; "
                     "give `up` a folder of its own with --cluster"
                 )
+        # `up` picks new ports, which would cut that cluster's nodes off from their loader.
+        if not made_by_up(folder):
+            raise RingserveError(
+                f"{folder} belongs to a cluster that `up` did not make; "
+                "give `up` a folder of its own with --cluster"
+            )
 
 
 def refuse_leftovers(folder: Path) -> None:
@@ -79,32 +88,51 @@ async def load_or_resume(
     """The journal wins over the plan that `up` loaded last time, since later loads replaced it."""
     live = (await client.ask(GetLoad("newest"), Fetched)).load
     memory.write(client.cluster.folder)  # Only now, so that a mistyped --store is not remembered.
-    if given is None or (live and _digest(*given) == memory.plan):
+    if given is None or (live and (memory.example or memory.plan in _digests(*given))):
         if live:
             say(f"resuming generation {live.generation} from the journal")
         return
     # The load then proves itself through every gateway.
     while not _all_joined(await client.ask(GetStatus(), Status), nodes):
         await asyncio.sleep(POLL_S)
+    memory.plan = ""  # If this load is interrupted, the last plan is no longer the one to resume.
+    memory.write(client.cluster.folder)
     save = new_save(client, *given, {"by": whoami(), "reason": "ringserve up"})
     generation = (await client.ask(save, Saved)).generation
     say(f"generation {generation} is saved")
     await client.ask(Wait(generation), Settled)
-    memory.plan = _digest(*given)
+    memory.plan = next(_digests(*given))
     memory.write(client.cluster.folder)
 
 
-def _digest(plan: Plan, pin: Pin) -> str:
-    """It is stored, so it leaves out the date, and optional settings that are not in use."""
+def _digests(plan: Plan, pin: Pin) -> Iterator[str]:
+    """The digest to store, and then those that 0.5.0 may have stored for the same file.
+
+    They leave out the date, and optional settings that are not in use.
+    """
     plan_fields, pin_fields = msgspec.to_builtins((plan, pin))
     pin_fields.pop("date", None)
-    if plan.limits.lost_s == Limits().lost_s:
-        del plan_fields["limits"]["lost_s"]
     for ring in plan_fields["rings"]:
         if not ring["standby"]:
             del ring["standby"]
-    encoded = msgspec.msgpack.encode((plan_fields, pin_fields), order="sorted")
-    return hashlib.sha256(encoded).hexdigest()
+    limits = plan_fields["limits"]
+    del limits["lost_s"]
+
+    def digest(**more_limits: float) -> str:
+        fields = plan_fields | {"limits": limits | more_limits}, pin_fields
+        return hashlib.sha256(msgspec.msgpack.encode(fields, order="sorted")).hexdigest()
+
+    lost_s = plan.limits.lost_s
+    yield digest() if lost_s == Limits().lost_s else digest(lost_s=lost_s)
+    if (limits.pop("spare_after_s"), limits.pop("mirror_rows")) == (
+        Limits().spare_after_s,
+        Limits().mirror_rows,
+    ):
+        if plan.reload.drain_s is None:
+            plan_fields["reload"]["drain_s"] = DRAIN_S_OF_050
+        yield digest(lost_s=lost_s)
+        if lost_s in (Limits().lost_s, LOST_S_OF_050):
+            yield digest()
 
 
 def _all_joined(status: Status, nodes: list[Node]) -> bool:
