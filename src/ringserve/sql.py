@@ -43,6 +43,10 @@ class StoreError(RingserveError):
     """The store cannot be reached, or did not do what was asked."""
 
 
+class FileGoneError(RingserveError):
+    """An open SQLite file was deleted or replaced, so all that rests on it must begin again."""
+
+
 class Database:
     def __init__(self, location: str | Path, name: str) -> None:
         """`location` is a PostgreSQL URL, or the folder for the SQLite file `name`.sqlite."""
@@ -52,12 +56,17 @@ class Database:
         """Once connected: whether the URL names several servers."""
         self._connection: Any = None
         self._lock: int | None = None
+        self._files: dict[Path, int] = {}
+        """The inode of each SQLite file that the connection writes to."""
+        self._gone: FileGoneError | None = None
         self._warnings: list[str] = []
         self._errors: tuple[type[Exception], ...] = (sqlite3.Error, OSError)
 
     @contextmanager
     def transaction(self) -> Iterator[None]:
         """Commit what the block executes, or none of it if the block raises."""
+        if self._gone:
+            raise self._gone
         try:
             if self._connection is None:
                 self._connection = self._open_file(self.path) if self.path else self._dial()
@@ -65,6 +74,7 @@ class Database:
             yield
             self._warnings.clear()
             self._connection.execute("COMMIT")
+            self._check_files()
             if self._warnings:  # The only sign that its wait for the replica was cancelled.
                 raise StoreError(f"PostgreSQL: {self._warnings[0]}")
         except BaseException as error:
@@ -127,6 +137,13 @@ class Database:
             os.close(self._lock)
         self._connection = self._lock = None
 
+    def _check_files(self) -> None:
+        """SQLite goes on writing to a file that has lost its name, where nobody will find it."""
+        for path, inode in self._files.items():
+            if not path.exists() or path.stat().st_ino != inode:
+                self._gone = FileGoneError(f"{path} was deleted or replaced while it was in use")
+                raise self._gone
+
     def _spell(self, sql: str) -> str:
         return sql if self.path else sql.replace("%", "%%").replace("?", "%s")
 
@@ -150,6 +167,9 @@ class Database:
             connection.execute(f"PRAGMA journal_size_limit = {MAX_IDLE_WAL_BYTES}")
             # Safeguard: SQLite's folder is synced
             sync_folder(path.parent)
+            connection.execute("SELECT 1 FROM sqlite_master")  # This opens the write-ahead log.
+            files = filter(Path.exists, (path, path.with_name(f"{path.name}-wal")))
+            self._files = {file: file.stat().st_ino for file in files}
         except BaseException:
             connection.close()
             raise

@@ -58,6 +58,8 @@ class Node:
     """A gateway's trial of these has an answer of its own."""
     unreachable: set = field(default_factory=set)
     """The hosts that it cannot dial."""
+    answering: tuple = ()
+    """The rings that a gateway calls healthy."""
     cut_from_loader: bool = False
     ran_at: float = 0
     ended: bool = False
@@ -273,7 +275,8 @@ class World:
                 if a.load.plan.model in node.bad_models | node.slow_models
             }
             status = control.GatewayStatus(self.now, sequence, drained, unready)
-            status = msgspec.structs.replace(status, trials=tuple(node.trials()))
+            trials, healthy = tuple(node.trials()), node.answering
+            status = msgspec.structs.replace(status, trials=trials, healthy=healthy)
         else:
             status = control.AgentStatus(self.now, sequence, *self._stages_and_reports(node))
             neighbours, staged = tuple(self._neighbours(node)), tuple(node.staged())

@@ -1,12 +1,16 @@
 """A gateway's wrong clock, a database that may tear pages, and a backup to a mount point."""
 
+import asyncio
 from contextlib import closing
+
+import pytest
 
 from ringserve.answer import Finish
 from ringserve.proof.local import wait_for
 from ringserve.protocol.control import Current
 from ringserve.protocol.usage import Delivery
-from ringserve.sql import Database
+from ringserve.sql import Database, StoreError
+from ringserve.usage.backup import send_backup
 from tests.gateway.rig import SERVING, Rig, load
 from tests.loader.test_store import set_on
 from tests.postgres import Postgres
@@ -36,3 +40,11 @@ def test_a_server_that_may_tear_pages_is_named():
 def test_a_backup_to_a_mount_point_says_what_to_do(cluster):
     refused = cluster.run("backup", "/dev/shm", check=False)
     assert refused.returncode and "name a new folder inside it" in refused.stderr
+
+
+def test_a_backup_of_a_store_whose_files_are_gone_fails(tmp_path):
+    with closing(Database(tmp_path, "journal")) as journal, journal.transaction():
+        pass
+    journal.path.unlink()
+    with pytest.raises(StoreError, match="journal"):
+        asyncio.run(send_backup(None, tmp_path / "ledger.sqlite"))

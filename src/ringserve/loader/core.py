@@ -18,6 +18,7 @@ import msgspec
 
 from ringserve.errors import RingserveError
 from ringserve.loader import (
+    catching_up,
     loads,
     maintenance,
     moves,
@@ -179,6 +180,8 @@ class Loader:
             self._news |= node.hear(message)
             if node.role == "agent" and node.has(0):
                 self.fleet.caught_up.add(node.hello.name)
+            if node.role == "gateway":
+                catching_up.hear_gateway(self._journal, node)
 
     def operator_asked(self, now: float, link: int, request: OperatorToLoader) -> None:
         self._requests[link] = _Request(request, now)
@@ -216,6 +219,9 @@ class Loader:
     def has_heard(self, role: str, name: str) -> bool:
         """Whether that node's memory has been merged in this term."""
         return (role, name) in self.fleet.heard
+
+    def may_lack_keys(self) -> bool:
+        return catching_up.may_lack_keys(self.state, self._journal.unix_time)
 
     def note_runs(self, news: Iterable[Run], dropped: Iterable[int]) -> None:
         """Keep what the ledger has decided, so that it outlives the ledger."""
@@ -264,13 +270,14 @@ class Loader:
         if node.role == "agent":
             self.fleet.hung_up_at.pop(node.name, None)
         node.joined = True
+        node.came_with = catching_up.open_rings(known)
         self._news = True
         self.fleet.nodes[node.role][node.hello.name] = node
         if key not in self.fleet.heard:
             self._listen_until = max(self._listen_until, now + QUIET_S)
         self.fleet.heard[key] = self.fleet.heard.get(key, False) or known is not None
         if journal.state.roster(node.role).get(node.hello.name) != join.address:
-            journal.write(records.NodeJoined(*key, join.address))
+            journal.write(records.NodeJoined(*key, join.address, stranger=known is None))
         runs.begin(journal, node.hello.incarnation, *key)
         return None
 
@@ -331,6 +338,7 @@ class Loader:
                 reply = Failure(str(error))
             request.begun = True
             self._tell(link, request, reply)
+        catching_up.advance(review)
         runs.follow_rings(self._journal, self.fleet)
         nodes = self.fleet.joined()
         fresh = review.state.sequence != self._assigned

@@ -67,6 +67,8 @@ class Node:
     host_bytes: int = 0
     drained: frozenset[RingId] = frozenset()
     healthy: frozenset[RingId] = frozenset()
+    came_with: frozenset[RingId] = frozenset()
+    """The rings that were open to new requests in the memory with which it joined."""
     unready: dict[int, str] = field(default_factory=dict)
     requests: int = 0
     held: int = 0

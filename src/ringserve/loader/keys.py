@@ -138,10 +138,15 @@ def _storable(key: Bound) -> bool:
 
 class KeyService:
     def __init__(
-        self, location: str | Path, gateways: Callable[[], Collection[str]], *, lost: bool
+        self,
+        location: str | Path,
+        gateways: Callable[[], Collection[str]],
+        *,
+        lost: bool,
+        lacking: Callable[[], bool] = lambda: False,
     ) -> None:
         self._location = location
-        self._hold = Hold(gateways, lost=lost)
+        self._hold = Hold(gateways, lost=lost, lacking=lacking)
         self._keepers: dict[str, Link] = {}
         """The linked gateways that keep a log."""
         self._offers: dict[str, tuple[Restore, Link]] = {}

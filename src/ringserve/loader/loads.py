@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
 from ringserve.errors import RingserveError
-from ringserve.loader import placements, records, trials
+from ringserve.loader import catching_up, placements, records, trials
 from ringserve.loader.merge import LARGEST, MARGIN, placeable
 from ringserve.loader.review import Review, listed, placement_s
 from ringserve.loader.state import LiveLoad, State
@@ -86,6 +86,7 @@ def _join(review: Review, request: operator.Save, newest: LiveLoad) -> None:
         raise _held_already(newest)
     if newest.held and request.share != newest.load.share:
         _revise(review, newest, replace(newest.load, share=_checked(request.share)))
+    catching_up.vouch(review.journal)  # The operator has asked for these very weights.
     review.try_again(newest.generation)
 
 
@@ -346,6 +347,11 @@ def _unloaded(review: Review, generation: int) -> Unloaded | Progress:
     for (retired, _), kept in state.unsilenced.items():
         if retired == generation:  # The machine that a name has left can confirm nothing.
             unconfirmed.update(kept.newcomers)
+    if load := state.recent.get(generation):
+        strays = (stray for ring in load.rings.values() for stray in ring.strays)
+        lost_machines = {name for role, name in strays if role == "agent"}
+    else:
+        lost_machines = set()
     for host, agent in fleet.agents.items():
         if any(ring.generation == generation for ring, _ in agent.stages):
             unconfirmed.add(host)
@@ -355,7 +361,7 @@ def _unloaded(review: Review, generation: int) -> Unloaded | Progress:
             return Progress(f"waiting for {listed('host', stopping)} to stop their stages")
         if waiting := review.routed(state.retired_at):
             return waiting
-    return Unloaded(generation, tuple(hosts))
+    return Unloaded(generation, tuple(sorted(unconfirmed | lost_machines)))
 
 
 def fetch(state: State, request: operator.GetLoad) -> operator.Fetched:

@@ -117,6 +117,11 @@ def forget(review: Review, request: operator.Forget) -> Done:
     role = request.role
     name = request.name
     state.guard(request)
+    if had_strays := state.has_strays(role, name):
+        review.journal.write(records.NodeLeft(role, name, former=True))
+        note(review, request, "forget", None, f"{role} {name} at its former address")
+    if had_strays and (name in review.fleet.nodes[role] or name not in state.roster(role)):
+        return Done(f"the machine that was {role} {name} before is forgotten")
     if name not in state.roster(role):
         return Done(f"no {role} named {name} is known")
     if name in review.fleet.nodes[role]:

@@ -14,6 +14,7 @@ from ringserve.loader.state import LiveLoad, LiveRing
 from ringserve.plan.schema import Plan, Ring
 from ringserve.protocol.control import AssignedLoad, Assignment, Completion, RingState
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.usage import NEVER
 
 LARGEST = 2**53
 """The limit of generations, terms and sequences. They stay exact in any JSON reader."""
@@ -61,7 +62,10 @@ def has_news(journal: Journal, known: Assignment, *, term_is_ours: bool) -> bool
 def merge(journal: Journal, known: Assignment, *, term_is_ours: bool) -> None:
     """`term_is_ours` says that this loader has sent the node an assignment in its current term."""
     state = journal.state
-    if _ahead(journal, known, term_is_ours):
+    ahead = _ahead(journal, known, term_is_ours)
+    if ahead or state.lost:
+        _enrol_gateways(journal, known)
+    if ahead:
         # Safeguard: the term jumps
         journal.term = max(journal.term, known.term) + MARGIN
         highest = max(known.highest_generation, state.highest_generation)
@@ -80,6 +84,15 @@ def merge(journal: Journal, known: Assignment, *, term_is_ours: bool) -> None:
             _merge_load(journal, assigned)
 
 
+def _enrol_gateways(journal: Journal, known: Assignment) -> None:
+    """A gateway that the journal has missed may still answer, and hold keys and news."""
+    state = journal.state
+    for run in known.runs:
+        missed = run.number not in state.runs and run.name not in state.gateways
+        if missed and run.role == "gateway" and run.ended_at == NEVER:
+            journal.write(records.NodeJoined("gateway", run.name, ""))
+
+
 def _merge_load(journal: Journal, assigned: AssignedLoad) -> None:
     load = assigned.load
     state = journal.state
@@ -89,7 +102,7 @@ def _merge_load(journal: Journal, assigned: AssignedLoad) -> None:
         return  # A reused number: the node's assignment will replace its load with ours.
     # Safeguard: a revision only rises
     if not live or load.revision > live.load.revision:
-        journal.write(records.LoadSaved(load, assigned.ring_names))
+        journal.write(records.LoadSaved(load, assigned.ring_names, remembered=True))
     elif rings := tuple(ring for ring in load.plan.rings if ring.name not in live.rings):
         more = replace(live.load, plan=replace(live.load.plan, rings=rings))
         journal.write(records.LoadSaved(replace(more, placements=load.placements), live.ring_names))

@@ -34,6 +34,12 @@ class LoadSaved(Struct, frozen=True, tag=True):
 
     load: Load
     ring_names: tuple[str, ...]
+    remembered: bool = False
+    """The journal had missed it, and so may have missed its end too."""
+
+
+class Vouched(Struct, frozen=True, tag=True):
+    """No load that the journal has missed can have replaced the live ones."""
 
 
 class RingsMoved(Struct, frozen=True, tag=True):
@@ -107,11 +113,16 @@ class NodeJoined(Struct, frozen=True, tag=True):
     role: NodeRole
     name: str
     address: str
+    """Empty for a gateway that is known only from other nodes' memories."""
+    stranger: bool = False
+    """It remembered nothing."""
 
 
 class NodeLeft(Struct, frozen=True, tag=True):
     role: NodeRole
     name: str
+    former: bool = False
+    """Only the machines that had the name before have gone."""
 
 
 class RunsNoted(Struct, frozen=True, tag=True):
@@ -144,7 +155,7 @@ class Noted(Struct, frozen=True, tag=True):
 Record = (
     TermBegan | JournalLost | NumbersRaised | LoadSaved | RingsMoved | LoadCompleted | LoadStopped
     | Retired | Silenced | StagesGone | NodeJoined | NodeLeft | Slowed | RestingSet | Noted
-    | MoveBegan | MoveCalledOff | HandedOver | RunsNoted
+    | MoveBegan | MoveCalledOff | HandedOver | RunsNoted | Vouched
 )  # fmt: skip
 
 

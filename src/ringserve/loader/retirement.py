@@ -67,10 +67,13 @@ def confirm(review: Review) -> None:
         review.journal.write(records.StagesGone(tuple(gone)))
 
 
-def unfenced_gateways(review: Review, sequence: int) -> list[str]:
+def unfenced_gateways(review: Review, ring: LiveRing) -> list[str]:
     gateways = review.fleet.gateways
-    fenced = {name for name, gateway in gateways.items() if gateway.has(sequence)}
-    return [name for name in review.state.gateways if name not in fenced]
+    fenced = {name for name, gateway in gateways.items() if gateway.has(ring.sequence)}
+    former = sorted(name for role, name in ring.strays if role == "gateway")
+    return [name for name in review.state.gateways if name not in fenced] + [
+        f"{name} (at its former address; if that is off, forget it)" for name in former
+    ]
 
 
 def witnesses(ring: LiveRing) -> list[str]:
@@ -84,7 +87,7 @@ def witnesses(ring: LiveRing) -> list[str]:
 
 def _silenced(review: Review, ring: LiveRing) -> bool:
     # Safeguard: silence needs every gateway
-    if not unfenced_gateways(review, ring.sequence):
+    if not unfenced_gateways(review, ring):
         return True
     agents = review.fleet.agents
     # Safeguard: or else one of the ring's own agents

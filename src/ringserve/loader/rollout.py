@@ -447,7 +447,7 @@ class _Rollout:
         for (older, _), ring in self.state.unsilenced.items():
             # Safeguard: a load completes once older rings are silenced
             if older < generation:
-                gateways = listed("gateway", unfenced_gateways(self.review, ring.sequence))
+                gateways = listed("gateway", unfenced_gateways(self.review, ring))
                 why = f"{ring.id} is retired but may still answer: it needs word from {gateways}"
                 if hosts := witnesses(ring):
                     why += f", or from one of {listed('host', hosts)}"

@@ -25,7 +25,7 @@ from ringserve.protocol.control import AgentToLoader, Bind, GatewayToLoader, Res
 from ringserve.protocol.handshake import Hello, Identity
 from ringserve.protocol.link import Link, serve
 from ringserve.protocol.operator import OperatorToLoader, Status
-from ringserve.sql import Database, StoreError
+from ringserve.sql import Database, FileGoneError, StoreError
 from ringserve.sql_worker import Worker
 from ringserve.usage.service import LedgerService
 
@@ -51,7 +51,9 @@ class Leadership:
     def __init__(self, core: Loader, term: int, location: str | Path) -> None:
         self.core = core
         self.term = term
-        self._keys = KeyService(location, lambda: core.state.gateways, lost=core.state.lost)
+        self._keys = KeyService(
+            location, lambda: core.state.gateways, lost=core.state.lost, lacking=core.may_lack_keys
+        )
         self._ledger = LedgerService(Database(location, "ledger"), core)
         self._links: dict[int, Link] = {}
         self._numbers = itertools.count()
@@ -194,7 +196,7 @@ class LoaderNode:
             with closing(Worker(store.close)) as worker:
                 try:
                     await self._lead(store, worker, await self._claim(store, worker))
-                except StoreError as error:
+                except (StoreError, FileGoneError) as error:
                     self._explain(f"is waiting for its store: {error}")
             await asyncio.sleep(POLL_S)
 

@@ -34,6 +34,8 @@ class LiveRing(Struct):
     served: bool = False
     newcomers: tuple[str, ...] = ()
     """Hosts that the ring has not always run on, or whose name has passed to another machine."""
+    strays: frozenset[tuple[NodeRole, str]] = frozenset()
+    """Names that have passed from a machine which knew this ring, and may still be running."""
     first_hosts: tuple[str, ...] = ()
     """The host of each stage before any move that this journal has seen."""
     move: records.MoveBegan | None = None
@@ -74,6 +76,8 @@ class LiveLoad(Struct):
     outcome: str = ""
     restores: int = 0
     completion: Completion | None = None
+    missed_at: float = 0
+    """When the journal was last found to have missed a part of this load's life."""
 
     @property
     def complete(self) -> bool:
@@ -132,6 +136,9 @@ class State(Struct):
     next_generation: int = 1
     lost: bool = False
     """The journal was lost, and no generation has been numbered since."""
+    lost_at: float = 0
+    doubted: frozenset[int] = frozenset()
+    """Generations that a load which the journal has missed may have replaced."""
     tombstones: Tombstones = Tombstones()
     retired_at: int = 0
     """The entry that last changed `tombstones`."""
@@ -181,6 +188,11 @@ class State(Struct):
             limit = f"{MAX_NOTE_CHARACTERS} characters"
             raise RingserveError(f"a name or reason may have {limit} at most")
 
+    def has_strays(self, role: NodeRole, name: str) -> bool:
+        loads = *self.live.values(), *self.recent.values()
+        rings = (*self.unsilenced.values(), *(r for load in loads for r in load.rings.values()))
+        return any((role, name) in ring.strays for ring in rings)
+
     def undescribed(self, live: LiveLoad) -> list[str]:
         """Rings that may be running, which no node has described since the journal was lost."""
         missing = (name for name in live.ring_names if name not in live.rings)
@@ -222,11 +234,19 @@ class State(Struct):
                 pass
             case records.JournalLost():
                 self.lost = True
+                self.lost_at = entry.at
+                for live in self.live.values():
+                    self._doubt(live, entry.at)
+            case records.Vouched():
+                self.doubted = frozenset()
             case records.NumbersRaised():
                 self._raise_numbers(record.highest_generation, record.next_generation)
                 self.lost = self.lost and record.next_generation < int(entry.at)
             case records.LoadSaved():
+                missed = record.remembered and record.load.generation not in self.live
                 self._save(record)
+                if missed:
+                    self._doubt(self.live[record.load.generation], entry.at)
             case records.RingsMoved():
                 for name in record.rings:
                     self._advance(self.live[record.generation].rings[name], record.state, entry.at)
@@ -267,7 +287,16 @@ class State(Struct):
                 if record.role == "agent" and record.name in self.agents:
                     # Safeguard: a name that moves is noted
                     self._note_new_machine(record.name)
+                elsewhere = self.roster(record.role).get(record.name)
+                if elsewhere and (record.role == "gateway" or record.stranger):
+                    self._note_stray(record.role, record.name)
                 self.roster(record.role)[record.name] = record.address
+            case records.NodeLeft() if record.former:
+                for load in (*self.live.values(), *self.recent.values()):
+                    for ring in load.rings.values():
+                        ring.strays -= {(record.role, record.name)}
+                for ring in self.unsilenced.values():
+                    ring.strays -= {(record.role, record.name)}
             case records.NodeLeft():
                 del self.roster(record.role)[record.name]
                 if record.role == "agent":
@@ -310,6 +339,15 @@ class State(Struct):
         for ring in (*self.rings(), *self.unsilenced.values()):
             if ring.state != RingState.WAITING and host in set(ring.hosts) - set(ring.newcomers):
                 ring.newcomers += (host,)
+
+    def _note_stray(self, role: NodeRole, name: str) -> None:
+        for ring in (*self.rings(), *self.unsilenced.values()):
+            if ring.state != RingState.WAITING and (role == "gateway" or name in ring.all_hosts):
+                ring.strays |= {(role, name)}
+
+    def _doubt(self, live: LiveLoad, at: float) -> None:
+        live.missed_at = at
+        self.doubted |= {live.generation}
 
     def _drop_move(self, ring: LiveRing, but_for: tuple[str, ...] = ()) -> None:
         """The hosts of a move that is not made may have started its stages."""

@@ -15,8 +15,8 @@ from pathlib import Path
 import msgspec
 
 from ringserve.errors import RingserveError
-from ringserve.files import make_folder
-from ringserve.loader import reserve
+from ringserve.files import make_folder, write_durably
+from ringserve.loader import checksums, reserve
 from ringserve.loader.core import Commit
 from ringserve.loader.election import Lead
 from ringserve.loader.records import Entry, JournalLost, Noted
@@ -24,9 +24,9 @@ from ringserve.loader.state import State
 from ringserve.protocol.operator import Event
 from ringserve.sql import Database, StoreError
 
-FORMAT = 3
-"""Format 2 has no runs, and 1 no moves either. A loader reads all, and raises it when it leads."""
-SNAPSHOT_FORMAT = 6
+FORMAT = 4
+"""Each format adds kinds of record. A loader reads all, and raises the format when it leads."""
+SNAPSHOT_FORMAT = 7
 """Raise this with any change to `State`. A snapshot in another format is ignored."""
 
 TABLES = (
@@ -60,7 +60,7 @@ def create(location: str | Path, cluster_id: str, *, lost: bool = False) -> None
         database.execute("INSERT INTO leader VALUES (?, ?, 0, 0, '')", (FORMAT, cluster_id))
         if lost:
             entry = Entry(1, time.time(), JournalLost())
-            database.execute(APPEND, (1, 0, msgspec.msgpack.encode(entry)))
+            database.execute(APPEND, (1, 0, checksums.encode_entry(entry)))
 
 
 class Store:
@@ -116,20 +116,42 @@ class Store:
             raise DeposedError("another loader has the lead")
         return seen.term + 1
 
-    def _note_restore(self, term: int) -> None:
-        """`ringserve backup` marks its copies. One that is put back has missed some of the past."""
+    def _restored_from(self) -> str:
+        """What was put back, if anything. `ringserve backup` marks its copies."""
         database = self._database
+        copied = self._folder_was_copied()
         if not database.has_table("backup"):
-            return
+            return "a copy of its folder" if copied else ""
         [(taken_at,)] = database.execute("SELECT MAX(taken_at) FROM backup")
-        [(last,)] = database.execute("SELECT COALESCE(MAX(sequence), 0) FROM journal")
-        taken = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(taken_at))
-        now = time.time()
-        event = Event(now, "restore", detail=f"the store is the backup of {taken}")
-        for sequence, record in ((last + 1, JournalLost()), (last + 2, Noted(event))):
-            entry = msgspec.msgpack.encode(Entry(sequence, now, record))
-            database.execute(APPEND, (sequence, term, entry))
         database.execute("DROP TABLE backup")
+        return f"the backup of {time.strftime('%Y-%m-%d %H:%M:%S UTC', time.gmtime(taken_at))}"
+
+    def _folder_was_copied(self) -> bool:
+        """No tool that copies files can keep the time at which an inode last changed."""
+        database = self._database
+        if database.path is None:
+            return False
+        anchor = database.path.with_suffix(".anchor")
+        if not anchor.exists():
+            write_durably(anchor, b"")
+        changed_at = anchor.stat().st_ctime_ns
+        database.execute("CREATE TABLE IF NOT EXISTS anchor (changed_at BIGINT NOT NULL)")
+        before = database.execute("SELECT changed_at FROM anchor")
+        database.execute("DELETE FROM anchor")
+        database.execute("INSERT INTO anchor VALUES (?)", (changed_at,))
+        return before not in ([], [(changed_at,)])
+
+    def _note_restore(self, term: int) -> None:
+        """A copy that is put back has missed some of the past."""
+        database = self._database
+        if not (source := self._restored_from()):
+            return
+        [(last,)] = database.execute("SELECT COALESCE(MAX(sequence), 0) FROM journal")
+        now = time.time()
+        event = Event(now, "restore", detail=f"the store is {source}")
+        for sequence, record in ((last + 1, JournalLost()), (last + 2, Noted(event))):
+            entry = checksums.encode_entry(Entry(sequence, now, record))
+            database.execute(APPEND, (sequence, term, entry))
         log.warning("%s, so the loader catches up from the nodes", event.detail)
 
     def replay(self) -> tuple[State, int]:
@@ -142,8 +164,8 @@ class Store:
             )
         state = State()
         if snapshots:
-            with suppress(msgspec.DecodeError):  # The entries hold everything that it did.
-                state = msgspec.msgpack.decode(snapshots[0][0], type=State)
+            with suppress(msgspec.DecodeError, TypeError):  # The entries hold all that it did.
+                state = checksums.decode_snapshot(snapshots[0][0])
         with database.transaction():
             rows = database.execute(
                 "SELECT sequence, entry FROM journal WHERE sequence > ? ORDER BY sequence",
@@ -151,8 +173,8 @@ class Store:
             )
         for sequence, entry in rows:
             try:
-                state.apply(ENTRY.decode(entry))
-            except (msgspec.DecodeError, KeyError) as error:
+                state.apply(ENTRY.decode(checksums.checked_entry(entry)))
+            except (msgspec.DecodeError, KeyError, TypeError, UnicodeDecodeError) as error:
                 raise RingserveError(
                     f"journal entry {sequence} is damaged ({error}); restore a copy of the "
                     "journal, or move it away and run `ringserve recover`"
@@ -162,7 +184,7 @@ class Store:
     def commit(self, commit: Commit) -> None:
         database = self._database
         term = commit.term
-        rows = [(entry.sequence, term, msgspec.msgpack.encode(entry)) for entry in commit.entries]
+        rows = [(entry.sequence, term, checksums.encode_entry(entry)) for entry in commit.entries]
         snapshot = commit.snapshot
         if snapshot and database.path and shutil.disk_usage(database.path).free < 2 * len(snapshot):
             snapshot = None  # It is only a cache, and must not use up the reserve.
@@ -174,7 +196,7 @@ class Store:
             if snapshot:
                 database.execute(
                     "INSERT INTO snapshots VALUES (?, ?, ?, ?)",
-                    (rows[-1][0], term, SNAPSHOT_FORMAT, snapshot),
+                    (rows[-1][0], term, SNAPSHOT_FORMAT, checksums.sealed(snapshot)),
                 )
             if database.path and not rows:  # No standby watches a file, so spare the disk.
                 held = len(

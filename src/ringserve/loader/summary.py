@@ -6,7 +6,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from ringserve import __version__
-from ringserve.loader import moves, symptoms, troubles
+from ringserve.loader import catching_up, moves, symptoms, troubles
 from ringserve.loader.fleet import UNSIGNED, Fleet
 from ringserve.loader.review import Review, listed, place, trouble
 from ringserve.loader.rollout import Outlook
@@ -232,6 +232,7 @@ def _load_problems(review: Review) -> Iterator[Problem]:
         if unknown := state.undescribed(live):
             text = f"no node has yet described {listed('ring', unknown)}"
             yield Problem("ring_unknown", f"generation {live.generation}: {text}")
+    yield from catching_up.problems(review)
 
 
 def _notes(review: Review) -> Iterator[Problem]:

@@ -2,8 +2,9 @@
 
 A store cannot tell a key that it has lost from a new one, and would bind it to today's generation.
 So a gateway logs each `Bound` before the first token leaves, and offers its log on every new link,
-newest first. A loader binds no key until the gateways have had their say. It cannot wait for ever,
-and a gateway may share the store's fate, so it also sends each `Bound` to two other gateways.
+newest first. A loader binds no key until the gateways have had their say. It waits for a silent one
+only briefly, unless the store is known to have lost something. A gateway may share the store's
+fate, so the loader also sends each `Bound` to two other gateways.
 
 A store that went back in time lacks only the newest keys. So an offer ends at a page of which
 nothing was ever missing, usually the first. A key that any offer has restored counts as missing.
@@ -78,8 +79,15 @@ class Offer:
 class Hold:
     """The loader's end: says when keys must wait."""
 
-    def __init__(self, gateways: Callable[[], Collection[str]], *, lost: bool) -> None:
-        """`lost`: the journal was, so `gateways` may lack any."""
+    def __init__(
+        self,
+        gateways: Callable[[], Collection[str]],
+        *,
+        lost: bool,
+        lacking: Callable[[], bool] = lambda: False,
+    ) -> None:
+        """`lost`: the journal was, so `gateways` may lack any. `lacking`: keys may be missing."""
+        self._lacking = lacking
         self._gateways = gateways
         self._least_s = MAX_HOLD_S if lost else MIN_HOLD_S
         self._began_at = math.inf
@@ -98,9 +106,12 @@ class Hold:
     def holds(self, now: float) -> bool:
         self._began_at = min(self._began_at, now)
         # Safeguard: keys wait for the gateways
-        hold_s = self._least_s if self._done.issuperset(self._gateways()) else MAX_HOLD_S
+        hold_s = self._least_s if self._done.issuperset(self._gateways()) else self._longest_s()
         offering = any(now - at < SILENT_S for at in self._offering.values())
         return now < self._began_at + hold_s or offering
+
+    def _longest_s(self) -> float:
+        return math.inf if self._lacking() else MAX_HOLD_S
 
 
 class SureClock:

@@ -27,7 +27,11 @@ DECODER = msgspec.msgpack.Decoder(Backup)
 async def send_backup(link: Link, ledger: Path | None) -> None:
     if ledger is None:
         raise StoreError("it is in PostgreSQL, so copy it with pg_dump or the server's own backups")
-    for path in await asyncio.to_thread(sorted, ledger.parent.glob("*.sqlite")):
+    found = await asyncio.to_thread(sorted, ledger.parent.glob("*.sqlite"))
+    # A file that was ever opened has a lock beside it. If it has gone, its copy fails.
+    locks = await asyncio.to_thread(sorted, ledger.parent.glob("*.lock"))
+    opened = (lock.with_suffix(".sqlite") for lock in locks if lock.stem in ("journal", "keys"))
+    for path in sorted({ledger, *found, *opened}):
         try:
             with await asyncio.to_thread(_copy, path) as copy:
                 while data := await asyncio.to_thread(copy.read, PIECE_BYTES):

@@ -157,10 +157,10 @@ class Loader(Process):
         state = State()
         for entry in journal.entries:
             state.apply(_ENTRY.decode(entry))
-        self._hold = Hold(lambda: state.gateways, lost=state.lost)
         term = journal.lead.term
         unix_time = EPOCH_S + self.world.now
         self.core = core.Loader(self.machine, SIGNER, term, state, self.clock, unix_time)
+        self._hold = Hold(lambda: state.gateways, lost=state.lost, lacking=self.core.may_lack_keys)
 
     def _accept(self, end: End, hello: Hello) -> bool:
         leader = self.core

@@ -1,0 +1,202 @@
+"""A journal that may be old takes no silence for "nothing happened", nor a name for a machine."""
+
+import shutil
+import sqlite3
+from contextlib import closing
+
+import msgspec
+import pytest
+
+from ringserve.errors import RingserveError
+from ringserve.loader import store
+from ringserve.loader.core import Commit
+from ringserve.loader.records import Entry, JournalLost, NodeJoined, RunsNoted
+from ringserve.loader.state import State
+from ringserve.loader.store import Store
+from ringserve.protocol.control import Restore
+from ringserve.protocol.keys import RETENTION_S, Hold
+from ringserve.protocol.operator import Done, Forget, Replace, Settled, Unload, Unloaded, Wait
+from tests.loader.world import UNIX_TIME, Node, World, plan, why
+
+ON_H1 = plan("a", {"east": "h1"})
+
+
+def restore(world, disk):
+    """As the store does with a backup."""
+    last = msgspec.msgpack.decode(disk[-1], type=Entry).sequence
+    lost = Entry(last + 1, UNIX_TIME + world.now, JournalLost())
+    world.disk = [*disk, msgspec.msgpack.encode(lost)]
+    world.restart()
+
+
+def set_up(world, up, *names):
+    for name in names:
+        world[name].up = up
+
+
+def open_to_requests(gateway):
+    return {i.generation for a, each, i, _ in gateway.rings() if each.name not in a.resting}
+
+
+@pytest.fixture(params=["backup", "recover"])
+def behind(request):
+    """Only h2 and g2 know that generation 2 has replaced 1, and they are away."""
+    world = World("h1 h2", "g1 g2")
+    for number, node in enumerate(world.nodes.values(), 1):
+        node.incarnation = number
+    world.load(ON_H1)
+    backup = list(world.disk)
+    set_up(world, False, "h1", "g1")
+    world.run(4)
+    world.ask(Forget("gateway", "g1"))
+    assert world.load(plan("b", {"east": "h2"})).generation == 2
+    set_up(world, False, "h2", "g2")
+    set_up(world, True, "h1", "g1")
+    restore(world, backup) if request.param == "backup" else world.lose_journal()
+    world.run(30)
+    return world
+
+
+def test_a_load_that_may_have_been_replaced_waits_for_the_absent_nodes(behind):
+    assert open_to_requests(behind["g1"]) == set()
+    [text, _] = [each.text for each in behind.status().problems if each.kind == "catching_up"]
+    assert "gateway g2" in text
+    set_up(behind, True, "h2", "g2")
+    behind.run(1)
+    assert open_to_requests(behind["g1"]) == {2}
+
+
+def test_a_ring_that_was_brought_back_in_doubt_does_not_vouch_for_itself(behind):
+    behind["g1"].answering = tuple(ring_id for _, _, ring_id, _ in behind["g1"].rings())
+    behind.restart()
+    behind.run(10)
+    assert open_to_requests(behind["g1"]) == set()
+
+
+@pytest.mark.parametrize("how", ["forget", "load"])
+def test_the_operator_can_end_the_wait(behind, how):
+    if how == "load":
+        assert behind.save(ON_H1).joined
+    else:
+        behind.ask(Forget("gateway", "g2"))
+        behind.ask(Forget("agent", "h2"))
+    behind.run(1)
+    assert open_to_requests(behind["g1"]) == {1}
+
+
+def test_a_ring_that_answered_through_the_loss_is_never_held_back():
+    world = World("h1 h2")
+    world.load(ON_H1)
+    world["g1"].answering = tuple(ring_id for _, _, ring_id, _ in world["g1"].rings())
+    world["h2"].up = False
+    world.observers.append(lambda: seen.append(open_to_requests(world["g1"])))
+    seen = []
+    restore(world, world.disk)
+    world.run(30)
+    assert all(each == {1} for each in seen)
+
+
+def test_keys_wait_for_a_silent_gateway_for_as_long_as_a_lost_one_could_hold(behind):
+    core = behind.core
+    hold = Hold(lambda: core.state.gateways, lost=True, lacking=core.may_lack_keys)
+    hold.heard(0, "g1", Restore(()))
+    assert hold.holds(3600)
+    behind.now += RETENTION_S
+    behind.step()
+    assert not hold.holds(3600)
+
+
+def test_a_move_after_a_restore_does_not_use_the_number_of_one_that_was_lost():
+    world = World("h1 h2 h3", "g1 g2")
+    world.load(ON_H1)
+    backup = list(world.disk)
+    set_up(world, False, "h1", "h3", "g1")
+    world.run(4)
+    assert isinstance(world.ask(Replace("h1", "h2")), Done)
+    world.run(1)
+    set_up(world, False, "h2", "g2")
+    set_up(world, True, "h3", "g1")
+    restore(world, backup)
+    assert isinstance(world.ask(Replace("h1", "h3")), Done)
+    world.run(1)
+    [lost], [made] = world["h2"].running(), world["h3"].running()
+    assert made.placement > lost.placement
+    set_up(world, True, "h2", "g2")
+    world.run(1)
+    assert world.placed() == {(1, "east", "h3")}
+
+
+def test_a_load_is_not_complete_while_a_replaced_gateway_may_use_the_old_ring():
+    world = World("h1 h2")
+    world.load(ON_H1)
+    set_up(world, False, "h1", "g1")
+    world.run(4)
+    world.nodes["g1"] = Node("gateway", "g1", incarnation=2, port=2)
+    assert "g1 (at its former address" in why(world.load(plan("b", {"east": "h2"})))
+    assert isinstance(world.ask(Forget("gateway", "g1")), Done)
+    assert world.save(plan("b", {"east": "h2"})).joined
+    assert isinstance(world.ask(Wait(2)), Settled)
+
+
+def test_unload_names_a_host_whose_former_machine_has_confirmed_nothing():
+    world = World("h1 h2")
+    world.load(plan("a", {"east": "h1 h2"}))
+    world["h2"].up = False
+    world.run(4)
+    world.nodes["h2"] = Node("agent", "h2", incarnation=2, port=2)
+    world.run(10)
+    assert world.ask(Unload(1)) == Unloaded(1, ("h2",))
+    world.ask(Forget("agent", "h2"))
+    assert world.ask(Unload(1)) == Unloaded(1)
+
+
+def lead(folder):
+    with closing(Store(folder, "c")) as leader:
+        leader.claim(leader.lead(), "l")
+        return leader.replay()[0]
+
+
+def test_a_copied_state_folder_is_known_for_an_old_one(tmp_path):
+    store.create(tmp_path / "first", "c")
+    assert not lead(tmp_path / "first").lost
+    shutil.copytree(tmp_path / "first", tmp_path / "copy")
+    assert not lead(tmp_path / "first").lost
+    assert lead(tmp_path / "copy").lost
+
+
+@pytest.fixture
+def journaled(tmp_path):
+    store.create(tmp_path, "c")
+    state = State()
+    entries = Entry(1, 0, NodeJoined("agent", "east-1", "h:1")), Entry(2, 0, RunsNoted(()))
+    for entry in entries:
+        state.apply(entry)
+    with closing(Store(tmp_path, "c")) as leader:
+        term = leader.claim(leader.lead(), "l")
+        leader.commit(Commit(term, term, entries, msgspec.msgpack.encode(state)))
+    return tmp_path
+
+
+def flip_a_bit(folder, table, column):
+    with closing(sqlite3.connect(folder / "journal.sqlite")) as database, database:
+        [(row, data), *_] = database.execute(f"SELECT rowid, {column} FROM {table}")
+        flipped = data.replace(b"east-1", b"east-3")
+        database.execute(f"UPDATE {table} SET {column} = ? WHERE rowid = ?", (flipped, row))
+
+
+def test_a_flipped_bit_is_believed_in_neither_a_snapshot_nor_an_entry(journaled):
+    flip_a_bit(journaled, "snapshots", "state")
+    assert list(lead(journaled).agents) == ["east-1"]
+    flip_a_bit(journaled, "journal", "entry")
+    with pytest.raises(RingserveError, match="journal entry 1 is damaged"):
+        lead(journaled)
+
+
+@pytest.mark.parametrize("files", ["journal.sqlite", "journal.sqlite-wal"])
+def test_no_commit_succeeds_in_a_file_that_has_been_deleted(journaled, files):
+    with closing(Store(journaled, "c")) as leader:
+        term = leader.claim(leader.lead(), "l")
+        (journaled / files).unlink()
+        for _ in range(2):
+            with pytest.raises(RingserveError, match="was deleted or replaced"):
+                leader.commit(Commit(term, term, (Entry(3, 0, RunsNoted(())),), None))
