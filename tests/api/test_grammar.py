@@ -24,7 +24,8 @@ from ringserve.api.constraints import Constraint, Function
 from ringserve.api.grammar.answers import grammar
 from ringserve.api.grammar.formats import FORMATS
 from ringserve.backends.interface import PromptError
-from ringserve.backends.llama.grammar import _compile, allowed_tokens
+from ringserve.backends.llama import matcher as llg
+from ringserve.backends.llama.grammar import allowed_tokens
 
 BYTES = LLTokenizer("byte")
 TEXT = {"type": "string"}
@@ -32,7 +33,7 @@ WHOLE = {"type": "integer"}
 
 
 def compiled(schema=None, call_format=None, thinking=False, **constraint):
-    matcher = _compile(
+    matcher = llg.compiled(
         BYTES, grammar(Constraint(schema=schema, **constraint), call_format, thinking)
     )
     assert not matcher.is_error(), matcher.get_error()
@@ -70,7 +71,8 @@ def wandered(matcher, random):
     """A text made of random allowed bytes. The grammar must never leave it without one."""
     matcher, data = matcher.deep_copy(), bytearray()
     while len(data) < 3000:
-        allowed = np.flatnonzero(allowed_tokens(matcher, 256)).tolist()
+        allowed = np.flatnonzero(allowed_tokens(matcher.compute_bitmask(), 256)).tolist()
+        assert not matcher.is_error(), matcher.get_error()
         if matcher.is_accepting() and (not allowed or random.random() < 0.3):
             return data.decode()
         ends = [byte for byte in b'""",]}@:.aaa' if byte in allowed]

@@ -197,7 +197,7 @@ def test_what_the_model_cannot_do_is_refused_by_name(model, body, param, named):
 
 
 def test_a_grammar_survives_any_split_batch_prefix_and_rewind(folder, monkeypatch):
-    monkeypatch.setattr(grammar, "COMPILE_WAIT_S", None)
+    monkeypatch.setattr(grammar, "COMPILE_WAIT_S", 600)
     held = Sampling(grammar=f"start: %json {json.dumps(SHAPE)}", presence_penalty=1.0, logprobs=1)
     conformance = Conformance(folder, prompt_rows=20, samplings=[held, Sampling()])
     for seed in range(12):
@@ -243,15 +243,15 @@ def test_a_slow_grammar_holds_up_no_other_session(folder, monkeypatch):
 
 def test_a_grammar_is_not_pushed_out_before_its_session_comes_back(monkeypatch):
     monkeypatch.setattr(grammar, "KEPT_GRAMMARS", 1)
-    monkeypatch.setattr(grammar, "COMPILE_WAIT_S", None)
+    monkeypatch.setattr(grammar, "COMPILE_WAIT_S", 600)
     monkeypatch.setattr(grammar, "CLAIM_S", 3600)
     grammars, first, second = grammar.Grammars([b"a", b"b"]), 'start: "a"', 'start: "b"'
     grammars.start(first)
-    assert grammars.matcher(second) is None  # By now the first is compiled.
+    assert grammars.masks(second, []) is None  # By now the first is compiled.
     grammars.start(second)
-    assert grammars.matcher(second) is None and grammars.matcher(first)
+    assert grammars.masks(second, []) is None and grammars.masks(first, [])
     grammars.start(second)
-    assert grammars.matcher(second)
+    assert grammars.masks(second, [])
 
 
 @pytest.mark.parametrize("call_format", CALLING_TEMPLATES)

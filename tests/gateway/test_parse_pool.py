@@ -1,8 +1,12 @@
 """Work on large requests is shared between tenants."""
 
 import asyncio
+import threading
+from functools import partial
 
 from ringserve.api.errors import ApiError
+from ringserve.backends.prompts import SCHEMA_LIMITS
+from ringserve.confined import postponable, run
 from ringserve.gateway.parse_pool import ParsePool
 
 
@@ -21,3 +25,28 @@ def test_tenants_take_turns_and_dropped_jobs_never_run():
         return done
 
     assert asyncio.run(main()) == ["A1", "B1", "no", "B2", "A4"]
+
+
+def test_a_tenants_new_schemas_hold_up_neither_other_jobs_nor_other_tenants_schemas():
+    release = threading.Event()
+
+    def compiling(name):
+        def work():
+            run(SCHEMA_LIMITS, str.upper, f"{name} {id(release)}")
+            return name if name == "b" or release.wait(60) else "timed out"
+
+        return partial(postponable, work)
+
+    async def main():
+        pool, results = ParsePool(), asyncio.Queue()
+        for name in ("a1", "a2", "a3", "a4", "a5", "b"):
+            pool.add(name[0], name, compiling(name), results.put_nowait)
+        pool.add("a", "plain", "plain".upper, results.put_nowait)
+        running = asyncio.create_task(pool.run())
+        first = {await results.get() for _ in range(2)}
+        release.set()
+        rest = {await results.get() for _ in range(5)}
+        running.cancel()
+        return first, rest
+
+    assert asyncio.run(main()) == ({"b", "PLAIN"}, {"a1", "a2", "a3", "a4", "a5"})

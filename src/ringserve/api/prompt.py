@@ -5,6 +5,7 @@ What the generation's model cannot do is refused here, by the name of the field 
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 
 from msgspec import Struct
 from msgspec.structs import asdict, replace
@@ -20,6 +21,7 @@ from ringserve.api.response import Calling, Style
 from ringserve.api.text import AnswerText
 from ringserve.backends.features import THINK, Chat, Features
 from ringserve.backends.interface import PromptError, Tokenizer
+from ringserve.confined import Postponed, postponable
 from ringserve.rows import TokenIds
 
 MAX_CHARACTERS_A_TOKEN = 32
@@ -67,7 +69,11 @@ def blaming(field: str) -> Iterator[None]:
         raise ApiError(code, str(error), param=error.param or field) from None
     except RecursionError:
         raise ApiError("invalid_json", "the body is nested too deeply") from None
-    except Exception as error:  # One prompt that trips a library must not stop every stream.
+    except (KeyboardInterrupt, Postponed):
+        raise
+    except OSError as error:
+        raise ApiError("internal_error", f"the schema cannot be compiled now: {error}") from None
+    except BaseException as error:  # A panic in Rust is no `Exception`, and must stop no stream.
         raise ApiError("internal_error", f"the tokenizer failed: {type(error).__name__}") from None
 
 
@@ -119,7 +125,7 @@ def prepare(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes)
     )
     prompt = Prompt(tokens, options, drawn, chat=ask.chat)
     if tokenizer.features and (ask.extras is not PLAIN or ask.stop):
-        return _with_extras(prompt, ask, tokenizer.features)
+        return postponable(partial(_with_extras, prompt, ask, tokenizer.features))
     return prompt
 
 
@@ -140,7 +146,8 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
             raise unsupported("tools", "needs a model that writes its calls in a known format")
         names = frozenset(function.name for function in constraint.functions)
         salt = digest(prompt.tokens.tobytes() + prompt.options.seed.to_bytes(8))
-        thinking = features.decode(prompt.tokens[-16:].tolist()).rstrip().endswith(THINK)
+        with blaming("messages"):
+            thinking = features.decode(prompt.tokens[-16:].tolist()).rstrip().endswith(THINK)
         calling = Calling(features.call_format, names, constraint.one_call, salt, thinking)
     with blaming("tools" if constraint.schema is None else "response_format"):
         sampling = replace(

@@ -1,13 +1,24 @@
 """Checks of a prompt that every tokenizer makes."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
+from ringserve import confined
 from ringserve.backends.interface import PromptError
 from ringserve.rows import TokenIds
 
 LONE_SURROGATE = "the prompt is not valid Unicode: it holds a lone surrogate"
+TOO_COSTLY = "the schema cannot be enforced: it takes too much time or memory, or is too deep"
+SCHEMA_LIMITS = confined.Limits(seconds=8, memory_bytes=256 << 20, stack_bytes=8 << 20)
+
+
+def on_schema(function: Callable[..., str], *arguments: object) -> str:
+    """Work on a client's schema, where its crash, time and memory can hurt only its request."""
+    try:
+        return confined.run(SCHEMA_LIMITS, function, *arguments)
+    except confined.EndedError:
+        raise PromptError(TOO_COSTLY) from None
 
 
 def checked_ids(ids: Sequence[int], count: int) -> TokenIds:

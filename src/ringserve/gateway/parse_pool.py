@@ -4,21 +4,28 @@
 - Long calls into C hold the interpreter's lock, and the longest come from requests that are then
   refused. So a tenant rests after a refusal that took long, or it could stall every stream.
 - A tenant whose queue has stood for `MAX_WAIT_S` is refused at once, and not after a long wait.
+- A job that needs a new schema compiled goes on in other lanes, where it waits for that process.
+  No tenant can take all of those.
 """
 
 import asyncio
 import time
+from collections import Counter
 from collections.abc import Callable, Hashable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
 from ringserve import clock
 from ringserve.api.errors import ApiError
+from ringserve.confined import Postponed, without_waiting
 
 MAX_WAIT_S = 10.0
 ORDINARY_S = 0.1
 """A prompt that just fits the context may take this long, so one that just fails earns no rest."""
 REST_FACTOR = 4
 """The rest is this many times the processor time beyond `ORDINARY_S`."""
+SCHEMA_LANES = 4
+SCHEMA_LANES_A_TENANT = 2
 
 T = TypeVar("T")
 
@@ -36,6 +43,7 @@ class ParsePool:
         self._queues: dict[str, dict[Hashable, _Job]] = {}
         self._resting: set[str] = set()
         self._changed = asyncio.Event()
+        self._schemas = _SchemaLanes()
 
     def check_room(self, tenant: str) -> None:
         oldest = next(iter(self._queues.get(tenant, {}).values()), None)
@@ -57,8 +65,15 @@ class ParsePool:
         """Forget the owner's job, unless it has begun."""
         if queue := self._queues.get(tenant):
             queue.pop(owner, None)
+        self._schemas.drop(tenant, owner)
 
-    async def run(self) -> NoReturn:
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(SCHEMA_LANES):
+                tasks.create_task(self._schemas.run_lane())
+            await self._run_queues()
+
+    async def _run_queues(self) -> NoReturn:
         while True:
             asking = (tenant for tenant, queue in self._queues.items() if queue)
             tenant = next((each for each in asking if each not in self._resting), None)
@@ -71,9 +86,14 @@ class ParsePool:
     async def _run_next(self, tenant: str) -> None:
         loop = asyncio.get_running_loop()
         queue = self._queues[tenant]
-        job = queue.pop(next(iter(queue)))
-        result, took_s = await asyncio.to_thread(_timed, job.work)
+        owner = next(iter(queue))
+        job = queue.pop(owner)
+        with without_waiting():
+            result, took_s = await asyncio.to_thread(_timed, job.work)
         self._queues[tenant] = self._queues.pop(tenant)
+        if isinstance(result, Postponed):
+            self._schemas.add(tenant, owner, job._replace(work=result.rest))
+            return
         if isinstance(result, ApiError) and took_s > ORDINARY_S:
             self._resting.add(tenant)
             loop.call_later(REST_FACTOR * (took_s - ORDINARY_S), self._wake, tenant)
@@ -84,9 +104,43 @@ class ParsePool:
         self._changed.set()
 
 
-def _timed(work: Callable[[], T]) -> tuple[T | ApiError, float]:
+class _SchemaLanes:
+    """Jobs that wait for a process. The tenant with the fewest running goes first."""
+
+    def __init__(self) -> None:
+        self._queues: dict[str, dict[Hashable, _Job]] = {}
+        self._running: Counter[str] = Counter()
+        self._changed = asyncio.Event()
+        self._threads = ThreadPoolExecutor(SCHEMA_LANES, "schema")
+
+    def add(self, tenant: str, owner: Hashable, job: _Job) -> None:
+        self._queues.setdefault(tenant, {})[owner] = job
+        self._changed.set()
+
+    def drop(self, tenant: str, owner: Hashable) -> None:
+        self._queues.get(tenant, {}).pop(owner, None)
+
+    async def run_lane(self) -> NoReturn:
+        loop = asyncio.get_running_loop()
+        while True:
+            asking = (tenant for tenant, queue in self._queues.items() if queue)
+            tenant = min(asking, key=self._running.__getitem__, default=None)
+            if tenant is None or self._running[tenant] >= SCHEMA_LANES_A_TENANT:
+                self._changed.clear()
+                await self._changed.wait()
+                continue
+            queue = self._queues[tenant] = self._queues.pop(tenant)
+            job = queue.pop(next(iter(queue)))
+            self._running[tenant] += 1
+            result, _ = await loop.run_in_executor(self._threads, _timed, job.work)
+            self._running[tenant] -= 1
+            self._changed.set()
+            job.done(result)
+
+
+def _timed(work: Callable[[], T]) -> tuple[T | ApiError | Postponed, float]:
     began = time.thread_time()
     try:
         return work(), time.thread_time() - began
-    except ApiError as error:
+    except (ApiError, Postponed) as error:
         return error.with_traceback(None), time.thread_time() - began

@@ -1,11 +1,12 @@
 """The grammar of a whole answer: JSON, tool calls, or free text that calls may follow."""
 
-from msgspec.json import encode
+from msgspec.json import decode, encode
 
 from ringserve.api.constraints import Constraint, Function
 from ringserve.api.grammar.rules import Rules
 from ringserve.api.grammar.values import json_rule
 from ringserve.backends.features import THINK, THOUGHT, CallFormat
+from ringserve.backends.prompts import on_schema
 
 _NO_ARGUMENTS = {"type": "object", "properties": {}, "additionalProperties": False}
 _CALLS: dict[CallFormat, tuple[str, str, str]] = {
@@ -35,6 +36,12 @@ def grammar(constraint: Constraint, call_format: CallFormat | None, thinking: bo
     """Return nothing if the model is free. `thinking`: the prompt has opened a thinking block."""
     if not constraint.has_grammar:
         return ""
+    return on_schema(write, encode(constraint), call_format, thinking)
+
+
+def write(encoded: bytes, call_format: CallFormat | None, thinking: bool) -> str:
+    """Nothing here bounds the time and memory that this takes."""
+    constraint = decode(encoded, type=Constraint)
     rules = Rules()
     starts = []
     if constraint.schema is not None:

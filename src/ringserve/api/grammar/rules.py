@@ -14,6 +14,9 @@ class SchemaError(PromptError):
     def __init__(self, problem: str) -> None:
         super().__init__(f"the schema cannot be enforced: {problem[:300]}")
 
+    def __reduce__(self) -> tuple[type[PromptError], tuple[str]]:
+        return PromptError, (str(self),)
+
 
 class Rules:
     """Names each distinct body once. A terminal is regular, and far cheaper to run than a rule."""

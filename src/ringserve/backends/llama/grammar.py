@@ -1,55 +1,82 @@
-"""Which tokens a grammar allows next, by llguidance.
+"""Which tokens a grammar allows next.
 
-- A token is allowed exactly when the answer's bytes, with its own, can still become a match. So the
-  mask depends on the tokens so far and on nothing else, and an answer that the model would have got
-  right by itself does not change.
-- A stage compiles in a thread of its own, so that a large schema holds up no other stream. Until
+- Each grammar is compiled in a process of its own, and each answer gets a copy of that process. So
+  a schema's crash, time and memory can end only the answer that asked for it.
+- A stage does not wait for the compiler, so that a large schema holds up no other stream. Until
   it is done the session gets no token, and the head runs its last row again.
 """
 
-import functools
 import time
 from collections import OrderedDict
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 
 import numpy as np
 import numpy.typing as npt
-from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
 
 from ringserve.backends.interface import PromptError
+from ringserve.backends.llama import matcher
+from ringserve.backends.llama.matcher import GrammarError
+from ringserve.backends.prompts import TOO_COSTLY, on_schema
+from ringserve.confined import EndedError, Limits, Origin, Process
 
 KEPT_GRAMMARS = 64
+COMPILERS = 8
 CLAIM_S = 5.0
 """How long a grammar is kept for a session that has asked for it, and not got it yet."""
-COMPILE_WAIT_S: float | None = 0.015
-"""The longest that a step waits for the grammars that came with it."""
-
-_LIMITS = LLParserLimits(verbose_errors=False, step_lexer_fuel=1_000_000)
-"""Bounds on the work of compiling, and of one token's mask. A choice among a thousand keys, each
-in every spelling, needs more than llguidance's default."""
-_OPTIONS = '%llguidance {"no_forcing": true}\n'
+COMPILE_WAIT_S = 0.015
+"""The longest that a step waits for the grammars that came with it, or for a resumed answer's."""
+COMPILING = Limits(seconds=30, memory_bytes=1 << 30, stack_bytes=32 << 20)
+"""Well above a gateway's, so that what it has let in also compiles with the model's tokens."""
+MASKING = COMPILING._replace(seconds=2)
 
 
-class GrammarError(Exception):
-    """An answer cannot go on under its grammar."""
-
-
-@functools.lru_cache(KEPT_GRAMMARS)
 def check(grammar: str) -> None:
     """Raise `PromptError` unless the grammar compiles within the limits."""
-    matcher = _compile(LLTokenizer("byte"), grammar)
-    if matcher.is_error():
-        raise PromptError(f"the schema cannot be enforced: {_problem(matcher)}")
+    if problem := on_schema(matcher.problem_of, grammar):
+        raise PromptError(f"the schema cannot be enforced: {problem}")
+
+
+class Masks:
+    """Those of one answer. Each method may raise `GrammarError`."""
+
+    def __init__(self, process: Process, answer: list[int]) -> None:
+        """`answer` has the tokens so far."""
+        self._process = process
+        self._resumed = bool(answer)
+        self._wait_s = COMPILE_WAIT_S
+        self._begin(answer)
+
+    def take(self, token: int) -> None:
+        self._begin([token])
+
+    def caught_up(self) -> bool:
+        """Whether the first mask can be had with no long wait."""
+        wait_s, self._wait_s = self._wait_s, 0
+        return not self._resumed or self._process.done(wait_s)
+
+    def next(self, size: int) -> tuple[npt.NDArray[np.bool_], bool]:
+        """Return the tokens that are allowed, and whether the answer may end here."""
+        try:
+            bits, complete = self._process.result()
+        except EndedError:
+            raise GrammarError(TOO_COSTLY) from None
+        return allowed_tokens(bits, size), complete
+
+    def _begin(self, tokens: list[int]) -> None:
+        try:
+            self._process.begin(matcher.advance, tokens)
+        except EndedError:
+            raise GrammarError(TOO_COSTLY) from None
 
 
 class Grammars:
     """The compiled grammars of one stage."""
 
     def __init__(self, texts: list[bytes]) -> None:
-        self._tokenizer = LLTokenizer(TokenizerWrapper(_Tokens(texts)))
-        self._thread = ThreadPoolExecutor(1, "grammar")
-        self._compiled: OrderedDict[str, Future[LLMatcher]] = OrderedDict()
-        self._new: list[Future[LLMatcher]] = []
+        self._origin = Origin(matcher.take_tokens, texts)
+        self._threads = ThreadPoolExecutor(COMPILERS, "grammar")
+        self._compiled: OrderedDict[str, Future[Process]] = OrderedDict()
+        self._new: list[Future[Process]] = []
         self._claimed_until: dict[str, float] = {}
 
     def start(self, grammar: str) -> None:
@@ -58,57 +85,46 @@ class Grammars:
         if grammar not in self._compiled:
             if len(self._compiled) >= KEPT_GRAMMARS and not self._evict(now):
                 return
-            self._compiled[grammar] = self._thread.submit(_compile, self._tokenizer, grammar)
+            self._compiled[grammar] = self._threads.submit(_compile, self._origin, grammar)
             self._new.append(self._compiled[grammar])
         self._compiled.move_to_end(grammar)
         self._claimed_until[grammar] = now + CLAIM_S
 
-    def matcher(self, grammar: str) -> LLMatcher | None:
-        """Return a matcher at the grammar's start, or None while it is not compiled."""
+    def masks(self, grammar: str, answer: list[int]) -> Masks | None:
+        """Return None while the grammar is not compiled. Raise `GrammarError` if it cannot be."""
         wait(self._new, COMPILE_WAIT_S)
         self._new.clear()
         job = self._compiled.get(grammar)
         if not (job and job.done()):
             return None
         self._claimed_until[grammar] = 0
-        return job.result().deep_copy()
+        try:
+            return Masks(job.result().fork(MASKING), answer)
+        except Exception as error:
+            self._forget(grammar)
+            if not isinstance(error, EndedError):
+                raise GrammarError(f"the last stage cannot run the schema: {error}") from None
+            if job.exception():
+                raise GrammarError(TOO_COSTLY) from None
+            return None  # Its process was killed while idle, so it is compiled again.
 
     def _evict(self, now: float) -> bool:
         for text, job in self._compiled.items():
             if job.done() and self._claimed_until[text] < now:
-                del self._compiled[text], self._claimed_until[text]
+                self._forget(text)
                 return True
         return False
 
-
-def allowed_tokens(matcher: LLMatcher, size: int) -> npt.NDArray[np.bool_]:
-    bits = np.frombuffer(matcher.compute_bitmask(), np.uint8)
-    if matcher.is_error():
-        raise GrammarError(f"the schema cannot be enforced here: {_problem(matcher)}")
-    return np.unpackbits(bits, count=size, bitorder="little").view(np.bool_)
+    def _forget(self, grammar: str) -> None:
+        del self._compiled[grammar], self._claimed_until[grammar]
 
 
-def _compile(tokenizer: LLTokenizer, grammar: str) -> LLMatcher:
-    matcher = LLMatcher(tokenizer, _OPTIONS + grammar, log_level=0, limits=_LIMITS)
-    matcher.compute_bitmask()  # The first mask is the dearest, and copies inherit its work.
-    return matcher
+def allowed_tokens(bits: bytes, size: int) -> npt.NDArray[np.bool_]:
+    packed = np.frombuffer(bits, np.uint8)
+    return np.unpackbits(packed, count=size, bitorder="little").view(np.bool_)
 
 
-def _problem(matcher: LLMatcher) -> str:
-    return matcher.get_error().partition("\n")[0].rpartition("JSON schema: ")[2][:300]
-
-
-class _Tokens:
-    """The model's tokens, with the very bytes that an answer gets, and one more as the end.
-
-    A token with no bytes is special, which llguidance marks with a first byte of 0xFF.
-    """
-
-    bos_token_id = None
-
-    def __init__(self, texts: list[bytes]) -> None:
-        self.eos_token_id = len(texts)
-        self.tokens = [text or b"\xff<%d>" % token for token, text in enumerate([*texts, b""])]
-
-    def __call__(self, text: bytes) -> list[int]:
-        return []  # Only forcing would tokenize.
+def _compile(origin: Origin, grammar: str) -> Process:
+    process = origin.fork(COMPILING)
+    process.call(matcher.take_grammar, grammar)
+    return process

@@ -16,7 +16,6 @@ from collections import Counter
 from typing import NamedTuple
 
 import numpy as np
-from llguidance import LLMatcher
 from msgspec import Struct, msgpack
 
 from ringserve.answer import Finish
@@ -26,6 +25,7 @@ from ringserve.backends.interface import PromptError, Token
 from ringserve.backends.llama import grammar
 from ringserve.backends.llama.config import Floats
 from ringserve.backends.llama.engine import Cache
+from ringserve.backends.llama.matcher import GrammarError
 from ringserve.backends.llama.sampling import GREEDY_BELOW, exact_log, log_total, pick
 from ringserve.backends.llama.vocabulary import Vocabulary
 from ringserve.rows import HAS_SAMPLER, MAY_END, PROBE, Table
@@ -69,12 +69,12 @@ def pack(sampling: Sampling, prompt_tokens: int, min_tokens: int) -> bytes:
 
 class _Session:
     def __init__(
-        self, session: int, order: _Order, history: list[int], matcher: LLMatcher | None
+        self, session: int, order: _Order, history: list[int], masks: grammar.Masks | None
     ) -> None:
-        """`history` has the tokens before the first row to sample."""
+        """`history` has the tokens up to the first row to sample, with that row's."""
         self.id = session
         self.sampling = sampling = order.sampling
-        self._matcher = matcher
+        self.masks = masks
         self.position = len(history)
         """That of the next row."""
         self._prompt_tokens = order.prompt_tokens
@@ -87,24 +87,21 @@ class _Session:
         self._biased = np.array(list(sampling.logit_bias), np.intp)
         self._bias = np.array(list(sampling.logit_bias.values()), np.float32)
         self._log_min_p = exact_log(sampling.min_p)
-        if matcher:
-            matcher.consume_tokens(answer)
 
     def take(self, token: int) -> None:
         """Note the token of the row that is to be sampled."""
         if self.position >= self._prompt_tokens:
             self._counts[token] += 1
-            if self._matcher:
-                self._matcher.consume_token(token)
+            if self.masks:
+                self.masks.take(token)
         if self.sampling.repetition_penalty != 1 and token not in self._seen:
             self._seen = np.append(self._seen, token)
         self.position += 1
 
     def forbid(self, logits: Floats, end_tokens: list[int]) -> None:
         stop_tokens = list(self.sampling.stop_token_ids)
-        if self._matcher:
-            allowed = grammar.allowed_tokens(self._matcher, len(logits))
-            complete = self._matcher.is_accepting()
+        if self.masks:
+            allowed, complete = self.masks.next(len(logits))
             allowed[end_tokens] = complete
             allowed[stop_tokens] |= complete
             np.copyto(logits, -np.inf, where=~allowed)
@@ -127,7 +124,7 @@ class _Session:
         sampling = self.sampling
         best = float(logits.max())
         if not math.isfinite(best):
-            raise grammar.GrammarError("the request's options allow no token here")
+            raise GrammarError("the request's options allow no token here")
         if temperature >= GREEDY_BELOW and (sampling.top_k or sampling.min_p):
             least = best + temperature * self._log_min_p
             if 0 < sampling.top_k < len(logits):
@@ -150,6 +147,8 @@ class Sampler:
         """By session, for the step that is about to run."""
         self._seats: dict[int, _Session] = {}
         """A session is forgotten when it ends here, or when another takes its seat."""
+        self._resuming: dict[int, tuple[tuple[str, list[int]], grammar.Masks]] = {}
+        """By seat, the masks that are catching up with an answer, and which answer that is."""
 
     def attach(self, data: bytes) -> None:
         for session, _, packed in samplers(data):
@@ -176,17 +175,18 @@ class Sampler:
         if not row.flags & HAS_SAMPLER:
             token, ends = self._pick(row, logits, None)
             return token, self._texts[token], ends
-        if order := self._orders.pop(row.session, None):
-            session = self._open(row, order)
-            if session is None:
-                return 0, b"", int(Finish.RETRY)
-        # Safeguard: a session's options are never left out
-        if session is None or (session.id, session.position) != (row.session, row.position):
-            return _failure("the last stage was not given the request's sampling options")
-        session.take(row.token)
         try:
+            if order := self._orders.pop(row.session, None):
+                session = self._open(row, order)
+                if session is None:
+                    return 0, b"", int(Finish.RETRY)
+            # Safeguard: a session's options are never left out
+            elif session is None or (session.id, session.position) != (row.session, row.position):
+                return _failure("the last stage was not given the request's sampling options")
+            else:
+                session.take(row.token)
             token, ends = self._pick(row, logits.copy(), session)
-        except grammar.GrammarError as error:
+        except GrammarError as error:
             return _failure(str(error))
         sampling = session.sampling
         texts = self._spelled if sampling.spell_markers or sampling.grammar else self._texts
@@ -202,13 +202,18 @@ class Sampler:
 
     def _open(self, row: _Row, order: _Order) -> _Session | None:
         """Rebuild a session's state, or return None while its grammar is being compiled."""
-        matcher = None
-        if order.sampling.grammar:
-            matcher = self._grammars.matcher(order.sampling.grammar)
-            if matcher is None:
-                return None
-        history = self._cache.history(row.slot, row.position)[:-1].tolist()
-        return _Session(row.session, order, history, matcher)
+        history = self._cache.history(row.slot, row.position).tolist()
+        earlier, masks = self._resuming.pop(row.seat, (None, None))
+        if not order.sampling.grammar:
+            return _Session(row.session, order, history, None)
+        answer = history[order.prompt_tokens :]
+        wanted = order.sampling.grammar, answer
+        if earlier != wanted:
+            masks = self._grammars.masks(order.sampling.grammar, answer)
+        if masks and not masks.caught_up():
+            self._resuming[row.seat] = wanted, masks
+            return None
+        return _Session(row.session, order, history, masks) if masks else None
 
     def _pick(self, row: _Row, logits: Floats, session: _Session | None) -> tuple[int, bool]:
         """Return a token, and whether it is one with which the model ends the answer."""

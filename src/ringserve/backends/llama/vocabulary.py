@@ -61,9 +61,9 @@ class Vocabulary:
         written = checkpoint.object(TOKENIZER)
         try:
             self.tokenizer = self._build(written)
-        except ModelError:
+        except (ModelError, KeyboardInterrupt):
             raise
-        except Exception as error:  # The library raises nothing narrower for a malformed file.
+        except BaseException as error:  # On a malformed file, the library may even panic.
             raise ModelError(f"the tokenizer in {checkpoint.folder} is broken: {error}") from error
         self.added: dict[int, AddedToken] = self.tokenizer.get_added_tokens_decoder()
         decoder = json.dumps(written.get("decoder"), ensure_ascii=False)

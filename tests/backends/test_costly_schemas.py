@@ -1,0 +1,180 @@
+"""A schema's crash, time and memory hurt only the request that has it."""
+
+import json
+import os
+import resource
+import signal
+import time
+from random import Random
+
+import numpy as np
+import psutil
+import pytest
+
+pytest.importorskip("tokenizers")
+pytest.importorskip("ml_dtypes")
+
+from ringserve import confined
+from ringserve.answer import Finish, Options
+from ringserve.api.constraints import Constraint
+from ringserve.api.errors import ApiError
+from ringserve.api.grammar import answers
+from ringserve.attachments import attachment
+from ringserve.backends import prompts
+from ringserve.backends.features import Sampling
+from ringserve.backends.llama import grammar, matcher
+from ringserve.backends.reference import Reference, sequence_table
+from ringserve.backends.registry import backend_for
+from ringserve.rows import HAS_SAMPLER, SAMPLE
+from tests.backends.models import edit_json, tiny_model
+from tests.backends.test_sampler import HI, choice, with_schema
+
+ORDINARY = {"type": "json_object"}
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    return tiny_model(tmp_path_factory.mktemp("tiny"))
+
+
+@pytest.fixture(scope="module")
+def model(folder):
+    return Reference(folder)
+
+
+def limit(monkeypatch, **limits):
+    monkeypatch.setattr(prompts, "SCHEMA_LIMITS", prompts.SCHEMA_LIMITS._replace(**limits))
+
+
+@pytest.mark.parametrize(
+    ("schema", "limits"),
+    [
+        ({"const": list(range(5000))}, {}),
+        ({"type": "integer", "multipleOf": 1 << 30}, {"seconds": 0.5}),
+        ({"properties": {"x": {}}, "patternProperties": {"^a{6000000}$": {}}}, {"seconds": 60}),
+    ],
+    ids=["stack", "time", "memory"],
+)
+def test_a_schema_past_a_limit_is_refused(model, monkeypatch, schema, limits):
+    with monkeypatch.context() as patch, pytest.raises(ApiError, match="too much") as caught:
+        limit(patch, **limits)
+        choice(model, messages=HI, response_format=with_schema(schema))
+    assert (caught.value.status, caught.value.param) == (400, "response_format")
+    found = choice(model, messages=HI, response_format=ORDINARY, max_tokens=3)
+    assert found["message"]["content"].startswith("{")
+
+
+def costly(random, depth):
+    """A schema in which each keyword may be as large or as deep as a body allows."""
+    count = int(10 ** random.uniform(0, 4))
+    huge = int(10 ** random.uniform(0, 12))
+    names = [f"k{number}" for number in range(count)]
+    if not depth:
+        return random.choice(
+            [
+                {"const": list(range(count))},
+                {"enum": names},
+                {"type": "integer", "multipleOf": huge},
+                {"type": "string", "minLength": count, "maxLength": count + huge},
+                {"type": "string", "pattern": f"^((a{{{count}}}){{{count}}}b?){{1,{huge}}}$"},
+                {"allOf": [{"pattern": name} for name in names[:200]]},
+                {"properties": {"x": {}}, "patternProperties": {f"^a{{{huge}}}$": {}}},
+                {"prefixItems": [{}] * count, "minItems": huge},
+                {"required": names, "maxProperties": huge},
+                {"pattern": "(" * count + "a" + ")+" * count},
+            ]
+        )
+    schema = costly(random, depth - 1)
+    for _ in range(min(count, random.choice([1, 1, 60]))):
+        schema = random.choice(
+            [
+                {"type": "array", "items": schema, "minItems": 1},
+                {"type": "object", "properties": {"a": schema}, "required": ["a"]},
+                {"anyOf": [schema, {"$ref": "#"}]},
+                {"additionalProperties": schema},
+            ]
+        )
+    return schema
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_large_and_deep_schemas_are_answered_or_refused_within_the_caps(model, monkeypatch, seed):
+    limit(monkeypatch, seconds=0.3, memory_bytes=64 << 20)
+    random, outcomes = Random(seed), set()
+    peak_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    for _ in range(15):
+        form = with_schema(costly(random, random.randrange(3)))
+        began = time.thread_time()
+        try:
+            choice(model, messages=HI, response_format=form, max_tokens=4, seed=1)
+            outcomes.add(200)
+        except ApiError as error:
+            assert error.status == 400 or error.code == "model_error", error
+            outcomes.add(error.status)
+        assert time.thread_time() - began < 5
+    assert resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - peak_kib < 128 << 10
+    assert {200, 400} <= outcomes
+
+
+def test_a_grammar_that_overflows_the_last_stages_stack_fails_only_its_session(folder, monkeypatch):
+    monkeypatch.setattr(grammar, "check", lambda _: None)
+    monkeypatch.setattr(grammar, "COMPILE_WAIT_S", 600)
+    monkeypatch.setattr(grammar, "COMPILING", grammar.COMPILING._replace(stack_bytes=8 << 20))
+    backend = backend_for(folder)
+    pin = backend.pin(folder, {})
+    whole = backend.load(folder, pin, range(3), blocks=2, device="", settings={})
+    deep = answers.grammar(Constraint(schema={"const": list(range(5000))}), None, False)
+    for session, text in enumerate([deep, 'start: "a"'], 1):
+        sampler = backend.tokenizer(folder, pin).sampler(Sampling(grammar=text), 1, 0)
+        whole.attach(attachment(session, session, sampler))
+    table = np.concatenate([sequence_table([1], Options(1), [block]) for block in (0, 1)])
+    table["session"] = table["seat"] = [1, 2]
+    table["flags"] = SAMPLE | HAS_SAMPLER
+    [[failed, fine]] = whole.run([(table, np.zeros((2, pin.row_bytes), np.uint8))])
+    assert (failed[1:], fine[1]) == ((prompts.TOO_COSTLY.encode(), Finish.FAILED), b"a")
+
+
+def kill(process):
+    pid = process.call(os.getpid)
+    os.kill(pid, signal.SIGKILL)
+    assert process.done(60)
+
+
+def test_killed_processes_cost_only_the_answer_that_one_of_them_held(monkeypatch):
+    monkeypatch.setattr(grammar, "COMPILE_WAIT_S", 600)
+    grammars, text = grammar.Grammars([b"a", b"b"]), 'start: "ab"'
+    grammars.start(text)
+    one, other = grammars.masks(text, []), grammars.masks(text, [])
+    assert one.next(2)[0].tolist() == other.next(2)[0].tolist() == [True, False]
+    for process in (one._process, grammars._compiled[text].result(), grammars._origin._process):
+        kill(process)
+    with pytest.raises(matcher.GrammarError):
+        one.take(0)
+        one.next(2)
+    other.take(0)
+    assert other.next(2)[0].tolist() == [False, True]
+    assert grammars.masks(text, [0]) is None
+    grammars.start(text)
+    assert grammars.masks(text, [0]).next(2)[0].tolist() == [False, True]
+
+
+def test_a_process_ends_with_its_last_user():
+    origin = confined.Origin()
+    copy = origin.fork(prompts.SCHEMA_LIMITS)
+    running = [psutil.Process(each.call(os.getpid)) for each in (copy, origin._process)]
+    del copy
+    running[0].wait(60)
+    del origin
+    running[1].wait(60)
+
+
+def test_a_panic_of_the_tokenizer_is_an_internal_error(tmp_path):
+    path = tiny_model(tmp_path) / "tokenizer.json"
+    added = json.loads(path.read_text())["added_tokens"]
+    plain = added[0] | {"special": False}
+    added.append(plain | {"id": 258, "content": "\r\r", "rstrip": True})
+    added.append(plain | {"id": 259, "content": "\t\t", "lstrip": True})
+    edit_json(path, added_tokens=added)
+    with pytest.raises(ApiError, match="the tokenizer failed") as caught:
+        choice(Reference(tmp_path), prompt="a\r\r\t\t b")
+    assert caught.value.code == "internal_error"
