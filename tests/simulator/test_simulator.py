@@ -8,6 +8,7 @@ import pytest
 
 from ringserve.api.ids import parse_completion_id
 from ringserve.proof.simulator.run import simulate, write_models
+from ringserve.proof.simulator.usage import Usage
 from ringserve.usage.search import Search
 
 RUNS_A_TEST = 50
@@ -157,21 +158,39 @@ FORGERIES = {
 }
 
 
-@pytest.mark.parametrize("case", FORGERIES)
-def test_a_wrong_line_of_a_request_is_caught(case, models, monkeypatch):
-    of_hashes, forge, complaint = FORGERIES[case]
-    real = Search._lines
+UNREPORTED = bytes(16)
+"""A request that ran in two generations, and whose gateway died. Too few seeds have one."""
+
+
+@pytest.fixture(scope="module")
+def seed_with_answers(models):
+    return next(seed for seed in range(100) if simulate(seed, models).reached["tokens checked"] > 9)
+
+
+@pytest.mark.parametrize("case", [None, *FORGERIES])
+def test_a_wrong_line_of_a_request_is_caught(case, models, seed_with_answers, monkeypatch):
+    of_hashes, forge, complaint = FORGERIES.get(case, (False, lambda line: [line], ""))
+    real_lines, real_rows = Search._lines, Usage.rows_of
 
     def forged(search):
+        lines = list(real_lines(search))
+        if lines and "id" in lines[0]:
+            unreported = lines[0] | NOTHING | {"id": UNREPORTED.hex(), "rows": 5}
+            lines += [unreported | {"generation": generation} for generation in (1, 2)]
         return [
             each
-            for line in real(search)
+            for line in lines
             for each in (forge(line) if "id" in line and _is_hash(line) == of_hashes else [line])
         ]
 
+    def rows_of(self, request, generation):
+        ran_twice = request == UNREPORTED and generation in (1, 2)
+        return 5 if ran_twice else real_rows(self, request, generation)
+
     monkeypatch.setattr(Search, "_lines", forged)
-    seed = ONCE_BROKEN["an unreported request in two generations"]
-    assert complaint in simulate(seed, models).failure.splitlines()[-1]
+    monkeypatch.setattr(Usage, "rows_of", rows_of)
+    failure = simulate(seed_with_answers, models).failure
+    assert complaint in failure.splitlines()[-1] if case else not failure
 
 
 def test_a_seed_replays_exactly():
