@@ -1,0 +1,15 @@
+# A key got a second answer while the gateway that had it was silent
+
+A known limit, reproduced by an independent tester, a model: part `record`, script `k13-lost-key-second-answer.py`.
+
+**How it showed.** The store was lost and recovered while the key's gateway was paused. A resend through another
+gateway was answered by a newer generation.
+
+**Cause.** Keys were held for 5 s at most, and a recovered journal did not know the silent gateway's name.
+
+**Fix.** For a day after a known loss, keys are held until every known gateway has offered its log or is forgotten.
+The names come back from the runs that nodes remember.
+
+**Test.** `test_keys_wait_for_a_silent_gateway_for_as_long_as_a_lost_one_could_hold`.
+
+**Cost.** After a restore with a gateway down, requests with their own key get 503 until it returns or is forgotten.

@@ -1,0 +1,24 @@
+# After a restore, a generation that had been replaced answered again
+
+A known limit, reproduced by an independent tester, a model: part `record`, script
+`k10-old-generation-after-restore.py`.
+
+**How it showed.** Generation 2 completed while h1 and g0 were stopped. The loader came back from a backup with just
+those two, and generation 1 answered.
+
+**Cause.** A new leader listened for 5 s, and then took silence for "nothing happened".
+
+**Fix.** `loader/catching_up.py`. Loads from before a known loss are journaled as doubted, and gateways are told
+that their rings rest. The doubt ends when every known node has reported or is forgotten, when the operator loads
+that plan, or when a gateway shows a ring that answered through the loss. A rebuilt journal learns the gateways'
+names from the runs that nodes remember. Holding back every assignment was rejected, since `unload` must succeed and
+failovers must go on. The first form of the gateway's proof was wrong: a ring that the loader had itself brought
+back vouched for itself at the next reconnect.
+
+**Test.** `test_a_load_that_may_have_been_replaced_waits_for_the_absent_nodes`, and the three after it in
+`tests/loader/test_catching_up.py`.
+
+**Cost.** After a restore, a cluster that was not answering stays down while any known node is away, until an
+operator acts. The journal's format is 4. **Still open:** a loss that nothing reveals (a snapshot of the block
+device), and a later load known only to nodes that no reachable disk has heard of. Nothing in reach then differs
+from a plain restart.
