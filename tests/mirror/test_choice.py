@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from ringserve.mirror.choice import FULL_RING, HOST_SHARE, KEEP_S, STANDBY_SHARE, Mirror, Room
 from ringserve.protocol.mirror import PLACED
 from ringserve.rows import BLOCK_ROWS
+from tests.head.effort import lines_run
 from tests.head.ring import TICK_S, Pipeline
 
 RING_BYTES, HOST_BYTES = 6000, 1000
@@ -111,3 +112,28 @@ def test_an_image_stops_growing_once_its_oldest_blocks_are_stale():
         standby.ask(160, 30)
         standby.run(5)
     assert len(standby.image) < standby.copies / 2.5
+
+
+def test_a_lower_limit_gives_out_no_place_beyond_it():
+    standby = Standby(blocks_per_s=400)
+    standby.ask(1600, 30)
+    standby.run(4)
+    assert len(standby.image) > 100
+    standby._places = 20
+    standby.image.clear()
+    request = standby.ask(1600, 3000)
+    standby.run(4)
+    assert set(standby.image) == set(range(20))
+    assert standby.rows_of(request) == 20 * BLOCK_ROWS
+
+
+def test_a_shared_prefix_is_walked_once_after_a_loss():
+    standby = Standby(blocks_per_s=8000)
+    standby.ask(list(range(8000)), 1)
+    standby.ring.run_dry()
+    requests = [standby.ask([*range(8000), number], 3000) for number in range(100)]
+    standby.run(2)
+    standby.image.clear()
+    standby.answer["fingerprint"] = 1
+    assert lines_run(lambda: standby.run(1), within="mirror") < 100 * 500
+    assert all(standby.rows_of(request) >= 8000 for request in requests)

@@ -4,6 +4,7 @@ import os
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from ringserve.backends.interface import Layout, Pin
 from ringserve.mirror.image import Images
@@ -85,3 +86,19 @@ def test_images_go_when_the_ring_is_no_longer_staged(images):
     copy(images.open("h2", offer_of(RING, {1: source})), source, (1, 0))
     images.follow([])
     assert (images.counted_bytes, images.descriptor(RING, 1)) == (0, None)
+
+
+@pytest.mark.parametrize("mapped", [False, True])
+def test_a_lower_limit_frees_memory_but_cuts_no_file_that_a_stage_reads(images, mapped):
+    source = cache(32, 32, fill=1)
+    filer = images.open("h2", offer_of(RING, {1: source}))
+    copy(filer, source, (5, 0), (2, 1), (7, 2))
+    whole = images.counted_bytes
+    lent = os.dup(images.descriptor(RING, 1)) if mapped else None
+    plan = replace(PLAN, limits=Limits(mirror_rows=BLOCK_ROWS))
+    images.follow([replace(STAGING, load=replace(STAGING.load, plan=plan))])
+    copy(filer, source, (3, 0), (4, 2))
+    assert images.counted_bytes == whole // 3
+    if mapped:
+        assert os.fstat(lent).st_size == 3 * source.record.itemsize
+        os.close(lent)

@@ -81,13 +81,14 @@ class Admission:
         if session.priority is Priority.WARMING:
             is_idle = work.waiting.rows <= work.capacity.round_rows
             return None if is_idle and work.cache.held < work.cache.size / 2 else 1
-        if session.resumed or session.request.purpose == "trial":
+        is_trial = session.request.purpose == "trial"
+        # Safeguard: the limit on sessions
+        if not (is_trial or session.request.generated) and not self._has_seat(session, limits):
+            return 1
+        if session.resumed or is_trial:
             if session.priority is Priority.PROMPT and now > session.token_due:
                 self._defer(session, limits, now)
             return None
-        # Safeguard: the limit on sessions
-        if not self._has_seat(session, limits):
-            return 1
         if session.tenant.is_behind:
             return max(1, limits.queue_s / 2)
 

@@ -17,7 +17,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from ringserve.head import survey
-from ringserve.head.pool import Pool
+from ringserve.head.pool import Numbers, Pool
 from ringserve.head.session import Session
 from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, blocks_for
 
@@ -29,6 +29,9 @@ class _Shared:
     key: bytes
     parent: int
     users: int = 1
+    older: int = 0
+    newer: int = 0
+    """The blocks with one key form a circle, since a request that is repeated leaves thousands."""
 
 
 class KvCache:
@@ -39,8 +42,8 @@ class KvCache:
         self.held = 0
         """Blocks that some session uses. All others are free, or can be evicted."""
         self._shared: dict[int, _Shared] = {}
-        self._copies: dict[bytes, tuple[int, ...]] = {}
-        """The blocks that have each key, which is nearly always one."""
+        self._oldest: dict[bytes, int] = {}
+        """Of the blocks that have each key, which is nearly always one."""
         self._idle: OrderedDict[int, None] = OrderedDict()
         """Shared blocks with no user, least recently used first."""
         self._serial = 0
@@ -55,10 +58,10 @@ class KvCache:
         block = count = 0
         # Safeguard: a prompt's last row always runs
         while count < (len(session.tokens) - 1) // BLOCK_ROWS:
-            copies = self._copies.get(session.digest(count))
-            if copies is None:
+            oldest = self._oldest.get(session.digest(count))
+            if oldest is None:
                 break
-            block = copies[0]
+            block = oldest
             count += 1
         # Safeguard: a prefix's blocks are those that the stages have linked
         chain = [block] * count
@@ -110,7 +113,11 @@ class KvCache:
 
     def _add(self, block: int, shared: _Shared) -> None:
         self._shared[block] = shared
-        self._copies[shared.key] = (*self._copies.get(shared.key, ()), block)
+        shared.older = block
+        shared.newer = self._oldest.setdefault(shared.key, block)
+        oldest = self._shared[shared.newer]
+        shared.older = oldest.older
+        self._shared[shared.older].newer = oldest.older = block
 
     def release(self, session: Session) -> None:
         """Take back the blocks of a session that has no row in flight."""
@@ -157,17 +164,22 @@ class KvCache:
         self.held += 1
         return self.pool.take() if self.pool.free else self._evict()
 
-    def shrink(self, spare: int) -> list[int]:
-        """Give away all but the held blocks and `spare` more. Return those more."""
+    def shrink(self, spare: int) -> Numbers:
+        """Give away all but the held blocks and `spare` more. Return what was given away."""
         self.pool.give_back([self._evict() for _ in range(len(self._idle))])
         return self.pool.keep_only(spare)
 
     def _evict(self) -> int:
         block, _ = self._idle.popitem(last=False)
-        key = self._shared.pop(block).key
-        # Safeguard: an evicted block is forgotten
-        if others := tuple(copy for copy in self._copies.pop(key) if copy != block):
-            self._copies[key] = others
+        shared = self._shared.pop(block)
+        if shared.newer == block:
+            # Safeguard: an evicted block is forgotten
+            del self._oldest[shared.key]
+            return block
+        self._shared[shared.older].newer = shared.newer
+        self._shared[shared.newer].older = shared.older
+        if self._oldest[shared.key] == block:
+            self._oldest[shared.key] = shared.newer
         return block
 
     def check_invariants(self, holders: Iterable[Session]) -> None:
@@ -181,6 +193,6 @@ class KvCache:
         assert self._shared.keys().isdisjoint(private), "a session writes to a shared block"
         assert all(self._shared[block].users == count for block, count in users.items())
         assert len(self._shared) == len(users) + len(self._idle)
-        assert len(self._copies) <= len(self._shared), "a key has outlived its block"
+        assert len(self._oldest) <= len(self._shared), "a key has outlived its block"
         assert self.held == len(private) + len(users) <= self.size
         assert self.held + self.pool.free + len(self._idle) == self.size, "a block is lost"

@@ -62,6 +62,8 @@ GRACE_S = 0.75
 gateways would otherwise move every stream to a ring that lacks its cache."""
 ANSWERED_S = 0.35
 """With no heartbeat back for this long, some host is down, and not only a stage."""
+LOST_BATCHES_S = 5.0
+"""However low `hung_s` is, heartbeats get this long to find that some stage has the batches."""
 PROGRESS_S = 1.0
 RECENT_CONVERSATIONS = 4096
 MOST_LEAD_S = 1.2
@@ -338,7 +340,7 @@ class Head:
         self._quiet_s = 0 if epoch.moved else self._quiet_s + served_s
         epoch.moved = False
         # Safeguard: batches that never return close the epoch
-        if epoch.in_flight and self._quiet_s > self.limits.hung_s:
+        if epoch.in_flight and self._quiet_s > max(self.limits.hung_s, LOST_BATCHES_S):
             self._close_epoch()  # No stage has the batches, and they have not come back.
         elif epoch.costs:
             self._served_s += served_s

@@ -2,21 +2,30 @@
 
 Their heads, which may be on two hosts, must never write to one block or use one seat. So the old
 head publishes a bitmap of what it keeps, which only shrinks, and the new head uses the rest.
+
+Both heads do this with every heartbeat, so neither walks more than what has changed.
 """
 
-from collections.abc import Iterable
-
 import numpy as np
+from numpy.typing import ArrayLike
 
 from ringserve.rows import MAX_SESSIONS
 
 
-def bitmap_of(seats: Iterable[int], blocks: Iterable[int]) -> bytes:
+def bitmap_of(seats: ArrayLike, blocks: ArrayLike) -> bytes:
     """One bit for each possible seat, and then one for each block."""
-    indexes = np.array([*seats, *(MAX_SESSIONS + block for block in blocks)], np.intp)
+    indexes = np.append(np.asarray(seats, np.intp), MAX_SESSIONS + np.asarray(blocks, np.intp))
     bits = np.zeros(indexes.max(initial=-1) + 1, bool)
     bits[indexes] = True
     return np.packbits(bits, bitorder="little").tobytes()
+
+
+def union(bitmap: bytes, other: bytes) -> bytes:
+    return _bitmap(_bits(bitmap) | _bits(other))
+
+
+def difference(bitmap: bytes, other: bytes) -> bytes:
+    return _bitmap(_bits(bitmap) & ~_bits(other))
 
 
 def seats_and_blocks(bitmap: bytes) -> tuple[set[int], set[int]]:
@@ -24,3 +33,11 @@ def seats_and_blocks(bitmap: bytes) -> tuple[set[int], set[int]]:
     seats = np.flatnonzero(bits[:MAX_SESSIONS])
     blocks = np.flatnonzero(bits[MAX_SESSIONS:])
     return set(seats.tolist()), set(blocks.tolist())
+
+
+def _bits(bitmap: bytes) -> int:
+    return int.from_bytes(bitmap, "little")
+
+
+def _bitmap(bits: int) -> bytes:
+    return bits.to_bytes((bits.bit_length() + 7) // 8, "little")

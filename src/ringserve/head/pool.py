@@ -4,6 +4,11 @@ Low numbers go first, since stages touch their memory only as far as it is used.
 belong to another head for a time (see `handover`).
 """
 
+import numpy as np
+import numpy.typing as npt
+
+Numbers = npt.NDArray[np.intp]
+
 
 class Pool:
     def __init__(self, first: int, end: int) -> None:
@@ -13,8 +18,8 @@ class Pool:
         self._never_used = first
         self._end = end
         self._free: list[int] = []
-        self._withheld: set[int] | None = None
-        """Those that an older head may still use. None until that is known."""
+        self.withheld: set[int] = set()
+        """Those that an older head may still use."""
 
     @property
     def free(self) -> int:
@@ -35,28 +40,28 @@ class Pool:
         self._free = sorted({*self._free, *range(self._never_used, end)} - numbers, reverse=True)
         self._never_used = end
 
-    @property
-    def withheld(self) -> set[int]:
-        return self._withheld or set()
-
     def avoid(self, taken: set[int]) -> None:
-        """Leave alone what an older head keeps. The first call comes before any `take`."""
-        if self._withheld is None:
-            self._withheld = {number for number in taken if self._first <= number < self._end}
-            self.size -= len(self._withheld)
-            self._never_used = max(self._withheld, default=self._first - 1) + 1
-            # Safeguard: a new head uses nothing that the old one keeps
-            self._free = sorted(set(range(self._first, self._never_used)) - taken, reverse=True)
-        elif released := self._withheld - taken:
-            self._withheld -= released
-            self._free += sorted(released, reverse=True)
-            self.size += len(released)
+        """Leave alone what an older head keeps. It is called once, before any `take`."""
+        self.withheld = {number for number in taken if self._first <= number < self._end}
+        self.size -= len(self.withheld)
+        self._never_used = max(self.withheld, default=self._first - 1) + 1
+        # Safeguard: a new head uses nothing that the old one keeps
+        self._free = sorted(set(range(self._first, self._never_used)) - taken, reverse=True)
 
-    def keep_only(self, count: int) -> list[int]:
-        """Give away for good all free numbers but `count`, and return those that stay."""
-        others = self.size - self.free
-        self._free = [self.take() for _ in range(min(count, self.free))]
-        self._never_used = self._end
-        self._withheld = set()
-        self.size = others + len(self._free)
-        return self._free
+    def inherit(self, numbers: set[int]) -> None:
+        """Take what the older head has let go of."""
+        released = numbers & self.withheld
+        self.withheld -= released
+        self._free += sorted(released, reverse=True)
+        self.size += len(released)
+
+    def keep_only(self, count: int) -> Numbers:
+        """Give away for good all free numbers but `count`. Return them, and any still withheld."""
+        excess = max(0, self.free - count)
+        unused = min(excess, self._end - self._never_used)
+        listed = [*self._free[: excess - unused], *self.withheld]
+        del self._free[: excess - unused]
+        self.withheld = set()
+        self._end -= unused
+        self.size -= excess
+        return np.concatenate((np.array(listed, np.intp), np.arange(unused) + self._end))

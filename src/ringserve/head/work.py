@@ -22,10 +22,12 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from operator import attrgetter
 
+import numpy as np
+
 from ringserve.attachments import MAX_ATTACHMENT_BYTES
 from ringserve.head.cache import KvCache
 from ringserve.head.capacity import Capacity
-from ringserve.head.handover import bitmap_of, seats_and_blocks
+from ringserve.head.handover import bitmap_of, difference, seats_and_blocks, union
 from ringserve.head.pool import Pool
 from ringserve.head.room import Room
 from ringserve.head.session import Priority, Session, Tenant
@@ -34,7 +36,7 @@ from ringserve.head.tenants import Tenants
 from ringserve.head.waiting import Waiting
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open
-from ringserve.rows import BLOCK_ROWS, MAX_BATCH_ROWS, MAX_SESSIONS, blocks_for
+from ringserve.rows import BLOCK_ROWS, MAX_BATCH_ROWS, MAX_SESSIONS, PROBE_ROWS, blocks_for
 
 CATCH_UP_ROWS = 2 * BLOCK_ROWS
 """An interrupted session that lacks no more than this goes ahead of all prefill."""
@@ -68,10 +70,9 @@ class Work:
         """Of the prompts that were refused since the timetable last looked."""
         self.attachment_room = MAX_ATTACHMENT_BYTES
         """What is left for the step that is being made."""
-        self.draining = False
-        """A newer placement's head takes the new requests."""
-        self.predecessor_sessions = 0
-        """Those of the placement before, which drains on the same stages."""
+        self._kept: bytes | None = None
+        self._taken: bytes | None = None
+        """Bitmaps: this head's blocks once it drains, and all that older ones keep."""
         self._needs_block: deque[Session] = deque()
         self._leaving = 0
         """Closed and preempted sessions that hold blocks until their rows are back."""
@@ -426,23 +427,39 @@ class Work:
 
     # Sharing the stages with another head
 
+    @property
+    def draining(self) -> bool:
+        """Whether a newer placement's head takes the new requests."""
+        return self._kept is not None
+
+    @property
+    def predecessor_sessions(self) -> int:
+        """Those of the placement before, which drains on the same stages."""
+        return len(self._seats.withheld)
+
     def avoid(self, taken: bytes) -> None:
-        seats, blocks = seats_and_blocks(taken)
-        self._seats.avoid(seats)
-        self.predecessor_sessions = len(seats)
-        self.cache.pool.avoid(blocks)
+        if self._taken is None:
+            seats, blocks = seats_and_blocks(taken)
+            self._seats.avoid(seats)
+            self.cache.pool.avoid(blocks)
+        elif released := difference(self._taken, taken):
+            seats, blocks = seats_and_blocks(released)
+            self._seats.inherit(seats)
+            self.cache.pool.inherit(blocks)
+        self._taken = taken
 
     def keep_least(self, in_flight: Iterable[Session]) -> bytes:
         """Give away what the sessions do not need, and return the bitmap of the rest.
 
         They keep room to grow, but at most half of what the whole cache has left.
         """
-        self.draining = True
+        if self._kept is None:
+            self._kept = bitmap_of([], blocks_for(PROBE_ROWS) + np.arange(self.cache.whole_size))
         holders = {*self.sessions.values(), *in_flight}
         growth = sum(blocks_for(s.most_rows) - len(s.blocks) for s in self.sessions.values())
-        spare = self.cache.shrink(min(growth, (self.cache.whole_size - self.cache.held) // 2))
-        blocks = [block for session in holders for block in session.blocks]
-        return bitmap_of((session.seat for session in holders), blocks + spare)
+        spare = min(growth, (self.cache.whole_size - self.cache.held) // 2)
+        self._kept = difference(self._kept, bitmap_of([], self.cache.shrink(spare)))
+        return union(self._kept, bitmap_of([each.seat for each in holders if each.started], []))
 
     def check_invariants(self, in_flight: Iterable[Session]) -> None:
         away = set(in_flight)

@@ -9,6 +9,7 @@
 - Nothing is acknowledged. Once a copy may have been lost, all are made again.
 """
 
+import bisect
 from collections import OrderedDict
 from collections.abc import Collection
 from dataclasses import dataclass
@@ -89,6 +90,10 @@ class Mirror:
             return None
         self._ordered_at = now
         self._orders += 1
+        if len(self._held) > room.places:  # `mirror_rows` was lowered.
+            self._copied.clear()
+            kept = (each for each in self._held.items() if each[1].place < room.places)
+            self._held = OrderedDict(kept)
         answer = self._answer
         if not (answer.ready and answer.host_bytes):
             return Copy(self._orders)
@@ -107,7 +112,16 @@ class Mirror:
         copied = self._copied = {s.serial: self._copied.get(s.serial, 0) for s in started}
         behind = (each for each in started if copied[each.serial] < each.shared_blocks)
         chosen: list[tuple[int, int]] = []
+        walked: set[int] = set()
+        """Blocks that are held with all before them. So a shared prefix is walked only once."""
         for session in sorted(behind, key=_worth, reverse=True):
+            copied[session.serial] = bisect.bisect_left(
+                session.blocks,
+                True,
+                copied[session.serial],
+                session.shared_blocks,
+                key=lambda block: block not in walked,
+            )
             for index in range(copied[session.serial], session.shared_blocks):
                 block = session.blocks[index]
                 held = self._held.get(block)
@@ -120,6 +134,7 @@ class Mirror:
                     self._held[block] = _Held(place, session.digest(index), 0)
                     chosen.append((block, place))
                 self._want(block)
+                walked.add(block)
                 copied[session.serial] = index + 1
         return chosen
 

@@ -6,6 +6,7 @@
 """
 
 import os
+import threading
 import weakref
 from collections.abc import Iterable
 
@@ -27,13 +28,39 @@ class Image:
     def __init__(self, record_bytes: int, block_bytes: int) -> None:
         self.record_bytes = record_bytes
         self.places = 0
-        self.descriptor = memory_file("ringserve-mirror")
-        weakref.finalize(self, os.close, self.descriptor)
         self._block_bytes = block_bytes
+        self._writing = threading.Lock()
+        self._start_file()
+
+    def _start_file(self) -> None:
+        self._descriptor = memory_file("ringserve-mirror")
+        self._close = weakref.finalize(self, os.close, self._descriptor)
+        self._lent = False
+
+    def lend(self) -> int:
+        """The file, for a stage to start from."""
+        self._lent = True
+        return self._descriptor
+
+    def write(self, place: int, record: memoryview) -> None:
+        with self._writing:
+            if place < self.places:
+                os.pwrite(self._descriptor, record, place * self.record_bytes)
+
+    def limit(self, places: int) -> None:
+        with self._writing:
+            self.places = places
+            if os.fstat(self._descriptor).st_size <= places * self.record_bytes:
+                return
+            if self._lent:  # A stage that has it mapped would crash if it were cut.
+                self._close()
+                self._start_file()
+            else:
+                os.ftruncate(self._descriptor, places * self.record_bytes)
 
     @property
     def counted_bytes(self) -> int:
-        return os.fstat(self.descriptor).st_size // self.record_bytes * self._block_bytes
+        return os.fstat(self._descriptor).st_size // self.record_bytes * self._block_bytes
 
 
 class Images:
@@ -49,12 +76,12 @@ class Images:
 
     def descriptor(self, ring: RingId, index: int) -> int | None:
         image = self._images.get((ring, index))
-        return image.descriptor if image else None
+        return image.lend() if image else None
 
     def follow(self, staging: Iterable[Staging]) -> None:
         self._staging = tuple(staging)
         for key, image in list(self._images.items()):
-            image.places = self._places(key[0])
+            image.limit(self._places(key[0]))
             if not image.places:
                 del self._images[key]
 
@@ -67,7 +94,7 @@ class Images:
             image = self._images.get((offer.ring, index))
             if image is None or image.record_bytes != sizes[0]:
                 image = self._images[offer.ring, index] = Image(*sizes)
-            image.places = places
+            image.limit(places)
         return Filer({index: self._images[offer.ring, index] for index in offer.stages})
 
     def _places(self, ring_id: RingId, host: str = "", stages: Iterable[int] = ()) -> int:
@@ -105,8 +132,7 @@ class Filer:
         image = self._images.get(index)
         if image is None or self._filled != image.record_bytes:
             raise LinkError("a block is not as its sender said")
-        if place < image.places:
-            os.pwrite(image.descriptor, self._record[: self._filled], place * self._filled)
+        image.write(place, self._record[: self._filled])
         self._filled = 0
 
     def close(self) -> None:
