@@ -3,3 +3,7 @@
 
 class RingserveError(Exception):
     """Something outside the program is wrong. The message names the cause."""
+
+
+class OptionError(RingserveError):
+    """A command's options are wrong in themselves, whatever state the cluster is in."""

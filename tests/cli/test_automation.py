@@ -2,8 +2,10 @@
 
 import json
 import shutil
+import signal
 
 import httpx
+import pytest
 
 from ringserve.cli.local.ports import reserve
 from ringserve.proof.local import HANG_S, wait_for
@@ -94,3 +96,26 @@ def test_a_swap_that_fails_after_the_old_ring_has_stopped_loads_it_again(cluster
     assert (status, said["generation"], said["restored_as"]) == (1, 2, 3)
     assert "the weights of generation 1 serve again" in said["error"]
     assert answered_by(cluster) == 3
+
+
+@pytest.mark.parametrize(
+    "words", ["replace h/2 --with h3", "status --watch --check", "init --loaders ctl", "drain"]
+)
+def test_a_wrong_option_exits_2(cluster, words):
+    assert failure(cluster, *words.split())[0] == 2
+
+
+def test_after_ctrl_c_the_json_names_the_generation_that_was_saved(cluster):
+    cluster.up(cluster.plan(EAST))
+    slow = cluster.plan(EAST, model=cluster.model(seed=2), stand_in={"load_s": 600})
+    load = cluster.spawn(cluster.argv("load", slow, "--json"))
+    assert any("is saved" in line for line in load.stderr)
+    load.send_signal(signal.SIGINT)
+    assert (json.loads(load.stdout.read())["generation"], load.wait()) == (2, 130)
+
+
+def test_check_needs_no_operators_credential(cluster):
+    cluster.run("init")
+    cluster.run("credentials", "export", cluster.root / "host", "--role", "agent")
+    done = cluster.run("check", cluster.plan(EAST), "--cluster", cluster.root / "host")
+    assert "Not compared with the running plan" in done.stdout

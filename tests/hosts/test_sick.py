@@ -42,8 +42,8 @@ def start(tmp_path_factory):
         stack.callback(cluster.down)
         stack.callback(lambda: print(cluster.logs()))
 
-        def start(standby="h7", mix=ONCE, **tables):
-            plan = cluster.plan(ring("east", HOSTS, 12, standby), stand_in=BRISK, **tables)
+        def start(standby="h7", mix=ONCE, hosts=HOSTS, **tables):
+            plan = cluster.plan(ring("east", hosts, 12, standby), stand_in=BRISK, **tables)
             run = stack.enter_context(closing(Scenario(cluster, plan)))
             run.load_up(20, mix)
             return run
@@ -199,3 +199,27 @@ def test_a_host_that_has_recovered_becomes_the_spare_and_takes_the_next_ones_sta
     assert moves(cluster)[1] == "ring east from h2 to h3, as placement 2"
     run.answers()
     run.judge()
+
+
+@pytest.mark.parametrize("sick_host", ["h1", "h2"])
+def test_of_two_hosts_the_one_that_refuses_connections_goes(start, sick_host):
+    run = start(hosts="h1 h2")
+    with sickness.noted(run.cluster, sick_host, "cut"):
+        address = run.cluster.node(sick_host).address.partition(":")[0]
+        for host in {"h1", "h2", "h7"} - {sick_host}:
+            with run.cluster.machines.on(host):
+                tool("ip", "rule", "add", *f"to {address} ipproto tcp dport 7401 prohibit".split())
+                tool("ss", "--kill", "--tcp", "dst", f"{address}:7401")
+        wait_for(lambda: moves(run.cluster), "the move")
+        run.answers()
+    assert moves(run.cluster) == [f"ring east from {sick_host} to h7, as placement 1"]
+    run.judge()
+
+
+def test_a_rings_only_host_that_wakes_with_no_loader_learns_of_its_move_from_the_standby(start):
+    run = start(hosts="h1 h1")
+    with run.cluster.paused("h1"):
+        wait_for(lambda: moves(run.cluster), "the move")
+        run.answers()
+        run.cluster.kill("loader")
+    wait_for(lambda: not run.stages(host="h1"), "h1 to stop its stages")

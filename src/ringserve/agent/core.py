@@ -22,7 +22,7 @@ from ringserve.agent import instructions as do
 from ringserve.agent.buffer import Buffer
 from ringserve.agent.hosted import Host, HostedRing
 from ringserve.agent.link import Links
-from ringserve.agent.membership import Connection, Membership, Way
+from ringserve.agent.membership import Connection, Membership, Way, hosts_to_ask
 from ringserve.agent.pipeline import Pipeline
 from ringserve.agent.supervisor import KILLED
 from ringserve.head.core import Head
@@ -196,6 +196,7 @@ class AgentCore:
             {start for start, end in rows if end == name},
         )
         peers = frozenset(end for start, end in every if start == name)
+        peers |= {host for ring in rings for host in hosts_to_ask(ring, name)}
         row_peers = frozenset(end for start, end in rows if start == name)
         self.out.append(do.Connect(peers, row_peers, known.addresses))
 

@@ -22,6 +22,7 @@ from ringserve.agent.link import LinkOrder
 from ringserve.agent.pool import Pool
 from ringserve.agent.sender_process import SenderProcess
 from ringserve.errors import RingserveError
+from ringserve.health.links import goes_back
 from ringserve.net import joining, timing
 from ringserve.net.cipher import Decryptor
 from ringserve.net.meter import FRESH_S, Meter
@@ -62,6 +63,7 @@ class DataPlane:
         self._loop = asyncio.get_running_loop()
         self._pools: dict[RingId, Pool] = {}
         self._addresses: dict[str, str] = {}
+        self._peers: frozenset[str] = frozenset()
         self._dialling: dict[tuple[str, str, Purpose], asyncio.Task[None]] = {}
         self._failures: dict[tuple[str, str, Purpose], str] = {}
         self._outgoing: dict[str, Link] = {}
@@ -106,6 +108,7 @@ class DataPlane:
         self, peers: frozenset[str], row_peers: frozenset[str], addresses: dict[str, str]
     ) -> None:
         self._addresses = addresses
+        self._peers = peers
         wanted: set[tuple[str, str, Purpose]] = set()
         wanted.update((host, addresses[host], "ring") for host in peers & addresses.keys())
         wanted.update((host, addresses[host], "rows") for host in row_peers & addresses.keys())
@@ -167,7 +170,7 @@ class DataPlane:
         answers = isinstance(message, Refused) and host in self._incoming
         if host in self._outgoing and not answers:
             self._outgoing[host].send(message)
-        elif isinstance(message, Refused | Pulse):
+        elif goes_back(message, must_dial=host in self._peers):
             for link in self._incoming.get(host, ()):
                 link.send(message)
 

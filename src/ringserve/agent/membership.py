@@ -39,6 +39,14 @@ class Way(Enum):
 Connection = tuple[Way, str]
 
 
+def hosts_to_ask(ring: Ring, host: str) -> tuple[str, ...]:
+    """Who would know that the host's placement is retired. A ring of one host has no neighbour."""
+    hosts = ring.hosts
+    if len(hosts) == 1:
+        return tuple(standby for standby in ring.standby if standby != host)
+    return (hosts[(hosts.index(host) + 1) % len(hosts)],)
+
+
 class Hosted(Protocol):
     """What a membership needs of the ring's stages on this host. See `HostedRing`."""
 
@@ -109,9 +117,9 @@ class Membership:
             self.head.tick(elapsed_s if self.lease.holds(now) else 0, now)
             if not self.skips_tick(now):
                 self.send_heartbeat(now)
-        if not self.lease.holds(now) and self.next_host != self._host:
+        for host in () if self.lease.holds(now) else hosts_to_ask(self.ring, self._host):
             # Safeguard: a host with no lease asks its neighbour
-            self._out.append(ToPeer(self.next_host, Ask(self.id)))
+            self._out.append(ToPeer(host, Ask(self.id)))
 
     def skips_tick(self, now: float) -> bool:
         """An idle head leaves out every other heartbeat and report, if its lease is long enough."""

@@ -14,7 +14,7 @@ from typing import NoReturn
 
 from ringserve import __version__
 from ringserve.cli.terminal import json_results, plain, show_result
-from ringserve.errors import RingserveError
+from ringserve.errors import OptionError, RingserveError
 from ringserve.plan.values import suggestion
 
 COMMANDS = {
@@ -77,6 +77,13 @@ def _fail(args: argparse.Namespace, message: str, status: int) -> NoReturn:
     sys.exit(status)
 
 
+def _parse(parser: argparse.ArgumentParser, words: list[str], args: argparse.Namespace) -> None:
+    try:
+        parser.parse_args(words, args)
+    except RingserveError as error:  # From an option's type.
+        raise OptionError(str(error)) from error
+
+
 def main() -> None:
     # BLAS threads would cost every node memory, and make forking stages unsafe.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -100,7 +107,7 @@ def main() -> None:
     # A command puts in `known_so_far` what the JSON of an error should have besides.
     args = argparse.Namespace(known_so_far={}, give_up_s=None)
     try:
-        parser.parse_args(sys.argv[1:] or [word], args)
+        _parse(parser, sys.argv[1:] or [word], args)
         if args.give_up_s:
             signal.signal(signal.SIGALRM, _time_out)
             signal.setitimer(signal.ITIMER_REAL, args.give_up_s)
@@ -111,9 +118,11 @@ def main() -> None:
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
         sys.exit(141)
     except (RingserveError, OSError) as error:
-        _fail(args, str(error), 1)
+        _fail(args, str(error), 2 if isinstance(error, OptionError) else 1)
     except TimedOut:
         args.known_so_far["timed_out"] = True
         _fail(args, f"timed out after {args.give_up_s:g} s; a saved change goes on", TIMED_OUT)
     except KeyboardInterrupt:
+        if "--json" in sys.argv and not json_results:
+            show_result(True, {"error": "interrupted; a saved change goes on", **args.known_so_far})
         sys.exit(130)

@@ -139,7 +139,11 @@ def _compare(folder: Path, plan: Plan, pin: Pin) -> Comparison:
     if not (folder / SETTINGS_FILE).exists():
         return Comparison(f"There is no cluster at {folder} to compare it with.")
     try:
-        load = Client(folder).call(GetLoad("newest"), Fetched).load
+        client = Client(folder)
+    except RingserveError as error:  # A host's folder has no operator's credential.
+        return Comparison(f"Not compared with the running plan: {error}", outage=None)
+    try:
+        load = client.call(GetLoad("newest"), Fetched).load
     except NoLoaderError as error:
         return Comparison(f"Not compared with the running plan: {error}", outage=None)
     if load is None:

@@ -5,7 +5,7 @@ import argparse
 from ringserve.cli import changes, options
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import listed, show_result
-from ringserve.errors import RingserveError
+from ringserve.errors import OptionError
 from ringserve.protocol.operator import Done, Drain, Undrain
 
 
@@ -26,7 +26,7 @@ def add_targets(parser: argparse.ArgumentParser) -> None:
 def send(args: argparse.Namespace, request: Drain | Undrain, outcome: str) -> None:
     targets = [f"host {name}" for name in args.hosts] + [f"ring {name}" for name in args.rings]
     if not targets:
-        raise RingserveError("name at least one --host or --ring")
+        raise OptionError("name at least one --host or --ring")
     note = Client(args.cluster).call(request, Done).note
     result = {"hosts": args.hosts, "rings": args.rings, "note": note}
     show_result(args.json, result, f"{outcome}: {listed(targets)}", *note.splitlines())

@@ -15,7 +15,7 @@ from urllib.parse import urlsplit
 
 from ringserve.cli import options
 from ringserve.cli.terminal import say, show_result
-from ringserve.errors import RingserveError
+from ringserve.errors import OptionError, RingserveError
 from ringserve.plan.file import read_file, read_plan
 from ringserve.plan.parse import parse_toml
 from ringserve.proof import history, levels, timeline
@@ -78,10 +78,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> None:
     if unknown := [kind for kind in args.faults if kind not in KINDS]:
-        raise RingserveError(f"no fault is called {unknown[0]!r}; choose from {', '.join(KINDS)}")
+        raise OptionError(f"no fault is called {unknown[0]!r}; choose from {', '.join(KINDS)}")
     if (args.plan or args.soak) and (args.traffic or args.watch or args.check):
         what = "a PLAN" if args.plan else "--soak"
-        raise RingserveError(f"{what} is for a whole drill, not for --traffic, --watch or --check")
+        raise OptionError(f"{what} is for a whole drill, not for --traffic, --watch or --check")
     args.seconds = args.seconds or (SOAK_S if args.soak else DRILL_S)
     args.seed = secrets.randbelow(10**6) if args.seed is None else args.seed
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -128,9 +128,9 @@ def _save(args: argparse.Namespace, out: Path, events: list[Event]) -> None:
 
 def _record_traffic(args: argparse.Namespace) -> None:
     if not args.name:
-        raise RingserveError("--traffic needs --name, the model name that the plan gives")
+        raise OptionError("--traffic needs --name, the model name that the plan gives")
     if wrong := [url for url in args.traffic if urlsplit(url).scheme != "http"]:
-        raise RingserveError(f"{wrong[0]!r} is not a gateway's URL, such as http://HOST:8000")
+        raise OptionError(f"{wrong[0]!r} is not a gateway's URL, such as http://HOST:8000")
     keys = parse_toml(read_file(args.api_keys)) if args.api_keys else {}
     keys = {tenant: key[0] if isinstance(key, list) else key for tenant, key in keys.items()}
     events: list[Event] = []

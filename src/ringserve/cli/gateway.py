@@ -8,7 +8,7 @@ from pathlib import Path
 
 from ringserve.cli import options
 from ringserve.cluster import Cluster
-from ringserve.errors import RingserveError
+from ringserve.errors import OptionError, RingserveError
 from ringserve.gateway.key_log import KeyLog
 from ringserve.gateway.origins import Origins
 from ringserve.gateway.shell import Settings, Shell
@@ -66,7 +66,7 @@ def run(args: argparse.Namespace) -> None:
     keys = ApiKeys(args.api_keys) if args.api_keys else None
     access = Access(keys, Origins(args.allow_origin, keys=keys is not None), args.public_metrics)
     if args.tls_key and not args.tls_cert:
-        raise RingserveError("--tls-key needs --tls-cert")
+        raise OptionError("--tls-key needs --tls-cert")
     tls = https.server_context(args.tls_cert, args.tls_key) if args.tls_cert else None
     if keys is None and not _is_loopback(args.listen):
         raise RingserveError(f"{args.listen} is beyond loopback, so it needs --api-keys FILE")

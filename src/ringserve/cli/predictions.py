@@ -10,7 +10,7 @@ from ringserve.backends.interface import Pin
 from ringserve.backends.registry import backend_named
 from ringserve.cli.options import speeds
 from ringserve.cli.terminal import listed, table
-from ringserve.errors import RingserveError
+from ringserve.errors import OptionError
 from ringserve.mixes import LONG_PROMPT_TOKENS, MEAN_TURNS, MIXES
 from ringserve.plan.schema import Plan
 from ringserve.plan.values import read_number, suggestion
@@ -48,7 +48,7 @@ def demand(mix: str) -> Demand:
         prompt, answer = (read_number(n.strip(), "--mix", float, 1, 1e7) for n in mix.split(":", 1))
         return Demand(prompt, answer, prompt + answer)
     if mix not in MIXES:
-        raise RingserveError(f"--mix: {mix!r} is unknown; {suggestion(mix, MIXES)}")
+        raise OptionError(f"--mix: {mix!r} is unknown; {suggestion(mix, MIXES)}")
     lengths = MIXES[mix]
     long_rows = lengths.long_share * LONG_PROMPT_TOKENS / MEAN_TURNS
     turn = lengths.user.mean + lengths.answer.mean
@@ -92,7 +92,7 @@ def _layer_costs(
     args: argparse.Namespace, plan: Plan, pin: Pin, checked: HostsChecked | None
 ) -> tuple[Callable[[str], tuple[float, float]] | None, str]:
     if (args.batch_ms is None) != (args.row_us is None):
-        raise RingserveError("give both --batch-ms and --row-us, or neither")
+        raise OptionError("give both --batch-ms and --row-us, or neither")
     if args.batch_ms is not None:
         fixed_s = read_number(args.batch_ms, "--batch-ms", float, 0, 1e6) / 1e3
         row_s = read_number(args.row_us, "--row-us", float, 0.001, 1e9) / 1e6

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from ringserve.cli import options
 from ringserve.cli.terminal import show_result
-from ringserve.errors import RingserveError
+from ringserve.errors import OptionError, RingserveError
 from ringserve.proof.simulator.run import simulate, write_models
 
 SHOWN_FAILURES = 5
@@ -32,7 +32,7 @@ def _tell(line: str) -> None:
 
 def run(args: argparse.Namespace) -> None:
     if args.runs < 1 or args.processes < 1:
-        raise RingserveError("--runs and --processes must be at least 1")
+        raise OptionError("--runs and --processes must be at least 1")
     first = secrets.randbelow(10**12) if args.seed is None else args.seed
     seeds = range(first, first + (1 if args.trace else args.runs))
     trace = _tell if args.trace else None

@@ -11,7 +11,7 @@ from msgspec.structs import asdict
 from ringserve.cli import options
 from ringserve.cli.client import Client, NoLoaderError
 from ringserve.cli.terminal import count, listed, show, show_result, table, when
-from ringserve.errors import RingserveError
+from ringserve.errors import OptionError, RingserveError
 from ringserve.protocol.operator import GetStatus, LoadRow, NodeRow, RingRow, StageRow, Status
 
 MAX_ROWS = 24
@@ -41,7 +41,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> None:
     if args.watch and (args.json or args.check):
-        raise RingserveError("--json and --check look once, so they cannot go with --watch")
+        raise OptionError("--json and --check look once, so they cannot go with --watch")
     client = Client(args.cluster)
     if not args.watch:
         status = client.call(GetStatus(), Status)

@@ -4,6 +4,8 @@ from functools import lru_cache
 from itertools import pairwise
 
 from ringserve.plan.schema import Ring
+from ringserve.protocol.fence import Refused
+from ringserve.protocol.health import Pulse
 
 Link = tuple[str, str]
 """The host that dials, and the host that it dials."""
@@ -21,3 +23,11 @@ def links(ring: Ring) -> frozenset[Link]:
     if ring.second_recorder:
         pairs.update(pairwise((ring.stage_hosts[-1], ring.second_recorder, ring.head)))
     return frozenset((dialler, host) for dialler, host in pairs if dialler != host)
+
+
+def goes_back(message: object, *, must_dial: bool) -> bool:
+    """Whether a message may use the link that its receiver dialled, for want of the sender's own.
+
+    A pulse may not if the ring needs the sender's link, since it would hide that link's failure.
+    """
+    return isinstance(message, Refused) or (isinstance(message, Pulse) and not must_dial)

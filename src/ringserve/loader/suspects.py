@@ -5,7 +5,8 @@
 - A host's word is old if the ring's other hosts have spoken since. So a loader that is behind with
   its reading finds nobody silent.
 - When both ends of a link are suspect, the standby takes the place of each in turn: links are timed
-  from the sender to it, and from it to the receiver. The end with the slower one is at fault.
+  from the sender to it, and from it to the receiver, both ways if both dial. The end with the
+  slowest one is at fault.
 - Gateways are a head's neighbours too. One that does not hear a healthy ring dials its head and
   another host. If only the head fails, it is the head that must move, since a gateway cannot.
 - A host that holds one ring up does the same to its other rings, even if they are idle.
@@ -15,6 +16,7 @@ from dataclasses import replace
 from functools import partial
 
 from ringserve.health.judge import Evidence, Judge, Suspicion
+from ringserve.health.links import Link, links
 from ringserve.loader import preflight
 from ringserve.loader.fleet import Fleet
 from ringserve.loader.review import Review, listed
@@ -53,21 +55,25 @@ def narrow(review: Review, live: LiveLoad, ring: LiveRing, standby: str) -> None
     """Replace the suspicion of a link by that of one end, as soon as that is known."""
     found = review.suspicions.get(ring.id, [])
     for position, suspicion in enumerate(found):
-        if len(suspicion.hosts) == 2 and (end := _faulty_end(review, live, suspicion, standby)):
-            found[position] = replace(suspicion, hosts=(end,))
+        if len(suspicion.hosts) == 2:
+            sender, receiver = suspicion.hosts
+            ways = links(ring.ring) & {(sender, receiver), (receiver, sender)}
+            if end := _faulty_end(review, live, [(sender, receiver), *ways], standby):
+                found[position] = replace(suspicion, hosts=(end,))
 
 
-def _faulty_end(review: Review, live: LiveLoad, suspicion: Suspicion, standby: str) -> str | None:
-    sender, receiver = suspicion.hosts
-    purpose = ("end", sender, receiver, standby)
+def _faulty_end(review: Review, live: LiveLoad, ways: list[Link], standby: str) -> str | None:
+    """Each end is as good as the worst of its part in the ways, of which the first is suspect."""
+    purpose = ("end", *ways[0], standby)
+    tests = [(start, (start, standby)) for start, _ in ways]
+    tests += ((end, (standby, end)) for _, end in ways)
     speeds = [
-        preflight.time_link(review, (purpose, start), live.load, start, end)
-        for start, end in ((sender, standby), (standby, receiver))
+        (host, preflight.time_link(review, (purpose, link), live.load, *link))
+        for host, link in tests
     ]
-    if review.waited(*purpose) < TIMING_S and None in speeds:
+    if review.waited(*purpose) < TIMING_S and any(speed is None for _, speed in speeds):
         return None
-    sends, receives = (speed or 0 for speed in speeds)
-    return sender if sends <= receives else receiver
+    return min(ways[0], key=lambda end: min(speed or 0 for host, speed in speeds if host == end))
 
 
 def _evidence(review: Review, ring: LiveRing) -> Evidence:

@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from statistics import median
 
-from ringserve.loader.fleet import Fleet
+from ringserve.loader.fleet import Fleet, Node
 from ringserve.loader.review import Review
 from ringserve.loader.state import LiveRing
 from ringserve.protocol.control import RingState
@@ -69,6 +69,10 @@ def problems(review: Review) -> Iterator[Problem]:
         yield Problem("nothing_loaded", "nothing is loaded; `ringserve load PLAN` starts a model")
     elif not fleet.gateways and any(report.healthy for _, report in reports):
         yield Problem("no_gateway", "no gateway is connected, so clients may have no way in")
+    elif (healthy := [ring for ring, report in reports if report.healthy]) and not any(
+        _can_use(gateway, ring) for gateway in fleet.gateways.values() for ring in healthy
+    ):
+        yield Problem("no_gateway", "no gateway has the tokenizer of a ring that it can reach")
     for ring, report in reports:
         yield from _slow_link(ring, report)
     # Some requests are refused before they have a generation, so refusals are added up over all.
@@ -81,6 +85,10 @@ def problems(review: Review) -> Iterator[Problem]:
     for generation, among in _by_generation(fleet):
         own = [each for each in reports if generation in (0, each[0].id.generation)]
         yield from _bad_answers(generation, merged(each.short for each in among), _fullest(own))
+
+
+def _can_use(gateway: Node, ring: LiveRing) -> bool:
+    return not gateway.unready.get(ring.id.generation) and not gateway.failed_dial(ring.ring.head)
 
 
 def _fullest(reports: list[tuple[LiveRing, RingReport]]) -> str:

@@ -10,6 +10,7 @@ from ringserve.agent.arrivals import Arrivals
 from ringserve.agent.core import AgentCore
 from ringserve.agent.link import LinkOrder
 from ringserve.attachments import MAX_ATTACHMENT_BYTES
+from ringserve.health.links import goes_back
 from ringserve.net.records import (
     ABORT,
     IDLE_PADDING,
@@ -204,7 +205,7 @@ class SimDataPlane:
         answers = isinstance(message, Refused) and host in self._incoming
         if dialler and dialler.link and not answers:
             dialler.send(message)
-        elif isinstance(message, Refused | Pulse):
+        elif goes_back(message, must_dial=dialler is not None):
             for end in self._incoming.get(host, ()):
                 end.send(message)
 
