@@ -140,7 +140,7 @@ groups:
 
       - alert: RingserveProblem
         expr: >-
-          ringserve_problems{kind=~"ledger_down|usage_disk|clock_stepped|host_problem|name_in_use|unsigned_news|tokenizer_failed|ring_unknown|catching_up|host_unreachable|standby_unfit|store_unsafe"}
+          ringserve_problems{kind=~"ledger_down|keys_down|usage_disk|clock_stepped|host_problem|name_in_use|unsigned_news|tokenizer_failed|ring_unknown|catching_up|host_unreachable|standby_unfit|store_unsafe"}
         for: 2m
         labels: { severity: ticket }
         annotations:

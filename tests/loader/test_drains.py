@@ -96,3 +96,14 @@ def test_maintenance_waits_for_answers_that_make_progress_and_no_longer():
     world["g1"].busy = False
     world.run(1)
     assert world.ask(Drain(("h2",))) == Done()
+
+
+@pytest.mark.parametrize(("unheard", "seconds"), [("g1 h1 h2", STALL_S + 30), ("g1 h1 h2 h3", 300)])
+def test_a_loader_that_is_cut_off_ends_no_drain_for_want_of_news(unheard, seconds):
+    world, _ = draining()
+    world.run(5)
+    for cut in True, False:
+        for name in unheard.split():
+            world[name].cut_from_loader = cut
+        world.run(seconds if cut else 2)
+    assert world.states()[1] == "draining"

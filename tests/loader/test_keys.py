@@ -13,10 +13,10 @@ from msgspec.structs import replace
 from ringserve.gateway import key_log
 from ringserve.gateway.key_keeper import KeyKeeper
 from ringserve.gateway.key_log import KeyLog
-from ringserve.loader.keys import Keys
+from ringserve.loader.keys import Keys, KeyService
 from ringserve.protocol.control import Bind, Bound, Restore, Restored
 from ringserve.protocol.keys import MAX_HOLD_S, MIN_HOLD_S, PAGE, RETENTION_S, Hold, Offer, copy_to
-from ringserve.sql import Database
+from ringserve.sql import Database, FileGoneError
 
 COUNT, AT = 4 * PAGE + 7, time.time()
 
@@ -171,3 +171,29 @@ def test_a_store_and_a_log_of_the_first_format_open_whole(tmp_path):
     (tmp_path / "keys" / f"{int(time.time() // 3600)}.v1").write_bytes(entry)
     KeyLog(tmp_path).add(held[1])
     assert list(KeyLog(tmp_path).newest_first()) == held[::-1]
+
+
+def test_a_store_that_was_emptied_between_two_connections_binds_nothing(tmp_path):
+    with closing(Keys(tmp_path)) as first:
+        bind(first, [1], 1)
+    with closing(Keys(tmp_path, first.saved_at)) as second:
+        assert bind(second, [1], 2)[0].generation == 1
+    for path in tmp_path.glob("keys.sqlite*"):
+        path.unlink()
+    with closing(Keys(tmp_path, second.saved_at)) as third, pytest.raises(FileGoneError):
+        bind(third, [1], 2)
+
+
+def test_keys_that_cannot_be_bound_are_a_problem(tmp_path):
+    (tmp_path / "keys.sqlite").write_text("This is no database, and is long enough to show it.")
+
+    async def first_problem():
+        service = KeyService(tmp_path, list, lost=False)
+        running = asyncio.create_task(service.run())
+        service.ask(None, Bind(1, bytes(16), bytes(16), 1))
+        while not (service.problems() or running.done()):
+            await asyncio.sleep(0.01)
+        running.cancel()
+        return service.problems()[0]
+
+    assert asyncio.run(first_problem()).kind == "keys_down"

@@ -5,6 +5,7 @@
   again as a standby may need to load.
 - A gateway that is out of contact does not know of the drain, and could keep the ring busy for
   ever. So what it alone may still run gets `UNHEARD_S`.
+- A loader that hears no node at all may be the one that is cut off, so it counts no time.
 """
 
 from ringserve.loader.review import Review
@@ -15,6 +16,8 @@ UNHEARD_S = 180.0
 
 def is_stuck(review: Review, ring: LiveRing) -> bool:
     """Ask in every review of the drain, since the answer depends on what earlier ones saw."""
+    if not review.fleet.joined():
+        return False
     if ring.outgoing:
         return False  # Its answers run on the placement before, which is watched by itself.
     load = review.state.live[ring.id.generation].load
@@ -24,8 +27,8 @@ def is_stuck(review: Review, ring: LiveRing) -> bool:
     if silent and not busy and review.waited("unheard", ring.id) >= UNHEARD_S:
         return True
     report = review.fleet.report(ring)
-    if not report and any(ring.id in gateway.healthy for gateway in busy):
-        return False  # Only the loader has lost the head. A gateway ends a request that stalls.
+    if not report and (silent or any(ring.id in gateway.healthy for gateway in busy)):
+        return False  # Only the loader may have lost the head. A gateway ends what stalls.
     still_s = review.waited("still", ring.id, report.rows_done if report else None)
     return still_s >= load.plan.limits.stall_s + 2 * load.pin.load_s
 

@@ -21,7 +21,8 @@ from ringserve.protocol.control import Bind, Bound, Restore, Restored
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.keys import PAGE, RETENTION_S, Hold, SureClock, copy_to
 from ringserve.protocol.link import Link
-from ringserve.sql import Database, StoreError
+from ringserve.protocol.operator import Problem
+from ringserve.sql import Database, FileGoneError, StoreError
 from ringserve.sql_worker import Worker
 
 MAX_WAITING = 65_536
@@ -29,6 +30,7 @@ BATCH = 1000
 RETRY_S = 0.5
 HOLD_POLL_S = 0.02
 RESTORED_LATER_S = 0.001
+ROUNDING_S = 0.001
 FORMAT = 2
 
 log = logging.getLogger(__name__)
@@ -37,7 +39,10 @@ log = logging.getLogger(__name__)
 class Keys:
     """After a `StoreError`, use a new one."""
 
-    def __init__(self, location: str | Path) -> None:
+    def __init__(self, location: str | Path, saved_at: float = 0) -> None:
+        """`saved_at` is that of the one which this follows."""
+        self.saved_at = saved_at
+        """The store's own time at the last commit. A store that lacks it has lost keys."""
         self._database = Database(location, "keys")
         self._clock: SureClock | None = None
 
@@ -81,6 +86,7 @@ class Keys:
                 [value for key in keys for value in _row(key)],
             )
             held = {row[0]: row for row in database.execute(find, requests)}
+        self.saved_at = oldest + RETENTION_S - ROUNDING_S
         return [
             Bound(key.question, input_hash, generation, request, at, request not in known, load_id)
             for key in keys
@@ -91,7 +97,12 @@ class Keys:
         database = self._database
         now = clock.now()
         if self._clock is None:
-            self._clock = SureClock(now, self._open(unix_time))
+            is_new = not database.has_table("keys")
+            last_sure = self._open(unix_time)
+            if self.saved_at > (0 if is_new else last_sure):
+                # Gateways offer their logs on new links, which the next spell as leader makes.
+                raise FileGoneError("the store of keys was emptied or replaced while it was in use")
+            self._clock = SureClock(now, last_sure)
         sure = self._clock.read(now, unix_time)
         # This write also makes the commit wait for a replica, which may lack a key that is found.
         # Safeguard: a key that is found also waits for the replica
@@ -152,6 +163,11 @@ class KeyService:
         self._offers: dict[str, tuple[Restore, Link]] = {}
         self._waiting: list[tuple[Bind, Link]] = []
         self._wanted = asyncio.Event()
+        self._error = ""
+
+    def problems(self) -> list[Problem]:
+        text = f"requests with a key of their own are refused: {self._error}"
+        return [Problem("keys_down", text)] if self._error else []
 
     def ask(self, link: Link, bind: Bind) -> None:
         """Past the limit no answer comes, and the gateway refuses the request at its deadline."""
@@ -174,13 +190,16 @@ class KeyService:
             del self._keepers[link.peer.name]
 
     async def run(self) -> NoReturn:
+        saved_at = 0.0
         while True:
-            keys = Keys(self._location)
+            keys = Keys(self._location, saved_at)
             with closing(Worker(keys.close)) as worker:
                 try:
                     await self._bind_all(keys, worker)
                 except StoreError as error:
                     log.warning("cannot bind idempotency keys: %s", error)
+                    self._error = str(error)
+            saved_at = keys.saved_at
             await asyncio.sleep(RETRY_S)
 
     async def _bind_all(self, keys: Keys, worker: Worker) -> NoReturn:
@@ -196,6 +215,7 @@ class KeyService:
                 batch = self._waiting[:BATCH]
                 binds = [bind for bind, _ in batch]
                 answers = await worker.call(partial(keys.bind, binds, time.time()))
+                self._error = ""
                 del self._waiting[: len(batch)]
                 self._hand_out([link for _, link in batch], answers)
 
@@ -211,6 +231,7 @@ class KeyService:
         page, link = offer
         if missing := await worker.call(partial(keys.restore, page.keys, time.time())):
             log.warning("gateway %s offered %d keys that the store once lost", gateway, missing)
+        self._error = ""
         if self._offers[gateway] is offer:
             del self._offers[gateway]
             self._hold.heard(clock.now(), gateway, page)  # A slow store is no silent gateway.

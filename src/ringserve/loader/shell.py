@@ -101,7 +101,7 @@ class Leadership:
             began = clock.now()
             self._news.clear()
             self.core.ledger_problem = self._ledger.problem
-            self.core.usage_problems = self._ledger.problems()
+            self.core.usage_problems = [*self._ledger.problems(), *self._keys.problems()]
             self.core.tick(clock.now())
             self._obey()
             rest_s = min(REST_FACTOR * (clock.now() - began), TICK_S)
