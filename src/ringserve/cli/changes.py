@@ -18,12 +18,10 @@ from ringserve.protocol.operator import (
     Fetched,
     GetHistory,
     GetLoad,
-    GetStatus,
     History,
     Save,
     Saved,
     Settled,
-    Status,
     Unloaded,
     Wait,
 )
@@ -75,19 +73,15 @@ def add_plan(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def given_plan(args: argparse.Namespace) -> tuple[Plan, Pin]:
+def given_plan(args: argparse.Namespace, *, patient: bool = False) -> tuple[Plan, Pin]:
     plan, pin = read_plan(args.plan, args.manifest)
     if args.keep_hosts:
-        plan = on_running_hosts(plan, running_plan(Client(args.cluster)))
+        plan = on_running_hosts(plan, running_plan(Client(args.cluster, patient=patient)))
     return plan, pin
 
 
 def running_plan(client: Client) -> Plan:
-    """That of the newest load that serves. A newer one may have hosts on which it cannot start."""
-    rows = client.call(GetStatus(), Status).loads
-    serving = [row.generation for row in rows if row.state == "serving" and row.share is None]
-    load = client.call(GetLoad(max(serving) if serving else "newest"), Fetched).load
-    load = load or client.call(GetLoad("previous"), Fetched).load
+    load = client.call(GetLoad("today"), Fetched).load
     if load is None:
         raise RingserveError("nothing has been loaded, so there are no hosts to keep")
     return load.plan

@@ -37,7 +37,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> None:
     if args.amend and args.hold is not None:
         raise RingserveError("--amend makes no new generation, so there is none to --hold")
-    plan, pin = changes.given_plan(args)
+    plan, pin = changes.given_plan(args, patient=True)
     client = Client(args.cluster, patient=True)
     signed = changes.signature(args)
     if args.amend:
@@ -49,14 +49,13 @@ def run(args: argparse.Namespace) -> None:
         done = "is saved"
     if saved.joined:
         done = "already has this plan and these weights"
-    swaps = plan.reload.strategy == "swap"
     try:
         changes.see_through(client, args, saved, done)
     except RingserveError as error:
-        newest = client.call(GetLoad("newest"), Fetched).load if swaps else None
+        newest = client.call(GetLoad("newest"), Fetched).load
         if not newest or newest.by != BY_LOADER or newest.generation <= saved.generation:
             raise
-        say(f"{error}; the swap had stopped the generation before it, which is loaded again")
+        say(f"{error}; a swap had stopped the generation before it, which is loaded again")
         raise RingserveError(f"{error}; {_follow_restoration(client, args, newest)}") from error
 
 
@@ -64,7 +63,7 @@ def _follow_restoration(client: Client, args: argparse.Namespace, load: Load) ->
     try:
         client.call(Wait(load.generation), Settled)
     except RingserveError as error:
-        return f"nothing serves, since the rollback failed too: {error}"
+        return f"the old weights do not serve either: {error}"
     args.known_so_far["restored_as"] = load.generation
     return (
         f"the weights of generation {load.rolls_back} serve again, as generation {load.generation}"

@@ -32,7 +32,6 @@ class Assignments:
             if live.completion
         }
         self._staging = staging.by_host(state)
-        self._rollback = max(filter(self._is_rollback_that_serves, state.live), default=0)
         self._runs = runs.remembered_by(state)
         self._for_gateways = replace(self._gateway(), runs=tuple(state.runs.values()))
 
@@ -40,10 +39,6 @@ class Assignments:
         if role == "gateway":
             return self._for_gateways
         return replace(self._agent(name), runs=self._runs.get(name, self._runs[None]))
-
-    def _is_rollback_that_serves(self, generation: int) -> bool:
-        live = self._state.live[generation]
-        return bool(live.load.rolls_back and not live.held and live.within(RingState.SERVING))
 
     def _gateway(self) -> Assignment:
         state = self._state
@@ -64,7 +59,7 @@ class Assignments:
         staged = (self._staging[host],) if host in self._staging else ()
         hosts += (other for each in staged for ring in each.rings for other in ring.hosts)
         assignment = self._assignment(rings, hosts, tombstones, host)
-        assignment = replace(assignment, staging=staged, rollback=self._rollback)
+        assignment = replace(assignment, staging=staged)
         slowdowns = tuple(
             (slowed.ring, slowed.stage, slowed.factor)
             for slowed in state.slowdowns.values()
@@ -112,7 +107,8 @@ class Assignments:
                 loads.append(assigned)
         addresses = {host: at for host in hosts if (at := state.agents.get(host))}
         numbers = self._term, state.sequence, state.highest_generation
-        return Assignment(*numbers, tuple(loads), tombstones, addresses, signers=self._signers)
+        assignment = Assignment(*numbers, tuple(loads), tombstones, addresses)
+        return replace(assignment, signers=self._signers, rollback=state.rollback)
 
     def _completion(self, live: LiveLoad, agent: str | None) -> Completion | None:
         whole = live.completion
@@ -130,7 +126,8 @@ class Assignments:
 def _assigned(live: LiveLoad, rings: list[LiveRing], resting: frozenset[str]) -> AssignedLoad:
     plan = replace(live.load.plan, rings=tuple(ring.ring for ring in rings))
     states = {ring.id.ring: ring.state for ring in rings}
-    return AssignedLoad(replace(live.load, plan=plan), states, live.ring_names, resting)
+    load = replace(live.load, plan=plan)
+    return AssignedLoad(load, states, live.ring_names, resting, took_over=live.took_over)
 
 
 def slot_host(ring: LiveRing, name: str, index: int) -> str | None:

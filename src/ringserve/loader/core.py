@@ -404,7 +404,7 @@ class Loader:
             case operator.Unload():
                 return loads.unload(review, request)
             case operator.GetLoad():
-                return loads.fetch(review.state, request)
+                return loads.fetch(review, request)
             case operator.Drain():
                 return maintenance.drain(review, request, link, begun)
             case operator.Undrain():
@@ -428,12 +428,13 @@ class Loader:
         state = self._review.state
         live = state.live.get(generation)
         past = state.past.get(generation)
+        kept = state.load(generation)
         outlook = self._outlooks.get(generation)
         if live and outlook and not state.stopped(live):
             if outlook.error:
                 return Failure(f"generation {generation}: {outlook.error}")
             return outlook.settled or Progress(outlook.progress)
-        if (live and live.complete) or (past and past.row.complete):
+        if kept.settled if kept else past and past.row.complete:
             return operator.Settled(generation)
         if live and not state.stopped(live):
             # No rollout moves a load while a newer one is there to replace it.

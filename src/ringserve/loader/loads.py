@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
 from ringserve.errors import RingserveError
-from ringserve.loader import catching_up, placements, records, trials
+from ringserve.loader import catching_up, placements, records, succession, trials
 from ringserve.loader.merge import LARGEST, MARGIN, placeable
 from ringserve.loader.review import Review, listed, placement_s
-from ringserve.loader.state import LiveLoad, State
+from ringserve.loader.state import UNLOADED, LiveLoad, State
 from ringserve.plan.diff import same_model
 from ringserve.plan.schema import Plan
 from ringserve.protocol import operator
@@ -20,7 +20,6 @@ from ringserve.protocol.operator import Change, Event, Progress, Saved, Unloaded
 
 MAX_LIVE_LOADS = 16
 UNLOAD_WAIT_S = 4.0
-UNLOADED = "unloaded"
 CLOCK_LEAD_S = 2.0
 LATECOMERS_S = 8.0
 """For so long after its start, a loader would rather wait for a node than jump its numbers."""
@@ -43,7 +42,9 @@ def save(review: Review, request: operator.Save) -> Saved | Progress:
     plan, notes = placements.reconcile(review, request.plan)
     newest = state.newest
     if newest and _repeats(state, request, plan, newest):
-        if request.if_generation != newest.load.follows:
+        # The request that saved the load passes its own guard, as long as it changes nothing.
+        changes_share = newest.held and request.share not in (None, newest.load.share)
+        if changes_share or request.if_generation != newest.load.follows:
             state.guard(request)
         _join(review, request, newest)
         return Saved(newest.generation, joined=True)
@@ -59,7 +60,8 @@ def save(review: Review, request: operator.Save) -> Saved | Progress:
         return Progress("")
     generation = _number(review, request.at_least, all_heard=not unheard)
     for live in list(state.live.values()):
-        if not live.complete and not live.outcome and (live.held or request.share is None):
+        # One that has taken over must still be whole if this load fails.
+        if not live.took_over and not live.outcome and (live.held or request.share is None):
             _supersede(review, live, generation)
     load = Load(
         generation, request.load_id, plan, request.pin, share=request.share,
@@ -77,15 +79,36 @@ def _repeats(state: State, request: operator.Save, plan: Plan, newest: LiveLoad)
         return False
     # Safeguard: a repeated rollback goes no further
     if request.rolls_back and request.rolls_back == newest.load.rolls_back:
-        return True
-    return not request.force and newest.load.plan == plan and newest.load.pin == request.pin
+        today = succession.today(state) if newest.took_over else None
+        return _places(plan) in (_places(newest.load.plan), today and _places(today[1]))
+    same_plan = _with_idle_standbys(newest.load.plan) == _with_idle_standbys(plan)
+    return not request.force and same_plan and newest.load.pin == request.pin
+
+
+def _places(plan: Plan) -> set[tuple[object, ...]]:
+    rings = _with_idle_standbys(plan).rings
+    return {(ring.name, ring.stage_hosts, frozenset(ring.standby)) for ring in rings}
+
+
+def _with_idle_standbys(plan: Plan) -> Plan:
+    """Failovers leave standbys in the list that have long been hosts of the ring."""
+    rings = (
+        replace(ring, standby=tuple(host for host in ring.standby if host not in ring.hosts))
+        for ring in plan.rings
+    )
+    return replace(plan, rings=tuple(rings))
 
 
 def _join(review: Review, request: operator.Save, newest: LiveLoad) -> None:
     if newest.held and request.share is None:
         raise _held_already(newest)
-    if newest.held and request.share != newest.load.share:
-        _revise(review, newest, replace(newest.load, share=_checked(request.share)))
+    if request.share is not None and not newest.was_held:
+        raise RingserveError(
+            f"generation {newest.generation} has this plan, and is not held: it is to take all "
+            "traffic; roll back first, and then hold the plan"
+        )
+    if newest.held and request.share is not None:
+        _set_share(review, request, newest, request.share)
     catching_up.vouch(review.journal)  # The operator has asked for these very weights.
     review.try_again(newest.generation)
 
@@ -188,6 +211,8 @@ def amend(review: Review, request: operator.Amend, begun: bool) -> Saved | Progr
         _check_amendment(state, live, plan, request.pin)
         for ring, hosts in moving:
             placements.check_new_hosts(review, ring, hosts)
+        for ring, planned in kept:
+            placements.check_no_other_move(ring, planned.stage_hosts)
         changed |= _amend_rings_and_settings(review, request, live, plan)
         for ring, hosts in moving:
             placements.begin(review, request, ring, hosts)
@@ -278,10 +303,14 @@ def share(review: Review, request: operator.Share, begun: bool) -> Saved | Progr
         review.state.guard(request)
         if not live.held:
             raise RingserveError(f"generation {live.generation} is not held, so it has no share")
-        if live.load.share != _checked(request.share):
-            _revise(review, live, replace(live.load, share=request.share))
-            note(review, request, "share", live.generation, f"{request.share * 100:g}%")
+        _set_share(review, request, live, request.share)
     return review.routed(live.sequence) or Saved(live.generation)
+
+
+def _set_share(review: Review, change: Change, live: LiveLoad, share: float) -> None:
+    if live.load.share != _checked(share):
+        _revise(review, live, replace(live.load, share=share))
+        note(review, change, "share", live.generation, f"{share * 100:g}%")
 
 
 def promote(review: Review, request: operator.Promote, link: int) -> Saved | Progress:
@@ -364,24 +393,17 @@ def _unloaded(review: Review, generation: int) -> Unloaded | Progress:
     return Unloaded(generation, tuple(sorted(unconfirmed | lost_machines)))
 
 
-def fetch(state: State, request: operator.GetLoad) -> operator.Fetched:
+def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
+    state = review.state
     if request.which == "newest":
         return operator.Fetched(state.newest.load if state.newest else None)
-    generation = previous(state) if request.which == "previous" else request.which
-    kept = state.live.get(generation) or state.recent.get(generation)
+    if request.which == "today":
+        today = succession.today(state)
+        return operator.Fetched(replace(today[0].load, plan=today[1]) if today else None)
+    kept = state.load(succession.previous(review) if request.which == "previous" else request.which)
     if kept is None:
         return operator.Fetched(None)
     last = kept.completion or Completion(kept.load.revision, kept.load.plan, kept.ring_names)
     described = {ring.name for ring in last.plan.rings}
     unknown = tuple(name for name in last.ring_names if name not in described)
     return operator.Fetched(replace(kept.load, plan=last.plan), unknown)
-
-
-def previous(state: State) -> int:
-    """The generation that a rollback loads by default, or 0."""
-    if state.newest and state.newest.load.rolls_back:
-        return state.newest.load.rolls_back  # What came before a rollback is what it undid.
-    current = state.newest.generation if state.newest else state.highest_generation + 1
-    complete = [g for g, past in state.past.items() if past.row.complete]
-    complete += [g for g, live in state.live.items() if live.complete]
-    return max((g for g in complete if g < current), default=0)

@@ -25,7 +25,9 @@ def _check_names(review: Review, request: operator.Drain | operator.Undrain) -> 
     state = review.state
     state.guard(request)
     hosts = {*state.agents, *state.resting_hosts}
-    hosts.update(host for ring in state.rings() for host in ring.hosts)
+    hosts.update(host for ring in state.rings() for host in ring.all_hosts + ring.ring.standby)
+    if state.lost_at or state.missed:  # The journal may have lost a host that is now switched off.
+        hosts.update(request.hosts)
     rings = {ring.id.ring for ring in state.rings()} | state.resting_rings
     named = []
     for noun, names, known in (("host", request.hosts, hosts), ("ring", request.rings, rings)):
@@ -51,6 +53,18 @@ def _order(review: Review, request: operator.Drain | operator.Undrain) -> None:
     review.journal.rest(hosts + [order("ring", name) for name in request.rings])
 
 
+def _relied_on(review: Review) -> set[RingId]:
+    """The rings that answer. With none, those that are to: after a pause, or in a swap."""
+    state = review.state
+    answering = {ring.id for ring in state.answering() if review.fleet.healthy(ring)}
+    return answering or {
+        ring.id
+        for live in state.live.values()
+        for ring in live.within(RingState.WAITING, RingState.SERVING)
+        if not live.held and not state.rests(ring)
+    }
+
+
 def drain(review: Review, request: operator.Drain, link: int, begun: bool) -> Done | Progress:
     state = review.state
     named = "" if begun else _check_names(review, request)
@@ -60,12 +74,7 @@ def drain(review: Review, request: operator.Drain, link: int, begun: bool) -> Do
     if resting != (state.resting_hosts, state.resting_rings):
         if begun:
             raise RingserveError("another operator has undrained it meanwhile")
-        answering = {
-            ring.id
-            for live in state.live.values()
-            for ring in live.within(RingState.SERVING)
-            if review.fleet.healthy(ring) and not state.rests(ring) and not live.held
-        }
+        answering = _relied_on(review)
         if answering and answering <= {ring.id for ring in rings} and not request.force:
             raise RingserveError(
                 f"draining {named} would leave no ring to answer; "
@@ -76,9 +85,15 @@ def drain(review: Review, request: operator.Drain, link: int, begun: bool) -> Do
         _order(review, request)
     in_use = [ring for ring in rings if ring.state >= RingState.SERVING]
     answering_still = [ring for ring in in_use if not review.idle(ring, state.rested_at)]
-    busy = [ring.id.ring for ring in answering_still]
+    answering_still += (
+        r for r in state.rings() if r.outgoing and hosts.intersection(r.outgoing.hosts)
+    )
+    busy = list(dict.fromkeys(ring.id.ring for ring in answering_still))
     if not busy or not state.newest:
-        return review.routed(state.rested_at) or Done()
+        used = (host for ring in state.rings() for host in ring.all_hosts + ring.ring.standby)
+        unknown = sorted(hosts.difference(state.agents, used))
+        remark = f"no agent has joined as {listed('host', unknown)}: check the name"
+        return review.routed(state.rested_at) or Done(remark if unknown else "")
     waited_s = review.waited("request", link)
     moving = [ring for ring in answering_still if not drains.is_stuck(review, ring)]
     if not moving or waited_s >= state.newest.load.plan.reload.drain_limit_s:

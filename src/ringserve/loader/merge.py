@@ -78,6 +78,8 @@ def merge(journal: Journal, known: Assignment, *, term_is_ours: bool) -> None:
     # Safeguard: drains and undrains come back from the nodes
     journal.rest(known.rest_orders)
     runs.note(journal, known.runs)
+    if known.rollback > state.rollback:
+        journal.write(records.TookOver(known.rollback, rollback=True))
     for assigned in known.loads:
         # Safeguard: a retired load is not learnt again
         if not state.tombstones.covers_generation(assigned.load.generation):
@@ -113,6 +115,8 @@ def _merge_load(journal: Journal, assigned: AssignedLoad) -> None:
     # Safeguard: a load's completion comes back from the nodes
     if assigned.completion:
         _merge_completion(journal, live, assigned.completion)
+    if assigned.took_over and not live.took_over:
+        journal.write(records.TookOver(load.generation))
     for step in (RingState.PLACING, RingState.SERVING, RingState.DRAINING, RingState.RETIRED):
         journal.move((live.rings[name] for name, at in assigned.states.items() if at >= step), step)
 

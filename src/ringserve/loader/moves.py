@@ -27,6 +27,8 @@ from ringserve.protocol.operator import Event
 
 UNLINKED_S = 10.0
 """A standby whose links have not come up after this long gives way to the next."""
+TARGET_LOST_S = 5.0
+"""A broken ring waits this long for a silent host that it is moving to. A standby may be ready."""
 LOADED = ("ready", "suspended")
 BROKEN_S = 1.0
 """A previous placement that has been broken for this long has no answers left to finish."""
@@ -82,6 +84,14 @@ def loading_hosts(fleet: Fleet, ring: LiveRing) -> list[str]:
     stages = fleet.incoming_stages(ring) if ring.state.has_stages else []
     hosts = (host for host, stage in stages if not stage or stage.state not in LOADED)
     return list(dict.fromkeys(hosts))
+
+
+def drained_target(review: Review, ring: LiveRing, hosts: tuple[str, ...]) -> str:
+    """Why a move to these hosts would take the ring out of service, or empty text."""
+    drained = sorted(review.state.resting_hosts.intersection(hosts))
+    if not drained or review.state.rests(ring):
+        return ""
+    return f"{listed('host', drained)} must be undrained first, or {ring.id} would take no request"
 
 
 def _fail_over(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standbys) -> None:
@@ -158,10 +168,15 @@ def _follow_operator(
     review: Review, live: LiveLoad, ring: LiveRing, move: records.MoveBegan
 ) -> None:
     load = live.load
-    purpose = ("move", ring.id, move.hosts)
+    # With no stages to load, nothing else would show that the new host lacks the weights.
+    weights = not ring.state.has_stages
+    purpose = ("move", ring.id, move.hosts, weights)
     plan = replace(load.plan, rings=(ring.ring.placed_on(move.hosts),))
-    findings = preflight.ask(review, purpose, plan, load.pin, weights=False)
-    error = findings.error
+    findings = preflight.ask(review, purpose, plan, load.pin, weights=weights)
+    error = findings.error or drained_target(review, ring, move.hosts)
+    lost = review.fleet.silent(ring.substitutions().values())
+    if lost and missed_hosts(review, ring) and review.waited(*purpose, "lost") >= TARGET_LOST_S:
+        error = f"no contact with {listed('host', lost)}"
     for host, stage in review.fleet.incoming_stages(ring):
         if stage and cannot_start(stage):
             error = f"stage {stage.index} on host {host} failed: {stage.error}"

@@ -27,7 +27,7 @@ def reconcile(review: Review, plan: Plan) -> tuple[Plan, tuple[str, ...]]:
             new = replaced[old]
             # A host of the plan may have come back as the standby, and then taken these stages.
             named = ring.standby if new in ring.hosts else {new}.intersection(ring.standby)
-            taken = {*ring.hosts, *substitutions.values()}
+            taken = {*ring.hosts, *substitutions.values(), *review.state.resting_hosts}
             standby = next((host for host in named if host not in taken), None)
             if old in review.fleet.agents and not (standby and old in review.state.given_up):
                 notes[old] = f"host {old}, which {new} had replaced, gets stages again"
@@ -43,8 +43,11 @@ def reconcile(review: Review, plan: Plan) -> tuple[Plan, tuple[str, ...]]:
                 )
         placed = ring.placed_on([substitutions.get(host, host) for host in ring.stage_hosts])
         namesakes = [each.ring for each in review.state.rings() if each.id.ring == ring.name]
-        proven = {host for each in namesakes for host in each.standby} - set(ring.standby)
-        spares = tuple(host for host in substitutions if host in proven)
+        proven = dict.fromkeys(host for each in namesakes for host in each.standby)
+        # A plan on today's hosts has the standby in use already, and no word of the host it freed.
+        stand_ins = set(placed.hosts).intersection(ring.standby)
+        freed = {*substitutions, *(host for host in proven if replaced.get(host) in stand_ins)}
+        spares = tuple(host for host in proven if host in freed and host not in ring.standby)
         rings.append(replace(placed, standby=ring.standby + spares))
     return replace(plan, rings=tuple(rings)), tuple(notes.values())
 
@@ -73,8 +76,14 @@ def check_new_hosts(review: Review, ring: LiveRing, hosts: tuple[str, ...]) -> N
     for host in ring.ring.substitutions(hosts).values():
         if host not in review.fleet.agents:
             raise RingserveError(f"{review.why_silent(host)}; nothing was changed")
+    if drained := moves.drained_target(review, ring, hosts):
+        raise RingserveError(f"{drained}; nothing was changed")
     if ring.outgoing:
         raise RingserveError(f"{ring.id} is still finishing its last move; nothing was changed")
+    check_no_other_move(ring, hosts)
+
+
+def check_no_other_move(ring: LiveRing, hosts: tuple[str, ...]) -> None:
     if ring.move and not ring.move.automatic and ring.move.hosts != hosts:
         under_way = moves.described_move(ring, ring.move)
         raise RingserveError(f"a move of {under_way} is under way; nothing was changed")

@@ -83,6 +83,14 @@ class LoadCompleted(Struct, frozen=True, tag=True):
     """What a node knew to be complete. Without this, it is the newest revision."""
 
 
+class TookOver(Struct, frozen=True, tag=True):
+    """As a node remembered it. A journal that saw it happen has it from the rings' states."""
+
+    generation: int
+    rollback: bool = False
+    """It is a rollback, which the journal may not know otherwise."""
+
+
 class LoadStopped(Struct, frozen=True, tag=True):
     """No more of the load's rings will be placed."""
 
@@ -155,7 +163,7 @@ class Noted(Struct, frozen=True, tag=True):
 Record = (
     TermBegan | JournalLost | NumbersRaised | LoadSaved | RingsMoved | LoadCompleted | LoadStopped
     | Retired | Silenced | StagesGone | NodeJoined | NodeLeft | Slowed | RestingSet | Noted
-    | MoveBegan | MoveCalledOff | HandedOver | RunsNoted | Vouched
+    | MoveBegan | MoveCalledOff | HandedOver | RunsNoted | Vouched | TookOver
 )  # fmt: skip
 
 

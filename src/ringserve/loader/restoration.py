@@ -1,40 +1,46 @@
-"""Loads the old weights again when a swap has stopped the last ring, and then failed.
+"""Loads the old weights again when a load has failed, and left no ring that can answer.
 
 A swap cannot try the new ring before the old one has gone, and whoever asked for it may no longer
 be waiting. So the failure is journaled together with what is owed, and any loader makes it good.
-A rollback that fails is not undone, since that would bring back weights which an operator rejected.
+Weights that an operator rejected never come back: a rollback that fails is not undone, and one that
+another load cut short is what is owed.
 """
 
 from contextlib import suppress
 from random import Random
 
 from ringserve.errors import RingserveError
-from ringserve.loader import loads
+from ringserve.loader import loads, succession
 from ringserve.loader.review import Review
-from ringserve.loader.state import LiveLoad, State
-from ringserve.protocol.control import BY_LOADER, RingState
+from ringserve.loader.state import UNLOADED, LiveLoad
+from ringserve.protocol.control import BY_LOADER
 from ringserve.protocol.operator import GetLoad, Save
 
 
-def owed(state: State, failing: LiveLoad) -> int:
+def owed(review: Review, failing: LiveLoad) -> int:
     """The generation to load again if this one fails now, or 0."""
-    load = failing.load
-    if load.plan.reload.strategy != "swap" or load.rolls_back or not load.follows:
+    state = review.state
+    if failing.load.rolls_back or failing.held or not failing.load.follows:
         return 0
-    if any(ring.state == RingState.SERVING for ring in state.rings()):
+    if any(map(review.fleet.healthy, state.answering())):
         return 0
-    earlier = loads.previous(state)
-    kept = state.live.get(earlier) or state.recent.get(earlier)
-    return earlier if kept and kept.outcome != loads.UNLOADED else 0
+    earlier = [each for each in state.kept() if each.generation < failing.generation]
+    in_part = (each for each in earlier if each.served and not each.held)
+    old = succession.standing(state, before=failing.generation) or next(in_part, None)
+    if not old or not state.stopped(old) or succession.may_be_replaced(state, old, failing):
+        return 0
+    if old.rejected_by and not old.spared:
+        old = state.load(old.rejected_by)
+    return old.generation if old and old.outcome != UNLOADED else 0
 
 
 def advance(review: Review) -> bool:
     """Save the load that is owed, and say whether that must wait for a later review."""
     state = review.state
-    last = state.live.get(state.highest_generation) or state.recent.get(state.highest_generation)
+    last = state.load(state.highest_generation)
     if not last or not last.restores:
         return False
-    fetched = loads.fetch(state, GetLoad(last.restores))
+    fetched = loads.fetch(review, GetLoad(last.restores))
     if fetched.load is None or fetched.unknown_rings:
         return False
     save = Save(

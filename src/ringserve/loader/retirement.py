@@ -20,6 +20,8 @@ def end_drains(review: Review) -> None:
     state = review.state
     ended = []
     for live in state.live.values():
+        if live.generation < state.rollback:
+            journal.move(live.within(RingState.SERVING), RingState.DRAINING)
         if state.stopped(live):
             ended += live.within(RingState.WAITING, RingState.PLACING)
         for ring in live.within(RingState.DRAINING):

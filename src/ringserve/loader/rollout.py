@@ -15,6 +15,8 @@ Each review starts again from the journal and the nodes' reports, so a new loade
 - A ring whose host is silent holds the rollout up until its deadline, unless it is drained for
   maintenance or `dead_rings` excuses it. If only an undrain can help, the load says so at once.
 - Rings that an amendment removed count as old rings.
+- No step that cannot be undone rests on an old ring being unhealthy: it may only be paused.
+- A rollback with nothing else to answer outlasts its deadlines, since nothing would follow it.
 """
 
 import math
@@ -42,6 +44,8 @@ from ringserve.protocol.operator import Settled
 DEAD_S = 5.0
 """A ring counts as dead once one of its hosts has been silent for this long."""
 GENERATIONS_ON_A_HOST = 2
+PAUSE_S = 30.0
+"""A load takes an old ring for one that answers until it has been broken for this long."""
 LAST_TRIALS_S = 5.0
 """When a swap has left nothing to answer, a ring that has passed some trials waits this long."""
 RETRIED_S = 15.0
@@ -90,7 +94,6 @@ class _Rollout:
         self.fleet = review.fleet
         self.reload = live.load.plan.reload
         self.limit_s = placement_s(live.load.plan, live.load.pin)
-        self.tried_s = self._since_tried() if live.complete else math.inf
         self.rings = live.planned()
         self.names = set(live.ring_names)
         self.old = [
@@ -112,8 +115,14 @@ class _Rollout:
             self.width = len(self.rings)
         self.together = not self.swap and self.width >= len(self.rings)
         self.dead = {ring.id.ring for ring in self.rings if self._is_dead(ring)}
+        self.old_in_service = [ring for ring in self.old if self._in_service(ring)]
         self.only_drained = self._only_drained()
-        self.old_in_use = any(map(self._in_use, self.old))
+        lately = [ring for ring in self.old_in_service if self._answered_lately(ring)]
+        self.old_in_use = bool(lately)
+        self.last_resort = bool(live.load.rolls_back) and not any(map(self._in_use, self.old))
+        self.faulty = False
+        """Some error is a node's failure, and not a deadline."""
+        self.tried_s = math.inf if self.can_fail else self._since_tried()
         self.untried: set[RingId] = set()
         self.waits: list[str] = []
         self.errors: dict[RingId | None, str] = {}
@@ -122,6 +131,11 @@ class _Rollout:
     @property
     def error(self) -> str:
         return next(iter(self.errors.values()), "")
+
+    @property
+    def can_fail(self) -> bool:
+        """Otherwise an error fails the command that waits, but does not end the load."""
+        return not self.live.complete and (self.faulty or not self.last_resort)
 
     def advance(self) -> Outlook:
         removed = (ring for ring in self.old if ring.id.generation == self.live.generation)
@@ -132,11 +146,11 @@ class _Rollout:
         ready = [ring for ring in moving if ring.state == RingState.PLACING and self._ready(ring)]
         self._place([ring for ring in moving if ring.state == RingState.WAITING], needed)
         self._serve(moving, ready)
-        if self.error and not self.live.complete:
+        if self.error and self.can_fail:
             if under_way := [ring.id.ring for ring in moving if self._must_finish(ring)]:
                 return Outlook(f"stopping after {listed('ring', under_way)}: {self.error}")
             # Safeguard: a swap that leaves nothing is undone
-            owed = restoration.owed(self.state, self.live)
+            owed = restoration.owed(self.review, self.live)
             self.journal.write(records.LoadStopped(self.live.generation, self.error, True, owed))
             return Outlook(error=self.error)
         # From here on an error fails the command that waits, but does not end the load.
@@ -188,7 +202,7 @@ class _Rollout:
         """Whether the load must take over from a ring in use, or start, and has no ring to."""
         if self.state.undescribed(self.live) or not all(map(self.state.rests, self.rings)):
             return False
-        replacing = not self.live.held and any(map(self._in_use, self.old))
+        replacing = not self.live.held and bool(self.old_in_service)
         return replacing or len(self.dead) == len(self.rings)
 
     def _is_dead(self, ring: LiveRing) -> bool:
@@ -202,8 +216,14 @@ class _Rollout:
         # Safeguard: an old ring stays until every gateway can use the new one
         return self._good(ring) and ring.id not in self.untried
 
+    def _in_service(self, ring: LiveRing) -> bool:
+        return ring.state == RingState.SERVING and not self.state.rests(ring)
+
     def _in_use(self, ring: LiveRing) -> bool:
-        return self._good(ring) and not self.state.rests(ring)
+        return self._in_service(ring) and self.fleet.healthy(ring)
+
+    def _answered_lately(self, ring: LiveRing) -> bool:
+        return self.fleet.healthy(ring) or self.review.waited("paused", ring.id) < PAUSE_S
 
     def _wait(self, why: str, step: str, ring: RingId | None = None) -> None:
         """Note what holds the load up, which becomes an error at the placement deadline."""
@@ -217,6 +237,7 @@ class _Rollout:
         failing_s = self.review.waited(self.live.generation, "failing", ring, *source)
         if failing_s < self.tried_s or self.tried_s >= min(RETRIED_S, self.limit_s):
             self.errors.setdefault(ring, error)
+            self.faulty = True
 
     def _needed(self) -> list[LiveRing]:
         """The rings that the rollout cannot go on without."""
@@ -256,7 +277,11 @@ class _Rollout:
         waiting = [ring for ring in needed if ring.state == RingState.WAITING]
         if self.swap:
             waiting.sort(key=self._cost)
-        return moving + waiting[: max(0, self.width - len(moving))]
+        if self.live.held and not all(map(self.state.rests, needed)):
+            waiting = [ring for ring in waiting if not self.state.rests(ring)]
+        # A ring that is drained for maintenance replaces none in service, and so gives up its turn.
+        idle = [r for r in moving if r.state == RingState.SERVING and self.state.rests(r)]
+        return moving + waiting[: max(0, self.width - len(moving) + len(idle))]
 
     def _cost(self, ring: LiveRing) -> tuple[bool, bool]:
         """Use room that is made already, and swap a ring that is out before one that answers."""
@@ -279,7 +304,7 @@ class _Rollout:
         for ring in waiting:
             if absent := [host for host in ring.hosts if host not in self.state.agents]:
                 self._wait(f"no agent has joined as {listed('host', absent)}", "join", ring.id)
-            elif not self.error or self.live.complete or self._must_finish(ring):
+            elif not self.error or not self.can_fail or self._must_finish(ring):
                 cleared.append(ring)
         self.journal.move(cleared, RingState.PLACING)
 
@@ -290,10 +315,21 @@ class _Rollout:
         older = [old for old in self._in_the_way(ring) if old.id.generation < self.live.generation]
         draining = [old for old in older if old.state == RingState.DRAINING]
         limit = GENERATIONS_ON_A_HOST + bool(self.live.load.rolls_back)
+        if self.live.held and (ahead := self._rollout_ahead(ring)):
+            self.waits.append(f"generation {ahead} is still being placed on the same hosts")
+            return True
         if not draining or len({old.id.generation for old in older}) < limit:
             return False
         self.waits.append(f"{draining[0].id} is still draining from the same hosts")
         return True
+
+    def _rollout_ahead(self, ring: LiveRing) -> int:
+        """A load that goes on beside this held one, and has yet to replace another on its hosts."""
+        sharing = (old for host in ring.hosts for old in self.old_by_host.get(host, ()))
+        older = {old.id.generation for old in sharing} - {self.live.generation}
+        if len(older) < GENERATIONS_ON_A_HOST or self.state.stopped(self.state.live[max(older)]):
+            return 0
+        return max(older)
 
     def _has_room(self, ring: LiveRing) -> bool:
         if in_the_way := self._in_the_way(ring):
@@ -332,7 +368,7 @@ class _Rollout:
         plan = replace(load.plan, rings=(ring.ring,))
         findings = preflight.ask(self.review, ring.id, plan, load.pin, weights=True)
         obstacle = findings.obstacle
-        if self.old_in_use:
+        if self.old_in_service:
             obstacle = obstacle or trials.nobody_to_try(self.review)
         if findings.error:
             self._fail(f"{ring.id} on {findings.error}", ring.id, "verify")
@@ -367,7 +403,7 @@ class _Rollout:
 
     def _try(self, ring: LiveRing) -> trials.Verdict:
         verdict = trials.judge(self.fleet, ring)
-        if self.old_in_use and (absence := trials.nobody_to_try(self.review)):
+        if self.old_in_service and (absence := trials.nobody_to_try(self.review)):
             verdict = trials.Verdict(0, absence)
         if verdict.final:
             self._fail(f"{ring.id}: {verdict.problem}", ring.id, "trial")
@@ -405,15 +441,16 @@ class _Rollout:
             self._fail(disagreement, None, "answers")
             self._wait(disagreement, "answers")
             return
-        if self.error and not self.live.complete:
+        if self.error and self.can_fail:
             ready = [ring for ring in ready if self._must_finish(ring)]
-        replacing = any(self._good(old) for old in self.old) and not self.live.complete
+        replacing = any(old.state == RingState.SERVING for old in self.old)
+        replacing &= not (self.live.complete or self.last_resort)
         if not (self.together and replacing) or len(ready) == len(unplaced):
             self.journal.move(ready, RingState.SERVING)
 
     def _replace(self, needed: list[LiveRing], moving: list[LiveRing]) -> None:
         unknown = len(self.state.undescribed(self.live))
-        if all(map(self.state.rests, needed)) and self.old_in_use:
+        if all(map(self.state.rests, needed)) and self.old_in_service:
             going = []  # Rings that are drained for maintenance can take over from no one.
         elif all(map(self._can_take_over, needed)) and unknown <= self.reload.dead_rings:
             going = self.old
@@ -421,7 +458,12 @@ class _Rollout:
             going = []
         else:
             proven = filter(self._can_take_over, moving)
-            going = [old for ring in proven for old in self._predecessors(ring)]
+            going = [
+                old
+                for ring in proven
+                for old in self._predecessors(ring)
+                if self.state.rests(old) or not self.state.rests(ring)
+            ]
         if self.live.held:
             going = [old for old in going if old.id.generation == self.live.generation]
         self.journal.move(going, RingState.DRAINING)

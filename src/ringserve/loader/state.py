@@ -16,9 +16,11 @@ from ringserve.protocol.operator import Change, Event, LoadRow, LoadState
 from ringserve.protocol.usage import Run
 
 KEPT_PLANS = 50
-"""How many ended loads a rollback can reach."""
+"""How many ended loads a rollback can reach, besides as many that took over."""
+UNLOADED = "unloaded"
 KEPT_EVENTS = 1000
 MAX_NOTE_CHARACTERS = 1000
+_CHANGES_OF_TRAFFIC = records.LoadSaved | records.RingsMoved | records.Retired | records.RestingSet
 
 
 class LiveRing(Struct):
@@ -78,10 +80,28 @@ class LiveLoad(Struct):
     completion: Completion | None = None
     missed_at: float = 0
     """When the journal was last found to have missed a part of this load's life."""
+    took_over: bool = False
+    """It has had all new requests. See `succession`."""
+    was_held: bool = False
+    dropped: bool = False
+    """It was unloaded while it served."""
+    rejected_by: int = 0
+    """The latest rollback that was to undo it."""
+    spared: bool = False
+    """That rollback failed, and this load served on."""
 
     @property
     def complete(self) -> bool:
         return self.completion is not None
+
+    @property
+    def settled(self) -> bool:
+        """It has been complete with the rings that it has now."""
+        return self.completion is not None and self.completion.ring_names == self.ring_names
+
+    @property
+    def served(self) -> bool:
+        return any(ring.served for ring in self.rings.values())
 
     @property
     def generation(self) -> int:
@@ -139,6 +159,10 @@ class State(Struct):
     lost_at: float = 0
     doubted: frozenset[int] = frozenset()
     """Generations that a load which the journal has missed may have replaced."""
+    missed: tuple[tuple[int, int], ...] = ()
+    """Ranges of generations, with both ends, that were numbered without this journal."""
+    rollback: int = 0
+    """The newest rollback that has served. No older generation takes a new request again."""
     tombstones: Tombstones = Tombstones()
     retired_at: int = 0
     """The entry that last changed `tombstones`."""
@@ -171,6 +195,20 @@ class State(Struct):
     @property
     def newest(self) -> LiveLoad | None:
         return next(reversed(self.live.values()), None)
+
+    def load(self, generation: int) -> LiveLoad | None:
+        return self.live.get(generation) or self.recent.get(generation)
+
+    def kept(self) -> Iterator[LiveLoad]:
+        """The live and the recent loads, newest first."""
+        loads = self.live | self.recent
+        return (loads[generation] for generation in sorted(loads, reverse=True))
+
+    def lacks_between(self, low: int, high: int) -> bool:
+        """Whether some generation between the two may be a load that the journal never had."""
+        known = [*self.live, *self.past]
+        spans = (range(max(first, low + 1), min(last + 1, high)) for first, last in self.missed)
+        return any(len(span) > sum(number in span for number in known) for span in spans)
 
     def roster(self, role: NodeRole) -> dict[str, str]:
         return self.agents if role == "agent" else self.gateways
@@ -206,10 +244,16 @@ class State(Struct):
     def rests(self, ring: LiveRing) -> bool:
         return ring.id.ring in self.resting_rings or not self.resting_hosts.isdisjoint(ring.hosts)
 
+    def answering(self) -> list[LiveRing]:
+        """The rings that take any new request, while they are healthy."""
+        loads = (live for live in self.live.values() if not live.held)
+        return [r for live in loads for r in live.within(RingState.SERVING) if not self.rests(r)]
+
     def stopped(self, live: LiveLoad) -> bool:
         """Whether the load can never be whole again. Nodes' memories are enough to tell."""
         return (
             bool(live.outcome)
+            or live.generation < self.rollback
             or any(ring.state >= RingState.DRAINING for ring in live.planned())
             or any((live.generation, name) in self.tombstones.rings for name in live.ring_names)
         )
@@ -240,6 +284,8 @@ class State(Struct):
             case records.Vouched():
                 self.doubted = frozenset()
             case records.NumbersRaised():
+                if record.highest_generation > self.highest_generation:
+                    self.missed += ((self.highest_generation + 1, record.highest_generation),)
                 self._raise_numbers(record.highest_generation, record.next_generation)
                 self.lost = self.lost and record.next_generation < int(entry.at)
             case records.LoadSaved():
@@ -265,11 +311,13 @@ class State(Struct):
                 live = self.live[record.generation]
                 newest = Completion(live.load.revision, live.load.plan, live.ring_names)
                 live.completion = record.remembered or newest
+                live.took_over = True
+            case records.TookOver() if record.rollback:
+                self.rollback = record.generation
+            case records.TookOver():
+                self.live[record.generation].took_over = True
             case records.LoadStopped():
-                live = self.live[record.generation]
-                live.outcome = record.outcome
-                live.failed = record.failed
-                live.restores = record.restores
+                self._stop(self.live[record.generation], record)
             case records.Retired():
                 # Safeguard: tombstones only grow
                 self.tombstones = self.tombstones.merge(record.tombstones)
@@ -321,6 +369,40 @@ class State(Struct):
                 del self.events[:-KEPT_EVENTS]
             case _:
                 assert_never(record)
+        if isinstance(record, _CHANGES_OF_TRAFFIC):
+            self._note_takeovers()
+
+    def _note_takeovers(self) -> None:
+        older_serves = False
+        for live in self.live.values():
+            in_use = [ring for ring in live.planned() if not self.rests(ring)]
+            serving = sum(ring.state == RingState.SERVING for ring in in_use)
+            if serving and not live.held and not self.stopped(live):
+                excused = 0 if older_serves else live.load.plan.reload.dead_rings
+                missing = len(in_use) - serving + len(self.undescribed(live))
+                live.took_over |= missing <= excused or bool(live.load.rolls_back)
+                if live.load.rolls_back:
+                    self.rollback = live.generation
+            older_serves |= bool(live.within(RingState.SERVING))
+
+    def _stop(self, live: LiveLoad, record: records.LoadStopped) -> None:
+        live.outcome = record.outcome
+        live.failed = record.failed
+        live.restores = record.restores
+        unloaded = record.outcome == UNLOADED
+        live.dropped = unloaded and bool(live.within(RingState.SERVING))
+        for other in self.live.values():
+            if other.rejected_by == live.generation and not self.stopped(other):
+                other.spared = record.failed
+                if unloaded:  # The operator has called the rollback off.
+                    other.rejected_by = 0
+
+    def _note_rejections(self, rollback: Load) -> None:
+        for other in self.kept():
+            between = rollback.rolls_back < other.generation < rollback.generation
+            if between and other.load.rolls_back != rollback.rolls_back:
+                other.rejected_by = rollback.generation
+                other.spared = False
 
     def _advance(self, ring: LiveRing, state: RingState, at: float) -> None:
         ring.state = state
@@ -408,7 +490,10 @@ class State(Struct):
         if load.generation not in self.live:
             self.live[load.generation] = LiveLoad(load, self.sequence)
             self.live = dict(sorted(self.live.items()))
+            if load.rolls_back:
+                self._note_rejections(load)
         live = self.live[load.generation]
+        live.was_held |= load.share is not None
         for ring in load.plan.rings:
             if kept := live.rings.get(ring.name):
                 kept.ring = replace(kept.ring, standby=ring.standby)
@@ -447,6 +532,9 @@ class State(Struct):
                 del self.live[generation]
                 self.past[generation] = PastLoad(live.row(), live.load.load_id)
                 self.recent[generation] = live
-        while len(self.recent) > KEPT_PLANS:
-            # Failed tries go first, so that a run of them cannot push out the last good load.
-            del self.recent[min(self.recent, key=lambda g: (self.recent[g].complete, g))]
+        # A run of failed tries must not push out the last good load, nor good loads the last try.
+        good = [
+            generation for generation in sorted(self.recent) if self.recent[generation].took_over
+        ]
+        for generation in set(sorted(self.recent)[:-KEPT_PLANS]) - set(good[-KEPT_PLANS:]):
+            del self.recent[generation]

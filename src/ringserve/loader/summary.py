@@ -253,8 +253,9 @@ def _node_problems(review: Review) -> Iterator[Problem]:
     state = review.state
     fleet = review.fleet
     used = dict.fromkeys(host for ring in state.rings() for host in ring.hosts)
+    needed = {host for ring in state.rings() if not state.rests(ring) for host in ring.hosts}
     for host in fleet.silent(used | dict.fromkeys(state.leftovers)):
-        if host in state.resting_hosts:
+        if host in state.resting_hosts or (host in used and host not in needed):
             continue
         known = host in state.agents
         text = f"no contact with host {host}" if known else f"no agent has joined as host {host}"

@@ -96,6 +96,8 @@ class AssignedLoad(Struct, frozen=True):
     """For a gateway: the rings through which it is to send a chat of its own. See `Trial`."""
     mirrors: dict[str, str] = {}
     """For an agent: the standby that holds a mirror of each ring's KV cache."""
+    took_over: bool = False
+    """It has had all new requests. Only to be remembered for a loader with an old journal."""
 
 
 class Staging(Struct, frozen=True):
@@ -148,7 +150,7 @@ class Assignment(Struct, frozen=True, tag=True):
     """Only to be remembered for a loader with an old journal."""
     staging: tuple[Staging, ...] = ()
     rollback: int = 0
-    """For an agent: the newest rollback that serves. Older generations take no new request."""
+    """The newest rollback that has ever served. Older generations take no new request."""
 
 
 class Join(Struct, frozen=True, tag=True):

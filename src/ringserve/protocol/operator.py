@@ -203,8 +203,9 @@ class HostsChecked(Struct, frozen=True, tag=True):
 class GetLoad(Struct, frozen=True, tag=True):
     """Fetch a load's plan and pin: `Fetched`."""
 
-    which: int | Literal["newest", "previous"]
-    """A generation, the newest live load, or the last load that served before the current one."""
+    which: int | Literal["newest", "previous", "today"]
+    """A generation, the newest live load, what a rollback loads by default, or the rings that are
+    in service, whichever generations they are of."""
 
 
 class Fetched(Struct, frozen=True, tag=True):

@@ -1,0 +1,113 @@
+"""Which weights and rings the operator has in service, and which came before them.
+
+A load has *taken over* once it gets all new requests. That is long before it is complete, which
+takes the old generation's last answer. The newest load that has taken over is the *standing* one.
+
+A default is chosen only if the journal can tell what the operator wants. Weights that were rolled
+back or unloaded never are, nor is a load whose successor the journal may lack.
+"""
+
+from msgspec.structs import replace
+
+from ringserve.errors import RingserveError
+from ringserve.loader import catching_up
+from ringserve.loader.review import Review
+from ringserve.loader.state import UNLOADED, LiveLoad, State
+from ringserve.plan.schema import Plan, Ring
+from ringserve.protocol.control import RingState
+
+
+def standing(state: State, before: int = 0) -> LiveLoad | None:
+    loads = (each for each in state.kept() if not before or each.generation < before)
+    return next((each for each in loads if each.took_over), None)
+
+
+def may_be_replaced(state: State, load: LiveLoad, later: LiveLoad | None) -> bool:
+    """Whether a load that the journal lacks may have taken over between the two."""
+    if load.generation < state.rollback < (later.generation if later else state.next_generation):
+        return True
+    if (later and later.load.follows == load.generation) or load.within(RingState.SERVING):
+        return False
+    return state.lacks_between(
+        load.generation, later.generation if later else state.next_generation
+    )
+
+
+def previous(review: Review) -> int:
+    """The generation that a rollback loads by default, or 0 if none came before."""
+    state = review.state
+    newest = state.newest
+    if newest and newest.load.rolls_back and not state.stopped(newest):
+        return newest.load.rolls_back  # What came before a rollback is what it undid.
+    current = standing(state)
+    if current is None:
+        return 0
+    in_doubt = state.doubted and catching_up.unheard(state, review.fleet)
+    if in_doubt or may_be_replaced(state, current, None):
+        raise _unclear(f"the journal may lack a load after generation {current.generation}")
+    if _is_being_replaced(state, current):
+        rollback = state.load(current.rejected_by)
+        if rollback and not current.spared:
+            return rollback.load.rolls_back
+        if current.outcome == UNLOADED:
+            raise _unclear(f"generation {current.generation} served last, but was unloaded")
+        return _unless_rejected(current)
+    if current.load.rolls_back:
+        if state.stopped(current):
+            raise _unclear(f"generation {current.generation} was a rollback, and was unloaded")
+        return current.load.rolls_back
+    earlier = standing(state, before=current.generation)
+    if earlier and may_be_replaced(state, earlier, current):
+        raise _unclear(f"the journal may lack the load before generation {current.generation}")
+    return _unless_rejected(earlier) if earlier else 0
+
+
+def _is_being_replaced(state: State, current: LiveLoad) -> bool:
+    """Whether there is a later load to undo: one under way, or one that has left its mark."""
+    later = [each for each in state.kept() if each.generation > current.generation]
+    live = [each for each in later if each.generation in state.live]
+    if any(each.within(RingState.SERVING) or not state.stopped(each) for each in live):
+        return True
+    displaced = state.stopped(current) and not current.dropped
+    return displaced and any(not each.held for each in later)
+
+
+def _unless_rejected(load: LiveLoad) -> int:
+    if load.rejected_by or load.dropped:
+        fate = "rolled back" if load.rejected_by else "unloaded"
+        raise _unclear(f"generation {load.generation} served before this one, but was {fate}")
+    return load.generation
+
+
+def _unclear(why: str) -> RingserveError:
+    return RingserveError(
+        f"{why}; name a generation from `ringserve history`, or load the plan from its file"
+    )
+
+
+def today(state: State) -> tuple[LiveLoad, Plan] | None:
+    """The rings that are in service, each as it is placed now, and the newest load among them.
+
+    A ring that has never served is left out, since its hosts may be why a rollback is wanted.
+    """
+    newest = standing(state) or state.newest or next(state.kept(), None)
+    if newest is None:
+        return None
+    rings = {ring.name: ring for ring in _in_service(newest)}
+    for live in state.live.values():
+        serving = live.within(RingState.SERVING)
+        if serving and live.generation > newest.generation and not live.held:
+            taken = {host for ring in serving for host in ring.hosts}
+            staying = {r.id.ring for r in state.rings() if r.state == RingState.SERVING}
+            rings = {n: r for n, r in rings.items() if n in staying or taken.isdisjoint(r.hosts)}
+            rings |= {ring.id.ring: ring.ring for ring in serving}
+            newest = live
+    return newest, replace(newest.load.plan, rings=tuple(rings.values()))
+
+
+def _in_service(load: LiveLoad) -> list[Ring]:
+    whole = load.completion.plan.rings if load.completion else load.load.plan.rings
+    names = {ring.name for ring in whole}
+    rings = [ring for ring in load.planned() if ring.served or ring.id.ring in names]
+    rings += (r for r in load.within(RingState.SERVING) if r.id.ring not in load.ring_names)
+    return [ring.ring for ring in rings] or list(whole)
