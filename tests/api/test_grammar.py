@@ -23,6 +23,7 @@ from llguidance import LLTokenizer
 from ringserve.api.constraints import Constraint, Function
 from ringserve.api.grammar.answers import grammar
 from ringserve.api.grammar.formats import FORMATS
+from ringserve.api.grammar.patterns import matches
 from ringserve.backends.interface import PromptError
 from ringserve.backends.llama import matcher as llg
 from ringserve.backends.llama.grammar import allowed_tokens
@@ -276,7 +277,7 @@ class Dog(pydantic.BaseModel):
         (decimal.Decimal, "-1.50", None),
         (pydantic.AnyUrl, "https://a.example/b?c=%20#d", "a b"),
         (datetime.datetime, "2024-02-29T23:59:00.5+01:00", "2023-02-29T23:59:00Z"),
-        (datetime.timedelta, "P1DT2.5S", "PT"),
+        (datetime.timedelta, "P1DT2S", "PT"),
         (tuple[int, str], [1, ""], [1]),
         (
             Annotated[Cat | Dog, pydantic.Field(discriminator="kind")],
@@ -298,7 +299,7 @@ def test_the_types_of_pydantic_are_enforced(annotation, right, wrong):
         ("date", datetime.date.fromisoformat, ["2000-02-29", "1999-12-31"]),
         ("ipv4", ipaddress.IPv4Address, ["0.10.199.255"]),
         ("ipv6", ipaddress.IPv6Address, ["::", "::1", "a::", "1:2:3:4:5:6:7:8", "::ffff:1.2.3.4"]),
-        ("email", re.compile("[^@]+@[^@]+").fullmatch, ["a.b+c@d-e.example"]),
+        ("email", re.compile('(".*"|[^@]+)@[^@]+').fullmatch, ["a.b+c@d-e.example"]),
     ],
 )
 def test_a_format_leads_to_what_its_reader_takes(name, read, examples):
@@ -317,6 +318,9 @@ def test_a_format_leads_to_what_its_reader_takes(name, read, examples):
         (TEXT | {"pattern": "[z-a]"}, "range"),
         ({"uniqueItems": True}, "uniqueItems"),
         ({"oneOf": [TEXT, {"maxLength": 3}]}, "oneOf"),
+        ({"propertyNames": {"oneOf": [{"pattern": "^a"}, {"pattern": "b$"}]}}, "oneOf"),
+        ({"minProperties": 2}, "minProperties"),
+        ({"properties": {"a": {}}, "additionalProperties": {}, "minProperties": 2}, "minProp"),
         ({"$ref": "https://a.example/b"}, "a.example"),
         ({"required": True}, "required"),
         ({"patternProperties": {r"(a)\1": TEXT}}, r"\\1"),
@@ -359,5 +363,64 @@ def test_a_strict_tool_leaves_thinking_free_and_holds_the_call_after_it(
     for text in (thought + right, thought + "Noon.", thought, opening + wrong):
         assert takes(matcher, text), text
     assert not takes(matcher, thought + wrong)
+    if call_format != "llama3":
+        for before in (thought, "Well." if opening else "</think>Well."):
+            assert takes(matcher, f"{before}<think>{wrong}</think>{right}")
+            assert takes(matcher, f"{before}<think>{wrong}")
+            assert not takes(matcher, f"{before}<think></think>{wrong}")
     if opening:
         assert takes(matcher, right) and takes(matcher, "a <think>") and not takes(matcher, wrong)
+
+
+def test_with_no_marker_what_looks_like_a_call_keeps_to_its_tool():
+    functions = (Function("a.b", closed("a", a=WHOLE), strict=True),)
+    matcher = compiled({"type": "object"}, "llama3", functions=functions)
+    assert takes(matcher, '{"name": "a.b", "parameters": {"a": 1}}')
+    assert not takes(matcher, '{"name": "a.b", "parameters": {"a": "all of it"}}')
+    for answer in ({}, {"name": "a.b", "x": 1}, {"name": "a-b", "parameters": 1}, {"name": 1}):
+        assert takes(matcher, json.dumps(answer))
+    nested = compiled({"additionalProperties": {"$ref": "#"}}, "llama3", functions=functions)
+    assert takes(nested, '{"x": {"name": "a.b", "parameters": 1}}')
+
+
+def test_a_repeated_key_does_not_count_towards_min_properties():
+    matcher = compiled({"properties": {"a": {}, "b": {}}, "minProperties": 2})
+    assert takes(matcher, '{"b":1,"a":2}') and takes(matcher, '{"a":1,"x":2}')
+    assert not takes(matcher, '{"a":1,"a":2}') and not takes(matcher, '{"x":1,"x":2}')
+    assert takes(compiled({"minProperties": 1}), '{"x":1,"y":2}')
+
+
+@pytest.mark.parametrize(
+    ("pattern", "right", "wrong"),
+    [
+        ("^.$", "a\x85", "\n\r\u2028\u2029"),
+        ("^(?s:.)$", "a\n\r", ""),
+        (r"^\s$", " \t\v\xa0\u2003\ufeff", "a\x1c\x85\u200b"),
+        (r"^[\S]$", "a\x1c\x85\u200b🙂", " \t\v\xa0\u2003\ufeff"),
+        ("^a$", "a", ["a\n"]),
+    ],
+)
+def test_a_pattern_means_what_it_does_in_javascript(pattern, right, wrong):
+    matcher = compiled(TEXT | {"pattern": pattern})
+    for text in [*right, *wrong]:
+        assert takes(matcher, json.dumps(text)) == matches(pattern, text) == (text in right)
+
+
+@pytest.mark.parametrize(
+    ("name", "right", "wrong"),
+    [
+        (
+            "uri",
+            ["http://u:p@[::1]:80/a//b?c=/?#d", "urn:a:b", "mailto:a@b", "file:///a", "a:/"],
+            ["http://a:b/", "http://a@b@c/", "http://[:::]/", "http://[::1]x", "a:#b#c"],
+        ),
+        ("hostname", [".".join(["a" * 63] * 4)[:253]], [".".join(["a" * 63] * 4)[:254]]),
+        ("duration", ["P1Y2M3DT4H5M6S", "PT36H", "P2W"], ["P1Y2D", "PT1H2S", "PT0.5S"]),
+        ("time", ["23:59:60Z", "23:59:60.5+00:00"], ["22:59:60Z", "23:59:60+01:00"]),
+        ("email", ['"a b@c"@d.example', "a@[IPv6:::1]"], ['"a"b"@c', "a@[IPv6:1]"]),
+    ],
+)
+def test_a_format_is_as_its_standard_has_it(name, right, wrong):
+    matcher = compiled(TEXT | {"format": name})
+    for text in right + wrong:
+        assert takes(matcher, json.dumps(text)) == (text in right), text

@@ -3,17 +3,22 @@
 import json
 
 import pytest
+from msgspec.structs import replace
 
 pytest.importorskip("tokenizers")
 pytest.importorskip("ml_dtypes")
 
 from ringserve.api import tokenize
 from ringserve.api.errors import ApiError
+from ringserve.api.request import parse
+from ringserve.backends.llama.checkpoint import Checkpoint
+from ringserve.backends.llama.fingerprint import arithmetic
 from ringserve.backends.reference import Reference
 from ringserve.cli.reference import answer
-from tests.backends.models import CALLING_TEMPLATES, real_model, scripted_model
+from tests.backends.models import CALLING_TEMPLATES, edit_json, real_model, scripted_model
 
 HI = [{"role": "user", "content": "Hi"}]
+ROLES = ("user", "assistant")
 PLACE = {
     "type": "object",
     "properties": {"city": {"type": "string"}, "unit": {"enum": ["°C", "°F"]}},
@@ -189,3 +194,106 @@ def test_a_model_that_never_thinks_may_be_told_not_to(tmp_path):
     assert {prompt(model, **body) for body in OFF} == {prompt(model)}
     with pytest.raises(ApiError, match="does not take `enable_thinking`"):
         prompt(model, **ON)
+
+
+def test_a_model_that_opens_its_own_thinking_gets_an_empty_block(tmp_path):
+    model = scripted(tmp_path, ["<:>", "<think>", "Hm.", "</think>"])
+    assert "Hm." in choice(model)["message"]["content"]
+    for body in OFF:
+        assert prompt(model, **body) == prompt(model) + "<think>\n\n</think>\n\n"
+
+
+def test_a_template_with_a_switch_decides_itself_how_thinking_is_off(tmp_path):
+    template = CALLING_TEMPLATES["hermes"] + "{{ '/off' if enable_thinking is false }}"
+    model = scripted(tmp_path, ["<think>"], template=template)
+    assert {prompt(model, **body) for body in OFF} == {prompt(model) + "/off"}
+
+
+@pytest.mark.parametrize("given", ["reasoning_content", "thinking", "reasoning"])
+@pytest.mark.parametrize("printed", ["reasoning_content", "thinking"])
+def test_reasoning_reaches_a_template_under_either_name(tmp_path, given, printed):
+    template = f"{CALLING_TEMPLATES['hermes']}{{{{ messages[-1].{printed} }}}}"
+    model = scripted(tmp_path, ["<:>"], template=template)
+    said = {"role": "assistant", "content": "No.", given: "BECAUSE"}
+    assert prompt(model, [*HI, said]).endswith("BECAUSE")
+
+
+def test_a_past_calls_type_may_be_null(tmp_path):
+    call = {"id": "1", "type": None, "function": {"name": "fetch", "arguments": "{}"}}
+    chat = with_results({"role": "assistant", "tool_calls": [call]})
+    assert "fetch" in prompt(scripted(tmp_path, ["<:>"]), chat)
+
+
+def test_an_answer_in_json_that_holds_a_tools_name_is_content(tmp_path):
+    said = '{"name": "f", "age": 3}'
+    model = scripted(tmp_path, ["<asked>", said], call_format="llama3")
+    found = choice(model, tools=tools(), response_format={"type": "json_object"})
+    assert (found["message"]["content"], found["finish_reason"]) == (said, "stop")
+
+
+def of_version_1(folder):
+    """The model as a generation that an earlier release loaded."""
+    old = arithmetic(Checkpoint(folder, None).config, 1)
+    return Reference(folder, pin=replace(Reference(folder).pin, arithmetic=old))
+
+
+def test_an_end_token_has_no_text_even_if_it_is_not_special(tmp_path):
+    scripted_model(tmp_path, [["<:>", "ok", "<|eot|>"]])
+    edit_json(tmp_path / "generation_config.json", eos_token_id=[260])
+    model = Reference(tmp_path)
+    assert choice(model)["message"]["content"] == "ok"
+    last = choice(model, logprobs=True)["logprobs"]["content"][-1]
+    assert last["token"] == "<|eot|>" and not last["bytes"]
+    assert choice(of_version_1(tmp_path))["message"]["content"] == "ok<|eot|>"
+
+
+@pytest.mark.parametrize("listed", [None, ["<tool_call>"], ["<other>"], []])
+def test_the_tokens_that_a_folder_guards_stay_text_as_in_transformers(tmp_path, listed):
+    transformers = pytest.importorskip("transformers")
+    scripted_model(tmp_path, [["<tool_call>", "<other>", "<think>"]], special=["<think>"])
+    settings = {"sanitize_control_tokens": True, "chat_control_tokens": listed}
+    edit_json(tmp_path / "tokenizer_config.json", **settings)
+    chat = [{"role": role, "content": "a<tool_call>b<other><think>"} for role in ROLES]
+    theirs = transformers.AutoTokenizer.from_pretrained(tmp_path).apply_chat_template(
+        chat, add_generation_prompt=True, return_dict=False
+    )
+    assert pieces(Reference(tmp_path), chat)["tokens"] == theirs
+    old = of_version_1(tmp_path)
+    assert pieces(old) == pieces(Reference(tmp_path))
+    if listed != []:
+        with pytest.raises(ApiError, match="loaded again"):
+            pieces(old, chat)
+
+
+@pytest.mark.parametrize(
+    ("printed", "texts"),
+    [
+        ("m.content.replace('/no_think', '')", ["a<|e/no_thinknd|>"]),
+        ("m.content.replace('<think>', '')", ["<<think>|end|>"]),
+        ("m.content | lower", ["<|END|>"]),
+        ("m.content", ["a<|e", "nd|>b"]),
+    ],
+)
+def test_a_template_that_edits_text_cannot_be_led_to_write_a_control_token(
+    tmp_path, printed, texts
+):
+    template = f"<|start|>{{% for m in messages %}}{{{{ {printed} }}}}{{% endfor %}}<|end|>"
+    template += "{{ '<|start|>' if '<image>' in messages[0].content }}"
+    model = scripted(tmp_path, ["<:>"], template=template)
+    with pytest.raises(ApiError, match=r"would make <\|end\|> of"):
+        pieces(model, [{"role": "user", "content": text} for text in texts])
+    honest = [{"role": "user", "content": "1 < 2 <b>[x]</b> <image> /no_think <|end|>"}]
+    found = pieces(model, honest)["token_strs"]
+    assert (found.count("<|start|>"), found.count("<|end|>")) == (2, 1)
+
+
+def test_a_plain_request_that_spells_a_token_is_another_one_under_other_rules(monkeypatch):
+    def hashes():
+        bodies = [{"messages": HI, "stop": stop} for stop in ("\n", "<|turn|>", "[INST]")]
+        for text in ("a < b", "<tool_response>9</tool_response>", "Hm.</think>"):
+            bodies.append({"messages": [{"role": "user", "content": text}]})
+        return [parse(json.dumps(body).encode(), chat=True).input_hash("t") for body in bodies]
+
+    before = hashes()
+    monkeypatch.setattr("ringserve.api.request.RULES", b"next")
+    assert [a == b for a, b in zip(before, hashes(), strict=True)] == [True, False, False] * 2

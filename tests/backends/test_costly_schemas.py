@@ -1,5 +1,6 @@
 """A schema's crash, time and memory hurt only the request that has it."""
 
+import itertools
 import json
 import os
 import resource
@@ -156,6 +157,34 @@ def test_killed_processes_cost_only_the_answer_that_one_of_them_held(monkeypatch
     assert grammars.masks(text, [0]) is None
     grammars.start(text)
     assert grammars.masks(text, [0]).next(2)[0].tolist() == [False, True]
+
+
+def test_a_resumed_answer_meets_a_bound_on_work_just_where_an_unbroken_one_does(monkeypatch):
+    monkeypatch.setattr(grammar, "COMPILE_WAIT_S", 600)
+    words = (itertools.product(b"ab", repeat=length) for length in range(1, 9))
+    texts = [b'"', *map(bytes, itertools.chain(*words))]
+    grammars = grammar.Grammars(texts)
+    grammars._origin.fork(grammar.COMPILING)
+    low = "m._LIMITS = m.LLParserLimits(step_lexer_fuel=4000)"
+    grammars._origin._process.call(exec, f"import {matcher.__name__} as m; {low}")
+    answer = [0, *[1] * 7]
+
+    def passes(masks):
+        try:
+            return masks.next(len(texts))[0].any()
+        except matcher.GrammarError:
+            return False
+
+    ends = []
+    for count in (8, 10):
+        grammars.start(text := f'start: "\\"" /[ab]*a[ab]{{{count}}}/ "\\""')
+        unbroken = grammars.masks(text, [])
+        for length, token in enumerate(answer):
+            passed = passes(unbroken)
+            assert passed == passes(grammars.masks(text, answer[:length]))
+            unbroken.take(token)
+        ends.append(passed)
+    assert ends == [True, False]
 
 
 def test_a_process_ends_with_its_last_user():

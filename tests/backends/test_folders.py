@@ -9,8 +9,6 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from tests.backends.models import logits_of
-
 pytest.importorskip("tokenizers")
 pytest.importorskip("ml_dtypes")
 
@@ -18,7 +16,9 @@ import msgspec
 
 from ringserve.answer import Options
 from ringserve.backends import memory
+from ringserve.backends.folder import read_config
 from ringserve.backends.interface import ModelError, Pin
+from ringserve.backends.llama.config import VERSION, parse_config, rotary_table
 from ringserve.backends.reference import Reference
 from ringserve.backends.registry import backend_for
 from tests.backends.models import (
@@ -79,14 +79,58 @@ def test_a_folder_that_transformers_saved_agrees(tmp_path, family):
     assert_agrees_with_transformers(saved, PROMPTS)
 
 
-def test_attn_factor_scales_the_gain_of_yarn(tmp_path):
-    def logits(name, **more):
-        folder = tiny_model(tmp_path / name, rope_scaling={"type": "yarn", "factor": 4.0} | more)
-        return logits_of(folder, [[5, 6, 7]])[0]
+def test_attn_factor_is_refused_with_the_setting_that_applies_it(tmp_path):
+    yarn, gain = {"type": "yarn", "factor": 4.0}, (1 + math.log(4) / 10) * 0.8
+    tiny_model(tmp_path, rope_scaling=yarn | {"attn_factor": 0.8})
+    with pytest.raises(ModelError, match=f"ignores attn_factor.* attention_factor = {gain} "):
+        Reference(tmp_path)
 
-    scaled = logits("scaled", attn_factor=1 / (1 + math.log(4) / 10))
-    assert scaled == pytest.approx(logits("no gain", attention_factor=1.0), abs=1e-5)
-    assert scaled != pytest.approx(logits("plain"), abs=1e-3)
+    def table():
+        return rotary_table(parse_config(tmp_path, read_config(tmp_path)), 1)
+
+    of_an_old_pin = table()
+    edit_json(tmp_path / "config.json", rope_scaling=yarn | {"attention_factor": gain})
+    assert np.array_equal(table(), of_an_old_pin)
+    assert_agrees_with_transformers(tmp_path, PROMPTS)
+
+
+@pytest.mark.parametrize(
+    "rotary",
+    [
+        {"rope_type": "default"},
+        {"rope_type": "linear", "factor": 3.0},
+        {"rope_type": "llama3", TRAINED: 8192, **LLAMA3},
+        {"rope_type": "yarn", TRAINED: 8192, "factor": 3.0},
+        {"rope_type": "yarn", TRAINED: 8192, "factor": 4.0, "truncate": False},
+    ],
+)
+def test_rotary_angles_agree_with_transformers_far_into_the_context(tmp_path, rotary):
+    transformers, torch = pytest.importorskip("transformers"), pytest.importorskip("torch")
+    rotary = rotary | {"rope_theta": 500_000.0}
+    tiny_model(tmp_path, head_dim=128, max_position_embeddings=32_768, rope_parameters=rotary)
+    model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path, dtype=torch.float32)
+    cos, sin = model.model.rotary_emb(torch.zeros(1), torch.arange(32_000, 32_768)[None])
+    ours = rotary_table(parse_config(tmp_path, read_config(tmp_path)), VERSION)[32_000:]
+    assert np.abs(ours - torch.cat([cos[0, :, :64], sin[0, :, :64]], 1).numpy()).max() < 1e-6
+
+
+@pytest.mark.parametrize("layers", [range(2), range(2, 3)])
+def test_a_slice_opens_on_its_kept_weights_with_the_folder_gone(tmp_path, layers):
+    folder = tiny_model(tmp_path / "model")
+    for name in ("generation_config.json", "special_tokens_map.json", "added_tokens.json"):
+        edit_json(folder / name)
+    backend = backend_for(folder)
+    what = folder, backend.pin(folder, {}), layers
+    read = dict(backend.read_weights(*what))
+    how = {"cache": memory.empty_cache(backend.layout(*what).planes, 1), "blocks": 1}
+
+    def opened(names):
+        weights = {name: memory.aligned_copy(read[name], read[name].dtype) for name in names}
+        return backend.open_slice(*what, weights=weights, **how, device="", settings={})
+
+    assert opened(name for name in read if not name.startswith("file/"))  # As 0.6.0 kept them.
+    shutil.rmtree(folder)
+    assert opened(read)
 
 
 @pytest.mark.parametrize("stored", ["both", "equal", "only the head"])
@@ -208,8 +252,9 @@ def test_a_pin_stored_by_0_4_0_opens_and_answers_as_it_did(tmp_path, monkeypatch
     monkeypatch.setenv("RINGSERVE_LLAMA_ENGINE", "native")
     stored = json.loads(request.path.with_name("pin-0.4.0.json").read_bytes())
     pin = msgspec.convert(stored["pin"], Pin)
-    reference = Reference(tiny_model(tmp_path, rope_scaling=stored["rope_scaling"]))
-    assert reference.pin == pin
+    reference = Reference(tiny_model(tmp_path, rope_scaling=stored["rope_scaling"]), pin=pin)
+    today = Reference(tmp_path).pin
+    assert today != pin == msgspec.structs.replace(today, arithmetic=pin.arithmetic)
     assert msgspec.to_builtins(reference.pin) == stored["pin"]
     prompt = reference.tokenizer.chat([("user", "Hello")])
     answer = reference.generate(prompt, Options(30, seed=5, top_p=0.9))

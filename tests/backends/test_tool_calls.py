@@ -13,8 +13,8 @@ CALL = '{"name": "f", "arguments": ' + ARGUMENTS + "}"
 F = ("f", ARGUMENTS)
 
 
-def parsed(call_format, pieces, one_call=False):
-    parser, content, calls = CallParser(call_format, {"f", "g"}, one_call), "", []
+def parsed(call_format, pieces, one_call=False, **how):
+    parser, content, calls = CallParser(call_format, {"f", "g"}, one_call, **how), "", []
     for number, piece in enumerate(pieces, 1):
         text, found = parser.feed(piece, number == len(pieces))
         content += text
@@ -50,7 +50,16 @@ def parsed(call_format, pieces, one_call=False):
             "<think><tool_call>{}</think>",
             [F],
         ),
-        ("hermes", f"a <think><tool_call>{CALL}", "a <think>", [F]),
+        ("hermes", f"a <think><tool_call>{CALL}", None, []),
+        ("hermes", f"<think></think><think><tool_call>{CALL}</think>", None, []),
+        ("hermes", f"a <think>b</think> <tool_call>{CALL}", "a <think>b</think>", [F]),
+        (
+            "hermes",
+            f"<tool_call>{CALL}</tool_call><think><tool_call>{CALL}",
+            f"<think><tool_call>{CALL}",
+            [F],
+        ),
+        ("mistral_args", "[TOOL_CALLS] <think> { [TOOL_CALLS]f[ARGS]{}", None, []),
         ("hermes", '<tool_call>{"name": "no name", "arguments": {}}', None, []),
         ("llama3", f"<think>{CALL}</think>\n{CALL}", f"<think>{CALL}</think>", [F]),
         (
@@ -71,6 +80,26 @@ def parsed(call_format, pieces, one_call=False):
 def test_calls_are_told_from_content(call_format, text, content, calls):
     expected = (text if content is None else content, calls)
     assert parsed(call_format, [text]) == parsed(call_format, list(text)) == expected
+
+
+@pytest.mark.parametrize(
+    ("call_format", "text", "calls"),
+    [
+        ("mistral_args", '["[TOOL_CALLS]f[ARGS]{}"]', []),
+        ("mistral_args", "[TOOL_CALLS]f[ARGS]{}[TOOL_CALLS]g[ARGS]{}", [("f", "{}"), ("g", "{}")]),
+        ("mistral", f"[TOOL_CALLS][{CALL}]", [F]),
+        ("hermes", f"<tool_call>{CALL}</tool_call>", [F]),
+        ("hermes", CALL, []),
+        ("llama3", '{"name": "f"}', []),
+        ("llama3", '{"name": "f", "age": 3}', []),
+        ("llama3", '{"name": "Ann", "parameters": {}}', []),
+        ("llama3", CALL, []),
+        ("llama3", CALL.replace("arguments", "parameters"), [F]),
+    ],
+)
+def test_an_answer_in_json_is_never_read_as_a_call(call_format, text, calls):
+    for pieces in ([text], list(text)):
+        assert parsed(call_format, pieces, or_json=True) == ("" if calls else text, calls)
 
 
 def test_arguments_are_released_as_they_come():

@@ -31,7 +31,7 @@ class _Invocation(Struct):
 class _Call(Struct):
     id: _Name
     function: _Invocation
-    type: Literal["function"] = "function"
+    type: Literal["function"] | None = None
 
 
 class Message(Struct):
@@ -42,6 +42,7 @@ class Message(Struct):
     tool_calls: list[_Call] | None = None
     tool_call_id: _Name | None = None
     reasoning_content: str | None = None
+    thinking: str | None = None
     reasoning: str | None = None
     function_call: Raw = _ABSENT
     audio: Raw = _ABSENT
@@ -60,8 +61,11 @@ def read_message(message: Message, field: str) -> tuple[str, dict[str, Any]]:
     read: dict[str, Any] = {"role": message.role, "content": "\n".join(texts)}
     if message.name:
         read["name"] = message.name
-    if reasoning := message.reasoning_content or message.reasoning:
-        read["reasoning_content"] = reasoning
+    if reasoning := message.reasoning_content or message.thinking or message.reasoning:
+        # Templates know it by any of these names, and `transformers` fills in the first two.
+        read |= {"reasoning_content": reasoning, "thinking": message.thinking or reasoning}
+        if message.reasoning:
+            read["reasoning"] = message.reasoning
     if message.tool_call_id is not None:
         read["tool_call_id"] = message.tool_call_id
     if message.tool_calls:

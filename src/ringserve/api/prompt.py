@@ -148,7 +148,8 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
         salt = digest(prompt.tokens.tobytes() + prompt.options.seed.to_bytes(8))
         with blaming("messages"):
             thinking = features.decode(prompt.tokens[-16:].tolist()).rstrip().endswith(THINK)
-        calling = Calling(features.call_format, names, constraint.one_call, salt, thinking)
+        or_json = constraint.schema is not None
+        calling = Calling(features.call_format, names, constraint.one_call, salt, thinking, or_json)
     with blaming("tools" if constraint.schema is None else "response_format"):
         sampling = replace(
             ask.extras.sampling,

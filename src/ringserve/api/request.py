@@ -24,7 +24,7 @@ from ringserve.api.errors import ApiError
 from ringserve.api.fields import check_other_fields, invalid, unsupported
 from ringserve.api.ids import digest
 from ringserve.api.messages import Message, read_message
-from ringserve.backends.features import Chat, Sampling
+from ringserve.backends.features import RESULT_TAGS, THINK, THOUGHT, Chat, Sampling
 
 MAX_BODY_BYTES = 4 << 20
 MAX_MESSAGES = 8192
@@ -61,9 +61,10 @@ class Extras(Struct, frozen=True, omit_defaults=True):
 
 
 PLAIN = Extras()
-RULES = b"2"
+RULES = b"3"
 """The version of the rules for schemas, tools and templates. Raise it when their answers change, so
 that a resend across the upgrade is refused, and never answered differently."""
+_TAGS = re.compile("|".join((THINK, THOUGHT, *RESULT_TAGS)))
 
 
 class Ask(Struct, frozen=True):
@@ -202,6 +203,7 @@ def _ask(body: _Body, is_chat: bool) -> Ask:
     usage = body.stream_options or _StreamOptions()
     min_tokens = int(body.min_tokens or 0)
     max_tokens = int(body.max_completion_tokens or body.max_tokens or 0)
+    stops = _stops(body.stop)
     return Ask(
         messages=messages,
         prompt=prompt,
@@ -209,7 +211,7 @@ def _ask(body: _Body, is_chat: bool) -> Ask:
         max_tokens=max_tokens or (None if is_chat else max(COMPLETION_TOKENS, min_tokens)),
         min_tokens=min_tokens,
         ignore_eos=bool(body.ignore_eos),
-        stop=_stops(body.stop),
+        stop=stops,
         seed=None if body.seed is None else int(body.seed) % (1 << 64),
         temperature=1.0 if body.temperature is None else body.temperature,
         top_p=1.0 if body.top_p is None else body.top_p,
@@ -218,13 +220,21 @@ def _ask(body: _Body, is_chat: bool) -> Ask:
         continuous_usage=bool(usage.continuous_usage_stats),
         cache_salt=digest(msgspec.json.encode(salts)) if any(salts) else b"",
         extras=PLAIN if plain else extras,
-        extras_hash=b"" if plain else _hash_of(extras),
+        extras_hash=_hash_of(extras, _may_spell_tokens(messages, stops)),
         chat_size=len(msgspec.json.encode(chat)) if chat else 0,
     )
 
 
-def _hash_of(extras: Extras) -> bytes:
-    ruled = extras.chat or extras.constraint != Constraint()
+def _may_spell_tokens(messages: tuple[tuple[str, str], ...], stops: tuple[bytes, ...]) -> bool:
+    """Whether `RULES` decide if some of a plain request's text is a special token."""
+    marked = any(sign in stop for stop in stops for sign in (b"<", b"["))
+    return marked or any(_TAGS.search(text) for _, text in messages)
+
+
+def _hash_of(extras: Extras, spells_tokens: bool) -> bytes:
+    if extras == PLAIN and not spells_tokens:
+        return b""
+    ruled = spells_tokens or extras.chat or extras.constraint != Constraint()
     return digest(msgspec.json.encode(extras) + (RULES if ruled else b""))
 
 

@@ -27,6 +27,8 @@ class Calling(Struct, frozen=True):
     """Calls get their ids from it, so that a resend and the reference give the same ones."""
     thinking: bool = False
     """The prompt has opened a thinking block."""
+    or_json: bool = False
+    """A grammar holds the answer to be calls alone, or JSON alone."""
 
 
 class Style(Struct, frozen=True):
@@ -120,7 +122,7 @@ class _Choices:
         self._parser = None
         if calling := heading.style.calling:
             self._parser = CallParser(
-                calling.format, calling.names, calling.one_call, calling.thinking
+                calling.format, calling.names, calling.one_call, calling.thinking, calling.or_json
             )
 
     def write(self, text: str, finish: int, notes: bytes) -> dict[str, Any]:

@@ -9,7 +9,8 @@
 
 - The result depends on the text alone, and not on how it is divided. So a stream adds up to the
   whole answer, also across a failover.
-- Thinking is content, whatever it holds: a call in it is only a draft.
+- Thinking is content, wherever it begins and whatever it holds: a call in it is only a draft.
+- Under a `response_format`, only what begins as the grammar's calls do is a call. The rest is JSON.
 - Arguments are passed on as the model writes them, so only `all_whole` says that they are JSON.
 - What turns out to be no call is content. No text is lost but the calls' own framing.
 """
@@ -32,7 +33,7 @@ _FRAMES: dict[CallFormat, tuple[str, str]] = {
 }
 _SPACE = " \t\r\n"
 _OPENING_LENGTH = 512
-_OPENING = re.compile(r'\{\s*"name"\s*:\s*"([^"\\]+)"\s*,\s*"(?:arguments|parameters)"\s*:\s*')
+_OPENING = re.compile(r'\{\s*"name"\s*:\s*"([^"\\]+)"\s*,\s*"(arguments|parameters)"\s*:\s*')
 _NAMED = re.compile(r"\s*([^[\s]+)\s*(?:\[CALL_ID\][^[]*)?\[ARGS\]\s*")
 
 
@@ -56,9 +57,14 @@ class CallParser:
     """Divides one answer into content and calls."""
 
     def __init__(
-        self, call_format: CallFormat, names: Container[str], one_call: bool, thinking: bool = False
+        self,
+        call_format: CallFormat,
+        names: Container[str],
+        one_call: bool,
+        thinking: bool = False,
+        or_json: bool = False,
     ) -> None:
-        """`thinking`: the prompt has opened a thinking block."""
+        """`thinking`: the prompt has opened a thinking block. `or_json`: there is a schema."""
         self._opener, self._closer = _FRAMES[call_format]
         self._name_first = call_format == "mistral_args"
         self._names = names
@@ -67,7 +73,11 @@ class CallParser:
         """Of each call so far."""
         self._read: Callable[[str], None] = self._in_thought if thinking else self._at_start
         """The state, as the method that takes the next character."""
-        self._thought_end = ""
+        if or_json:
+            self._read = self._call_or_json
+        self._thinking = thinking
+        self._tail = ""
+        """The end of the content, where a tag may have begun."""
         self._held = ""
         """Text that is content unless it turns out to frame a call."""
         self._object: list[str] = []
@@ -93,7 +103,7 @@ class CallParser:
         if self._read == self._in_text and not self._held:
             # Most text is far from any call, and need not be read a character at a time.
             plain = text.partition(self._opener[0])[0].rstrip(_SPACE) if self._opener else text
-            self._content.append(plain)
+            self._say(plain)
             text = text[len(plain) :]
         for character in text:
             self._read(character)
@@ -105,6 +115,30 @@ class CallParser:
         self._pieces = []
         return content, pieces
 
+    def _say(self, text: str) -> None:
+        self._content.append(text)
+        seen = self._tail + text
+        opened, closed = seen.rfind(THINK), seen.rfind(THOUGHT)
+        if opened != closed:
+            self._thinking = opened > closed
+        self._tail = seen[1 - len(THOUGHT) :]
+
+    def _call_or_json(self, character: str) -> None:
+        self._held += character
+        if self._opener:
+            is_call = self._held == self._opener
+            may_be = self._opener.startswith(self._held)
+        else:
+            match = _OPENING.fullmatch(self._held)
+            is_call = bool(match and match[1] in self._names and match[2] == "parameters")
+            may_be = self._held[0] == "{" and self._held.count('"') <= 6
+            may_be &= len(self._held) < _OPENING_LENGTH and not match
+        if is_call:
+            self._read_again(self._after_thought)
+        elif not may_be:
+            self._opener = ""
+            self._give_up()
+
     def _at_start(self, character: str) -> None:
         self._held += character
         if character in _SPACE and not self._held[-2:].strip(_SPACE):
@@ -114,9 +148,8 @@ class CallParser:
             self._read_again(self._in_thought if begun == THINK else self._after_thought)
 
     def _in_thought(self, character: str) -> None:
-        self._content.append(character)
-        self._thought_end = (self._thought_end + character)[-len(THOUGHT) :]
-        if self._thought_end == THOUGHT:
+        self._say(character)
+        if character == THOUGHT[-1] and not self._thinking:
             self._read = self._after_thought
 
     def _after_thought(self, character: str) -> None:
@@ -129,8 +162,8 @@ class CallParser:
             self._read(character)
 
     def _in_text(self, character: str) -> None:
-        if not self._opener:
-            self._content.append(character)
+        if self._thinking or not self._opener:
+            self._say(character)
             return
         self._held += character
         if character in _SPACE and not self._held[-2:].strip(_SPACE):
@@ -143,7 +176,7 @@ class CallParser:
         if start < 0 or not self._opener.startswith(self._held[start:]):
             start = len(self._held)
         kept = len(self._held[:start].rstrip(_SPACE))
-        self._content.append(self._held[:kept])
+        self._say(self._held[:kept])
         self._held = self._held[kept:]
 
     def _before_call(self, character: str) -> None:
@@ -257,7 +290,7 @@ class CallParser:
         self._object = []
 
     def _give_up(self) -> None:
-        self._content.append(self._held + "".join(self._object))
+        self._say(self._held + "".join(self._object))
         self._held = ""
         self._object = []
         self._read = self._in_text

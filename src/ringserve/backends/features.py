@@ -11,7 +11,9 @@ CallFormat = Literal["hermes", "llama3", "mistral", "mistral_args"]
 """How a model writes a tool call. `api.tool_calls` describes each."""
 
 THINK, THOUGHT = "<think>", "</think>"
-"""What opens and closes a model's thinking, which comes first in its answer."""
+"""What opens and closes a model's thinking."""
+RESULT_TAGS = ("<tool_response>", "</tool_response>")
+"""What some clients put around a tool's result themselves."""
 
 Logprob = tuple[bytes, float, str]
 """A token's bytes, its log probability, and its name if it is a special token with no bytes."""

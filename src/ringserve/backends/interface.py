@@ -181,7 +181,8 @@ class Backend(Protocol):
         """Make a slice that runs on this memory, without copying or changing any of it.
 
         `weights` are read-only, and each starts at a multiple of 64 bytes. `cache` has the layout's
-        planes, and may hold the blocks of an earlier slice.
+        planes, and may hold the blocks of an earlier slice. The folder may be gone by now, so
+        `read_weights` should give all that this needs of it.
         """
 
     def load(

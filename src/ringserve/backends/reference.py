@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from ringserve.answer import Ending, Finish, Options
 from ringserve.attachments import attachment
-from ringserve.backends.interface import ModelError, PromptError, Token
+from ringserve.backends.interface import ModelError, Pin, PromptError, Token
 from ringserve.backends.registry import backend_for
 from ringserve.rows import (
     BLOCK_ROWS,
@@ -35,10 +35,10 @@ RETRY_S = 0.01
 class Reference:
     """A whole model. Answers may be interleaved, and threads may share it."""
 
-    def __init__(self, folder: Path, date: str | None = None) -> None:
+    def __init__(self, folder: Path, date: str | None = None, pin: Pin | None = None) -> None:
         """`date` is the day that the chat template takes for today, if it asks."""
         backend = backend_for(folder)
-        pin = backend.pin(folder, {})
+        pin = pin or backend.pin(folder, {})
         if date and pin.date:
             pin = replace(pin, date=date)
         self.pin = pin

@@ -1,5 +1,8 @@
 """The grammar of a whole answer: JSON, tool calls, or free text that calls may follow."""
 
+import re
+from typing import Any
+
 from msgspec.json import decode, encode
 
 from ringserve.api.constraints import Constraint, Function
@@ -29,6 +32,7 @@ _TERMINALS = {
     "BLANK": r"/[ \n\t\r]*/",
     "TEXT": "/(?s:.*)/",
     "THOUGHT": f'TEXT "{THOUGHT}" & ~(TEXT "{THOUGHT}" /(?s:.+)/)',
+    "UNFINISHED": f'TEXT & ~(TEXT "{THOUGHT}" TEXT)',
 }
 
 
@@ -45,7 +49,9 @@ def write(encoded: bytes, call_format: CallFormat | None, thinking: bool) -> str
     rules = Rules()
     starts = []
     if constraint.schema is not None:
-        answer = json_rule(rules, constraint.schema, lenient=False)
+        unmarked = call_format == "llama3" and constraint.functions and not constraint.must_call
+        also = _no_call(constraint.functions) if unmarked else {}
+        answer = json_rule(rules, constraint.schema, lenient=False, also=also)
         starts += [] if constraint.must_call else [answer]
     if constraint.functions and call_format:
         for name, body in _TERMINALS.items():
@@ -56,29 +62,40 @@ def write(encoded: bytes, call_format: CallFormat | None, thinking: bool) -> str
         rules.define("calls", rest.format(more="" if constraint.one_call else more))
         if constraint.from_first_token:
             starts.append(f"{opener} calls")
-        else:
+        elif opener:
             starts.append(_text_or_calls(rules, opener, thinking))
+        else:
+            starts.append(_text_or_bare_call(rules, thinking))
     rules.define("start", "|".join(starts))
     return rules.text()
 
 
+def _no_call(functions: tuple[Function, ...]) -> dict[str, Any]:
+    """With no marker, an answer that looks like a call is one, and must keep to the tool."""
+    names = "|".join(re.escape(function.name) for function in functions)
+    other_name = {"pattern": f"^(?!({names})$)"}
+    return {"anyOf": [{"properties": {"name": other_name}}, {"properties": {"parameters": False}}]}
+
+
 def _text_or_calls(rules: Rules, opener: str, thinking: bool) -> str:
-    """Thinking is free, whatever it holds. After it, the first opener starts the calls."""
-    if opener:
-        said = f"(TEXT & ~(TEXT {opener} TEXT))"
-        lead = f"(TEXT {opener} & ~(TEXT {opener} /(?s:.+)/))"
-    else:
-        said = r"(BLANK /([^{ \n\t\r](?s:.*))?/)"
-        lead = "BLANK"
+    """Thinking is free, whatever it holds. Outside it, the first opener starts the calls."""
+    plain = rules.terminal(f'TEXT & ~(TEXT ({opener}|"{THINK}") TEXT)')
+    said = rules.terminal(f'{"THOUGHT " * thinking}({plain} "{THINK}" THOUGHT)* {plain}')
+    free = rules.terminal(f'{said} ("{THINK}" UNFINISHED)?{"|UNFINISHED" * thinking}')
+    return f"{free}|{rules.terminal(f'{said} {opener}')} calls"
+
+
+def _text_or_bare_call(rules: Rules, thinking: bool) -> str:
+    """With no opener, a call comes first, or right after thinking that does."""
+    said = r"(BLANK /([^{ \n\t\r](?s:.*))?/)"
     opened = "" if thinking else f'BLANK "{THINK}" '
 
     def after_thinking(text: str) -> str:
         thoughtless = "" if thinking else f"|{text} & ~({opened}TEXT)"
         return f"{opened}THOUGHT {text}{thoughtless}"
 
-    unfinished = f'{opened}(TEXT & ~(TEXT "{THOUGHT}" TEXT))'
-    free = rules.terminal(f"{after_thinking(said)}|{unfinished}")
-    return f"{free}|{rules.terminal(after_thinking(lead))} calls"
+    free = rules.terminal(f"{after_thinking(said)}|{opened}UNFINISHED")
+    return f"{free}|{rules.terminal(after_thinking('BLANK'))} calls"
 
 
 def _call(rules: Rules, function: Function, call_format: CallFormat) -> str:
@@ -89,6 +106,8 @@ def _call(rules: Rules, function: Function, call_format: CallFormat) -> str:
         name = rules.terminal(rf'"{function.name}" /(\[CALL_ID\][0-9A-Za-z]{{1,64}})?\[ARGS\]/')
         return f"{name} SPACE? {arguments}"
     key = "parameters" if call_format == "llama3" else "arguments"
-    words = ["{", '"name"', ":", f'"{function.name}"', ",", f'"{key}"', ":"]
-    opening = " SPACE? ".join(encode(word).decode() for word in words)
-    return f'{opening} SPACE? {arguments} SPACE? "}}"'
+    label, name, key = (encode(f'"{word}"').decode() for word in ("name", function.name, key))
+    # The lexer takes the longest match, so other marks than an answer's would lose to those.
+    brace = rules.mark("{", before=False, after=True)
+    colon, comma = (rules.mark(sign, before=True, after=True) for sign in ":,")
+    return f'{brace} {label} {colon} {name} {comma} {key} {colon} {arguments} SPACE? "}}"'

@@ -5,15 +5,16 @@ _DAY = r"(0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|
 _FOURTH = "(0[48]|[2468][048]|[13579][26])"
 _DATE = rf"(\d{{4}}-({_DAY})|(\d\d{_FOURTH}|({_FOURTH}|00)00)-02-29)"
 _CLOCK = r"([01]\d|2[0-3]):[0-5]\d"
-_TIME = rf"{_CLOCK}:[0-5]\d(\.\d+)?([Zz]|[+-]{_CLOCK})"
-_SECONDS = r"\d+(\.\d+)?S"
-_HOURS = rf"T(\d+H(\d+M)?({_SECONDS})?|\d+M({_SECONDS})?|{_SECONDS})"
+_LEAP_SECOND = r"23:59:60(\.\d+)?([Zz]|[+-]00:00)"
+_TIME = rf"({_CLOCK}:[0-5]\d(\.\d+)?([Zz]|[+-]{_CLOCK})|{_LEAP_SECOND})"
+_HOURS = r"T(\d+H(\d+M(\d+S)?)?|\d+M(\d+S)?|\d+S)"
+_YEARS = r"(\d+Y(\d+M(\d+D)?)?|\d+M(\d+D)?|\d+D)"
 _LABEL = "[0-9A-Za-z]([0-9A-Za-z-]{0,61}[0-9A-Za-z])?"
 _HOST = rf"{_LABEL}(\.{_LABEL})*"
 _OCTET = r"([1-9]?\d|1\d\d|2[0-4]\d|25[0-5])"
 _IPV4 = rf"({_OCTET}\.){{3}}{_OCTET}"
 _ATOM = r"[\w!#$%&'*+/=?^`{|}~-]+"
-_IN_URI = rf"([\w.~!$&'()*+,;=:@/?-]|%{_HEX}{{2}})*"
+_MAILBOX = rf'({_ATOM}(\.{_ATOM})*|"([ !#-\[\]-~]|\\[ -~])*")'
 
 
 def _ipv6() -> str:
@@ -31,6 +32,18 @@ def _ipv6() -> str:
     return "|".join(forms)
 
 
+def _uri() -> str:
+    """As RFC 3986 has it."""
+
+    def one(more: str) -> str:
+        return rf"([\w.~!$&'()*+,;={more}-]|%{_HEX}{{2}})"
+
+    host = rf"(\[({_ipv6()}|[Vv]{_HEX}+\.[\w.~!$&'()*+,;=:-]+)\]|{one('')}*)"
+    authority = rf"({one(':')}*@)?{host}(:\d*)?"
+    path = f"(//{authority}(/{one(':@/')}*)?|/?({one(':@')}{one(':@/')}*)?)"
+    return rf"[A-Za-z][0-9A-Za-z+.-]*:{path}(\?{one(':@/?')}*)?(#{one(':@/?')}*)?"
+
+
 def _uuid(version: str, variant: str) -> str:
     return f"{_HEX}{{8}}-{_HEX}{{4}}-{version}{_HEX}{{3}}-{variant}{_HEX}{{3}}-{_HEX}{{12}}"
 
@@ -41,12 +54,12 @@ FORMATS = {
         "date": _DATE,
         "time": _TIME,
         "date-time": f"{_DATE}[Tt]{_TIME}",
-        "duration": rf"P(\d+W|{_HOURS}|(\d+Y(\d+M)?(\d+D)?|\d+M(\d+D)?|\d+D)({_HOURS})?)",
-        "email": rf"{_ATOM}(\.{_ATOM})*@({_HOST}|\[{_IPV4}\])",
-        "hostname": _HOST,
+        "duration": rf"P(\d+W|{_HOURS}|{_YEARS}({_HOURS})?)",
+        "email": rf"{_MAILBOX}@({_HOST}|\[({_IPV4}|IPv6:({_ipv6()}))\])",
+        "hostname": f"(?=.{{1,253}}$){_HOST}",
         "ipv4": _IPV4,
         "ipv6": _ipv6(),
-        "uri": rf"[A-Za-z][0-9A-Za-z+.-]*:(//\[({_HEX}|[:.])+\])?{_IN_URI}(#{_IN_URI})?",
+        "uri": _uri(),
         "uuid": _uuid(_HEX, _HEX),
         **{f"uuid{version}": _uuid(version, "[89ABab]") for version in "1345678"},
     }.items()

@@ -6,12 +6,14 @@ Past that room, required keys keep their order among themselves, and optional on
 A key that the schema does not name waits until the required ones are there, unless the schema asks
 for such keys. Otherwise a model that wants to close too early would make up keys without end. Where
 any key may come, so may one that has come before: a mask would only turn it into a near miss.
+
+A key with no bit may be a repeat, so only one such key counts towards `minProperties`.
 """
 
 from dataclasses import dataclass
 from functools import reduce
 
-from ringserve.api.grammar.rules import Rules, either
+from ringserve.api.grammar.rules import Rules, SchemaError, either
 
 _STATE_BITS = 64
 
@@ -66,6 +68,11 @@ def _in_any_order(
     )
     has_room = "" if most is None else f"lt({count},{most})" if counted else "not(true)"
     unnamed_now = "" if members.unnamed_wanted else complete
+    unflagged = optional[max(0, room - len(required)) :]
+    if least > 1 and (unflagged or unnamed):
+        if unflagged or members.unnamed_wanted or len(optional) < least - 1:
+            raise SchemaError("`minProperties` would count keys that may repeat; use `required`")
+        unnamed_now = _all(unnamed_now, f"ge({count},{least - 1})")
     may_repeat = bool(unnamed) and not counted and most is None
 
     member, after = rules.reserve(), rules.reserve()
@@ -79,7 +86,7 @@ def _in_any_order(
             options.append(_when(f"{each} {after_extra}::set_bit({bit})", fresh, has_room))
     for place, each in enumerate(queued):
         options.append(_when(f"{each} {after}::incr({queue})", f"eq({queue},{place})"))
-    if unflagged := optional[max(0, room - len(required)) :]:
+    if unflagged:
         options.append(_when(f"{rules.rule('|'.join(unflagged))} {after_extra}::_", has_room))
     if unnamed:
         options.append(

@@ -1,7 +1,7 @@
 """Translates a schema's `pattern` into a terminal that matches the same texts, in any spelling.
 
-- A pattern may match anywhere in a text, unless it is anchored. `\\d` and `\\w` are ASCII, as in
-  JavaScript, whose patterns JSON Schema uses.
+- A pattern may match anywhere in a text, unless it is anchored. `.`, `$`, `\\d`, `\\s` and `\\w`
+  mean what they do in JavaScript, whose patterns JSON Schema uses.
 - A lookahead becomes an intersection with all that follows it, so it cannot be inside a repeat.
 - What no regular expression of llguidance can say raises `SchemaError`.
 """
@@ -29,7 +29,16 @@ _GROUP = re.compile(r"\((?:\?(?:P?<\w+>|([isu]*):|([=!])))?")
 _FLAGS = re.compile(r"\(\?([isu]+)\)")
 _BOUNDS = {"*": (0, None), "+": (1, None), "?": (0, 1)}
 _ANCHORS = {"^": "^", "\\A": "^", "$": "$", "\\z": "$", "\\Z": "$"}
-_ASCII = {"d": "0-9", "D": r"\0-/:-\U0010ffff", "w": "0-9A-Z_a-z", "W": r"\0-/:-@\[-^`{-\U0010ffff"}
+_CLASSES = {
+    "d": "0-9",
+    "D": r"\0-/:-\U0010ffff",
+    "w": "0-9A-Z_a-z",
+    "W": r"\0-/:-@\[-^`{-\U0010ffff",
+    "s": r"\t-\r\x20\xa0\u1680\u2000-\u200a\u2028\u2029\u202f\u205f\u3000\ufeff",
+    "S": r"\0-\x08\x0e-\x1f!-\x9f\xa1-\u167f\u1681-\u1fff\u200b-\u2027\u202a-\u202e"
+    r"\u2030-\u205e\u2060-\u2fff\u3001-\ufefe\uff00-\U0010ffff",
+}
+_DOT = r"[^\n\r\u2028\u2029]"
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,9 +60,20 @@ def translate(rules: Rules, pattern: str) -> str:
 
 
 def matches(pattern: str, text: str) -> bool:
+    """Say what the pattern's terminal would. The caller's process bounds the cost."""
+    flags = [""]
+    source = ""
+    for token in _TOKEN.findall(pattern):
+        if setting := _FLAGS.fullmatch(token):
+            flags[-1] += setting[1]
+        elif opening := _GROUP.fullmatch(token):
+            flags.append(flags[-1] + (opening[1] or ""))
+        elif token == ")" and flags[1:]:
+            flags.pop()
+        source += r"\Z" if token == "$" else _source(token, flags[-1])
     try:
-        return bool(regex.search(pattern, text, regex.ASCII * ("\\p" not in pattern), timeout=0.1))
-    except (regex.error, TimeoutError) as error:
+        return bool(regex.search(source, text, regex.V0))
+    except regex.error as error:
         raise SchemaError(f"the pattern {pattern[:100]!r} has {error}") from None
 
 
@@ -160,9 +180,13 @@ class _Translation:
 @functools.lru_cache(1024)
 def _members(token: str, flags: str) -> Ranges:
     """The characters that a class, an escape or a dot matches."""
-    source = re.sub(_ESCAPE, _in_python, token)
+    source = _source(token, flags)
     found = regex.finditer(f"(?V0u{flags})(?:{source})+", _all_characters(), concurrent=True)
     return tuple((run.start(), run.end() - 1) for run in found)
+
+
+def _source(token: str, flags: str) -> str:
+    return _DOT if token == "." and "s" not in flags else re.sub(_ESCAPE, _in_python, token)
 
 
 def _in_python(found: re.Match[str]) -> str:
@@ -172,7 +196,7 @@ def _in_python(found: re.Match[str]) -> str:
     if part[1] == "u" and len(part) == 12:
         pair = bytes.fromhex(part.replace("\\u", "")).decode("utf-16-be")
         return f"\\U{ord(pair):08x}"
-    members = _ASCII.get(part[1:])
+    members = _CLASSES.get(part[1:])
     if members is None:
         return part
     # Surrogates are never spelled. As a class, they keep a `-` before this from making a range.

@@ -5,6 +5,7 @@ the rules around it, so that the model is never led where it cannot go on.
 """
 
 import json
+from dataclasses import replace
 from itertools import chain, combinations
 from typing import Any
 
@@ -13,13 +14,14 @@ from ringserve.api.grammar.formats import FORMATS
 from ringserve.api.grammar.numbers import Span, exactly, number_rule
 from ringserve.api.grammar.objects import Members, object_rule
 from ringserve.api.grammar.rules import Rules, SchemaError, either, times
-from ringserve.api.grammar.schemas import Reader, Shape, type_of
+from ringserve.api.grammar.schemas import Reader, Schema, Shape, type_of
 from ringserve.api.grammar.spellings import EVERY, NOTHING, any_text, one_of, quoted, texts
 
 
-def json_rule(rules: Rules, schema: dict[str, Any], *, lenient: bool) -> str:
+def json_rule(rules: Rules, schema: dict[str, Any], *, lenient: bool, also: Schema = True) -> str:
+    """`also` holds for the value as a whole, and not where the schema refers to itself."""
     reader = Reader(rules, schema, lenient)
-    rule = _Values(rules, reader).value(reader.shape([schema]))
+    rule = _Values(rules, reader).value(reader.shape([schema, also]))
     if rule is None:
         raise SchemaError("no value can match it")
     return rule
@@ -53,10 +55,7 @@ class _Values:
 
     def _options(self, shape: Shape) -> list[str | None]:
         if shape.choices:
-            branches = self._reader.branches(shape)
-            if shape.choices[0][0] == "oneOf":
-                self._reader.check_exclusive(branches)
-            return list(map(self.value, branches))
+            return list(map(self.value, self._branches(shape)))
         inside = self._text(shape)
         options = [inside and quoted(self._rules, inside)]
         if (values := shape.values()) is not None:
@@ -78,6 +77,12 @@ class _Values:
             options.append(self._object(shape))
         return options
 
+    def _branches(self, shape: Shape) -> list[Shape]:
+        branches = self._reader.branches(shape)
+        if shape.choices[0][0] == "oneOf":
+            self._reader.check_exclusive(branches)
+        return branches
+
     def _constant(self, shape: Shape, span: Span, value: Any) -> str | None:
         """One of a shape's listed values. Its strings are all in `_text`."""
         kind = type_of(value)
@@ -97,7 +102,7 @@ class _Values:
         """What may stand between a string's quotes."""
         rules = self._rules
         if shape.choices:
-            options = list(filter(None, map(self._text, self._reader.branches(shape))))
+            options = list(filter(None, map(self._text, self._branches(shape))))
             return either(options) if options else None
         least, most = shape.bounds("Length")
         if "string" not in shape.types() or (most is not None and most < least):
@@ -183,7 +188,9 @@ class _Values:
             bool(listed) or any(each is not False for each in shape.all("additionalProperties")),
             *shape.bounds("Properties"),
         )
-        return object_rule(rules, members)
+        with reader.if_possible():
+            return object_rule(rules, members)
+        return object_rule(rules, replace(members, least=len(required) + 1))
 
     def _member(self, key: str, shape: Shape) -> str | None:
         value = self.value(shape)

@@ -17,7 +17,7 @@ from ringserve.backends.llama.engine import Cache, Head, Weights, cache_planes, 
 from ringserve.backends.llama.fingerprint import arithmetic
 from ringserve.backends.llama.sampler import Sampler
 from ringserve.backends.llama.tokenizer import LlamaTokenizer
-from ringserve.backends.llama.vocabulary import Vocabulary
+from ringserve.backends.llama.vocabulary import VOCABULARY_FILES, Vocabulary
 from ringserve.rows import MAX_BATCH_ROWS, SAMPLE, Rows, Table
 
 DEFAULT_MAX_THREADS = 8
@@ -45,7 +45,7 @@ class LlamaSlice:
         self._sampler = Sampler(Vocabulary(checkpoint), self._cache) if head else None
         parts = [_part(weights, str(layer)) for layer in layers]
         self._engine = engine_class()(
-            config, parts, head, self._cache, rotary_table(config), threads
+            config, parts, head, self._cache, rotary_table(config, checkpoint.version), threads
         )
 
     def attach(self, data: bytes) -> None:
@@ -97,7 +97,7 @@ class Llama(Backend):
         size = _read_tensors(checkpoint, range(config.num_hidden_layers))
         return Pin(
             backend=config.model_type,
-            arithmetic=arithmetic(config),
+            arithmetic=arithmetic(config, checkpoint.version),
             layers=config.num_hidden_layers,
             row_bytes=4 * config.hidden_size,
             digests=checkpoint.digests,
@@ -134,6 +134,10 @@ class Llama(Backend):
         def tensor(name: str) -> Array:
             return checkpoint.tensor(name, shapes[name])
 
+        # These are kept with the tensors, so that a takeover or a restart reads no disk.
+        for name in VOCABULARY_FILES if layers.stop == pin.layers else [files.CONFIG]:
+            if data := checkpoint.file(name):
+                yield f"file/{name}", np.frombuffer(data, np.uint8)
         if layers.start == 0:
             yield "embedding", tensor(checkpoint.embedding_name)
         for layer in layers:
@@ -159,7 +163,8 @@ class Llama(Backend):
         self.check_device(device)
         cores = len(os.sched_getaffinity(0))
         threads = self._settings(settings).threads or min(cores, DEFAULT_MAX_THREADS)
-        return LlamaSlice(_open(folder, pin), layers, weights, cache, threads)
+        checkpoint = _open(folder, pin, _part(weights, "file"))
+        return LlamaSlice(checkpoint, layers, weights, cache, threads)
 
     def tokenizer(self, folder: Path, pin: Pin) -> LlamaTokenizer:
         tokenizer = LlamaTokenizer(Checkpoint(folder, pin))
@@ -175,10 +180,10 @@ def _part(weights: Mapping[str, Array], part: str) -> Weights:
     return {name.removeprefix(prefix): weights[name] for name in weights if name.startswith(prefix)}
 
 
-def _open(folder: Path, pin: Pin) -> Checkpoint:
-    checkpoint = Checkpoint(folder, pin)
+def _open(folder: Path, pin: Pin, kept: Mapping[str, Array] = {}) -> Checkpoint:
+    checkpoint = Checkpoint(folder, pin, kept)
     # Safeguard: the arithmetic check (backends llama backend)
-    files.check_arithmetic(pin, arithmetic(checkpoint.config))
+    files.check_arithmetic(pin, arithmetic(checkpoint.config, checkpoint.version))
     return checkpoint
 
 

@@ -7,6 +7,7 @@
 """
 
 import functools
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +20,7 @@ from ringserve.backends import folder as files
 from ringserve.backends.interface import ModelError, Pin
 from ringserve.backends.llama.config import (
     GENERATION_SETTINGS,
+    VERSION,
     Config,
     check_settings,
     parse_config,
@@ -94,9 +96,12 @@ class Layer(Struct, frozen=True):
 class Checkpoint:
     """Reads a folder. With a pin it checks each copy that it makes; without, it notes digests."""
 
-    def __init__(self, folder: Path, pin: Pin | None) -> None:
+    def __init__(self, folder: Path, pin: Pin | None, kept: Mapping[str, Tensor] = {}) -> None:
+        """`kept` has the bytes of files that need not be read again."""
         self.folder = folder
         self.pin = pin
+        self.version = 1 if pin and pin.arithmetic.startswith("llama 1,") else VERSION
+        self._kept = kept
         self.digests: dict[str, str] = {}
         written = self.object(files.CONFIG)
         if pin is None:
@@ -116,7 +121,7 @@ class Checkpoint:
         present = name in self.pin.digests if self.pin else path.exists() or path.is_symlink()
         if not present and name not in (files.CONFIG, TOKENIZER):
             return None
-        data = files.read_bytes(path)
+        data = self._kept[name].tobytes() if name in self._kept else files.read_bytes(path)
         self._account(path, name, files.digest(data))
         return data
 

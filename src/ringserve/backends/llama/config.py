@@ -13,9 +13,12 @@ import numpy.typing as npt
 from msgspec import Meta, Struct
 
 from ringserve.backends.folder import convert, refuse_unknown
-from ringserve.backends.interface import ModelError
+from ringserve.backends.interface import Array, ModelError
 
 MAX_CONTEXT_TOKENS = 131_072
+VERSION = 2
+"""Raise it with any change to this package that changes an answer. A generation keeps the version
+in its pin, and so its answers, across an upgrade."""
 
 Floats = npt.NDArray[np.float32]
 Count = Annotated[int, Meta(ge=1, le=1 << 24)]
@@ -68,7 +71,7 @@ class Rotary(Struct, frozen=True, forbid_unknown_fields=True):
     high_freq_factor: Positive = 4
     attention_factor: Positive | None = None
     attn_factor: Positive = 1
-    """Scales YaRN's gain, as in its authors' code and in SGLang. `transformers` ignores it."""
+    """Scales YaRN's gain. Only a pin of version 1 can have any other than 1."""
     beta_fast: Positive = 32
     beta_slow: Positive = 1
     truncate: bool = True
@@ -118,6 +121,12 @@ class Config(Struct, frozen=True):
 
 def check_settings(path: Path, written: dict[str, Any]) -> None:
     refuse_unknown(path, written, {*Config.__struct_fields__, *_INERT, *_ONLY, *_FOLDED})
+    rotary = parse_config(path, written).rope_parameters
+    if rotary.attn_factor != 1:
+        raise ModelError(
+            f"{path}: transformers ignores attn_factor, and other programs apply it; remove it, "
+            f"or to apply it, write attention_factor = {_gain(rotary)!r} in its place"
+        )
 
 
 def parse_config(path: Path, written: dict[str, Any]) -> Config:
@@ -172,11 +181,51 @@ def _rotary_settings(path: Path, values: dict[str, Any]) -> dict[str, Any]:
     return rotary
 
 
-def rotary_table(config: Config) -> Floats:
+def rotary_table(config: Config, version: int) -> Floats:
     """Return each position's cosines, then its sines."""
     rotary = config.rope_parameters
-    rates = rotary.rope_theta ** -(np.arange(0, config.head_dim, 2) / config.head_dim)
-    gain = 1.0
+    rates = (_rates_of_version_1 if version == 1 else _rates)(rotary, config.head_dim)
+    # Models are trained with angles rounded to float32.
+    angles = np.arange(config.context_tokens, dtype=np.float32)[:, None] * rates
+    halves = [_gain(rotary) * function(angles, dtype=np.float64) for function in (np.cos, np.sin)]
+    return np.concatenate(halves, axis=1, dtype=np.float32)
+
+
+def _gain(rotary: Rotary) -> float:
+    if rotary.rope_type != "yarn":
+        return 1.0
+    gain = rotary.attention_factor or 1 + math.log(max(rotary.factor, 1)) / 10
+    return gain * rotary.attn_factor
+
+
+def _rates(rotary: Rotary, head_dim: int) -> Floats:
+    """Round at each step as `transformers` does: the position multiplies a rate's last bit."""
+    single = np.float32
+    one, factor = single(1), single(rotary.factor)
+    powers = np.arange(0, head_dim, 2, dtype=single) / single(head_dim)
+    # The libraries' power in float32 differs between processors. This one is rounded correctly.
+    periods = (float(single(rotary.rope_theta)) ** powers.astype(np.float64)).astype(single)
+    rates: Floats = one / periods
+    if rotary.rope_type == "linear":
+        rates = rates / factor
+    elif rotary.rope_type == "llama3":
+        trained = rotary.original_max_position_embeddings
+        low, high = rotary.low_freq_factor, rotary.high_freq_factor
+        wavelengths = one / rates * single(2 * math.pi)
+        kept = (one / wavelengths * single(trained) - single(low)) / single(high - low)
+        rates = np.select(
+            [wavelengths > single(trained / low), wavelengths < single(trained / high)],
+            [rates / factor, rates],
+            (one - kept) * rates / factor + kept * rates,
+        )
+    elif rotary.rope_type == "yarn":
+        kept = _kept_by_yarn(rotary, head_dim, single)
+        rates = (one / (factor * periods) * (one - kept) + rates * kept).astype(single)
+    return rates
+
+
+def _rates_of_version_1(rotary: Rotary, head_dim: int) -> Floats:
+    rates = rotary.rope_theta ** -(np.arange(0, head_dim, 2) / head_dim)
     if rotary.rope_type == "linear":
         rates /= rotary.factor
     elif rotary.rope_type == "llama3":
@@ -184,17 +233,12 @@ def rotary_table(config: Config) -> Floats:
         kept = np.interp(cycles, [rotary.low_freq_factor, rotary.high_freq_factor], [0, 1])
         rates *= kept + (1 - kept) / rotary.factor
     elif rotary.rope_type == "yarn":
-        kept = _kept_by_yarn(rotary, config.head_dim)
+        kept = _kept_by_yarn(rotary, head_dim, np.float64)
         rates *= kept + (1 - kept) / rotary.factor
-        gain = rotary.attention_factor or 1 + math.log(max(rotary.factor, 1)) / 10
-        gain *= rotary.attn_factor
-    # Models are trained with angles rounded to float32.
-    angles = np.arange(config.context_tokens, dtype=np.float32)[:, None] * rates.astype(np.float32)
-    halves = [gain * function(angles, dtype=np.float64) for function in (np.cos, np.sin)]
-    return np.concatenate(halves, axis=1, dtype=np.float32)
+    return rates.astype(np.float32)
 
 
-def _kept_by_yarn(rotary: Rotary, head_dim: int) -> npt.NDArray[np.float64]:
+def _kept_by_yarn(rotary: Rotary, head_dim: int, kind: type[np.floating[Any]]) -> Array:
     """How much of its own rate each pair of dimensions keeps: fast ones all, and slow ones none."""
 
     def pair_that_makes(cycles: float) -> float:
@@ -206,6 +250,6 @@ def _kept_by_yarn(rotary: Rotary, head_dim: int) -> npt.NDArray[np.float64]:
     if rotary.truncate:
         first = math.floor(first)
         last = math.ceil(last)
-    pairs = np.arange(head_dim // 2, dtype=np.float64)
-    kept: npt.NDArray[np.float64] = 1 - ((pairs - first) / (last - first or 0.001)).clip(0, 1)
+    pairs = np.arange(head_dim // 2, dtype=kind)
+    kept: Array = 1 - ((pairs - kind(first)) / kind(last - first or 0.001)).clip(0, 1)
     return kept

@@ -140,7 +140,7 @@ class Sampler:
         self._names = {token: added.content for token, added in vocabulary.added.items()}
         self._spelled = self._texts.copy()
         for token, name in self._names.items():
-            if name in MARKERS and token < vocabulary.size:
+            if name in MARKERS and token < vocabulary.size and token not in vocabulary.unsaid:
                 self._spelled[token] = name.encode()
         self._grammars = grammar.Grammars(self._spelled)
         self._orders: dict[int, _Order] = {}

@@ -4,7 +4,8 @@
   place of each of its parts, and is refused if a mark does not come out.
 - Where probes show that a template cannot take an ordinary chat, the chat is put in a form that it
   can take, with nothing left out.
-- Some templates open a thinking block whatever they are told. It is closed where none is wanted.
+- Some templates open a thinking block whatever they are told, and some leave that to the model.
+  Where none is wanted, the prompt ends with an empty one.
 - A template gets its date from the pin. Otherwise a resend after midnight has another prompt.
 - A template is a stranger's program. It runs in Jinja's sandbox, and draws no random numbers.
 """
@@ -65,11 +66,17 @@ class ChatTemplate:
     """One model's templates, and what probes have shown of them."""
 
     def __init__(
-        self, sources: dict[str, str], special_tokens: dict[str, str], date: str | UnsetType
+        self,
+        sources: dict[str, str],
+        special_tokens: dict[str, str],
+        date: str | UnsetType,
+        has_think_token: bool,
     ) -> None:
         environment = _environment()
         trees = {name: environment.parse(source) for name, source in sources.items()}
         read = {name for tree in trees.values() for name in meta.find_undeclared_variables(tree)}
+        self.literals = "\0".join(chain.from_iterable(map(_literals, trees.values())))
+        """All the text that the templates spell."""
         self.date = date if "strftime_now" in read else UNSET
         self._given: dict[str, Any] = {"documents": None, **special_tokens}
         if self.date is not UNSET:
@@ -97,6 +104,11 @@ class ChatTemplate:
         self._system_needs_user = bool(_MARKS.search(asked) and not _MARKS.search(answered))
         silent = {"role": "assistant", "content": ""}
         self._refuses_silence = not self._try(Chat([_QUESTION, silent, _QUESTION]))
+        on, off = (
+            self._try(Chat([_QUESTION], variables=dict.fromkeys(_THINKING_SWITCHES, value)))
+            for value in (True, False)
+        )
+        self._thinks_unasked = on == off and (has_think_token or THOUGHT in self.literals)
 
     def frames_turns(self) -> Callable[[str], bool]:
         """Return a test for whether the template writes a token around a user's or tool's text."""
@@ -109,7 +121,7 @@ class ChatTemplate:
         answered = self._try(replace(_CALLING, messages=[*_CALLING.messages, _RESULT]))
         return lambda token: token in plain or answered.count(token) > calling.count(token)
 
-    def render(self, chat: Chat) -> str:
+    def render(self, chat: Chat, check_parts: bool = True) -> str:
         if any(chat.variables.get(name) is False for name in _THINKING_SWITCHES):
             chat = replace(chat, may_think=False)
         text = self._render(chat)
@@ -122,6 +134,13 @@ class ChatTemplate:
                 raise PromptError(message, "chat_template_kwargs", unsupported=True)
         if thinks and (chat.at_once or not chat.may_think):
             text = f"{text.rstrip()}\n\n{THOUGHT}\n\n"
+        elif self._thinks_unasked and chat.add_generation_prompt and not chat.may_think:
+            text += "" if text.rstrip().endswith(THOUGHT) else f"{THINK}\n\n{THOUGHT}\n\n"
+        if check_parts:
+            self._check_parts(chat)
+        return text
+
+    def _check_parts(self, chat: Chat) -> None:
         marked, parts = _mark_parts(chat)
         # A template that refuses the marks has read them, and so has not passed them over.
         if shown := self._try(marked):
@@ -130,7 +149,6 @@ class ChatTemplate:
                 if number not in found:
                     message = f"the model's chat template would leave out `{param}`{what}"
                     raise PromptError(message, param, unsupported=True)
-        return text
 
     def _try(self, chat: Chat) -> str:
         try:
@@ -172,7 +190,7 @@ class ChatTemplate:
 
 
 def load_template(
-    checkpoint: Checkpoint, configured: Any, special_tokens: dict[str, str]
+    checkpoint: Checkpoint, configured: Any, special_tokens: dict[str, str], has_think_token: bool
 ) -> ChatTemplate | None:
     """Template files win over the `chat_template` that is configured."""
     today = datetime.datetime.now(datetime.UTC).date().isoformat()
@@ -187,12 +205,17 @@ def load_template(
         elif not sources and configured:
             sources = configured if isinstance(configured, dict) else {"default": configured}
         used = {name: sources[name] for name in FILES if name in sources}
-        return ChatTemplate(used, special_tokens, date) if sources else None
+        return ChatTemplate(used, special_tokens, date, has_think_token) if sources else None
     except (jinja2.TemplateError, UnicodeDecodeError, KeyError, TypeError) as error:
         problem = f"there is no {error}" if isinstance(error, KeyError) else error
         raise ModelError(
             f"the chat template in {checkpoint.folder} is broken: {problem}"
         ) from error
+
+
+def _literals(tree: nodes.Template) -> list[str]:
+    constants = (node.value for node in tree.find_all(nodes.Const) if isinstance(node.value, str))
+    return [*(node.data for node in tree.find_all(nodes.TemplateData)), *constants]
 
 
 def _mark_parts(chat: Chat) -> tuple[Chat, list[tuple[str, str]]]:

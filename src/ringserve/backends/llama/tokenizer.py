@@ -1,9 +1,12 @@
 """Turns prompts into ids, with the model's own tokenizer and chat template.
 
-Only the template can write a control token: a special token, or one that frames a turn. Where a
-request spells one, it stays text, so that a message cannot forge another's turn. Nothing else about
-the prompt changes. The exceptions forge nothing: the assistant's own thinking, and results of its
-calls that a client has wrapped in their tags itself.
+Only the template can write a control token: a special token, one that frames a turn, or one that
+the folder guards. Where a request spells one, it stays text, so that a message cannot forge
+another's turn. Nothing else about the prompt changes. The exceptions forge nothing: the assistant's
+own thinking, and results of its calls that a client has wrapped in their tags itself.
+
+A template that cuts or joins texts may make a control token out of a request's pieces. Such a chat
+is refused.
 """
 
 import functools
@@ -11,22 +14,33 @@ import itertools
 import json
 import re
 import secrets
+from collections import Counter
 from collections.abc import Callable, Container, Sequence
 from typing import Any
 
 from msgspec.structs import replace
 from tokenizers import Tokenizer
 
-from ringserve.backends.features import THINK, THOUGHT, CallFormat, Chat, Features, Sampling
+from ringserve.backends.features import (
+    RESULT_TAGS,
+    THINK,
+    THOUGHT,
+    CallFormat,
+    Chat,
+    Features,
+    Sampling,
+)
 from ringserve.backends.interface import ModelError, PromptError
 from ringserve.backends.llama.checkpoint import Checkpoint
 from ringserve.backends.llama.sampler import MARKERS, pack
-from ringserve.backends.llama.template import load_template
+from ringserve.backends.llama.template import ChatTemplate, load_template
 from ringserve.backends.llama.vocabulary import Vocabulary
 from ringserve.backends.prompts import LONE_SURROGATE, checked_ids
 from ringserve.rows import TokenIds
 
-_RESULT_TAGS = ("<tool_response>", "</tool_response>")
+_TAG = r"<[^<>\s]{1,64}>|\[[^][\s]{1,64}\]"
+_BLUNT = "\ue000"
+"""A character that is in no control token."""
 
 
 class LlamaTokenizer:
@@ -35,7 +49,8 @@ class LlamaTokenizer:
     def __init__(self, checkpoint: Checkpoint) -> None:
         self.vocabulary = vocabulary = Vocabulary(checkpoint)
         configured = vocabulary.settings.get("chat_template")
-        self.template = load_template(checkpoint, configured, vocabulary.named)
+        has_think_token = vocabulary.tokenizer.token_to_id(THINK) is not None
+        self.template = load_template(checkpoint, configured, vocabulary.named, has_think_token)
         self.features: Features | None = self
         self.has_chat = self.template is not None
         self.call_format: CallFormat | None = self.template.call_format if self.template else None
@@ -45,8 +60,22 @@ class LlamaTokenizer:
             for token, added in vocabulary.added.items()
             if added.special or (_looks_like_markup(added.content) and frames_turns(added.content))
         }
+        literals = self.template.literals if self.template else ""
+        guarded = _guarded(vocabulary, literals)
+        self._refused: set[str] = set()
+        """A generation of version 1 has answered chats that spell these, taking them for tokens."""
+        self._always_hidden: set[str] = set()
+        if checkpoint.version == 1:
+            self._refused = guarded.keys() - self._control.keys()
+        else:
+            self._always_hidden = set(guarded)
+        self._control |= guarded
         spellings = sorted(self._control, key=len, reverse=True)
         self._spelling = re.compile("|".join(map(re.escape, spellings)) or "(?!)")
+        self._template_tags = {*re.findall(_TAG, literals), THINK, THOUGHT, *RESULT_TAGS}
+        signs = {sign for each in spellings for sign in re.findall(r"[^\w\s]", each)[:1]}
+        self._sign = re.compile("|".join(map(re.escape, signs)) or "(?!)")
+        """Matches a character of each control token."""
         self._secret = secrets.token_hex(16)
         self._hidden = re.compile(f"{self._secret}h([0-9]+)h")
         self._silent_markers = any(
@@ -82,9 +111,9 @@ class LlamaTokenizer:
             for before, message in itertools.pairwise([{}, *chat.messages])
         ]
         tools, variables = self._hide([chat.tools, chat.variables], ())
-        text = self.template.render(
-            replace(chat, messages=messages, tools=tools, variables=variables)
-        )
+        chat = replace(chat, messages=messages, tools=tools, variables=variables)
+        text = self.template.render(chat)
+        self._refuse_forgery(self.template, chat, text)
         if self._secret not in text:
             return self.text(text, chat.add_special_tokens)
         # Give the template's control tokens their secret names, and the request its spellings back.
@@ -124,15 +153,34 @@ class LlamaTokenizer:
 
     def _hide(self, value: Any, kept: Container[str]) -> Any:
         def hidden(found: re.Match[str]) -> str:
-            return found[0] if found[0] in kept else f"{self._secret}h{self._control[found[0]]}h"
+            if found[0] in kept and found[0] not in self._always_hidden:
+                return found[0]
+            if found[0] in self._refused:
+                problem = f"the chat spells {found[0]}, which this generation cannot keep as text"
+                raise PromptError(f"{problem} until its plan is loaded again")
+            return f"{self._secret}h{self._control[found[0]]}h"
 
-        if isinstance(value, str):
-            return self._spelling.sub(hidden, value)
-        if isinstance(value, list):
-            return [self._hide(item, kept) for item in value]
-        if isinstance(value, dict):
-            return {self._hide(key, kept): self._hide(item, kept) for key, item in value.items()}
-        return value
+        return _with_texts(value, functools.partial(self._spelling.sub, hidden))
+
+    def _refuse_forgery(self, template: ChatTemplate, chat: Chat, text: str) -> None:
+        """Render the chat again from texts that no edit can turn into a control token."""
+
+        def blunted(own: str) -> str:
+            if not self._sign.search(own):
+                return own
+            # The template may look for its own tags, and write other tokens if it finds them.
+            parts = re.split(f"({_TAG})", own)
+            kept = self._template_tags
+            return "".join(p if p in kept else self._sign.sub(_BLUNT, p) for p in parts)
+
+        given = [chat.messages, chat.tools, chat.variables]
+        messages, tools, variables = blunt = _with_texts(given, blunted)
+        if blunt == given:
+            return
+        harmless = replace(chat, messages=messages, tools=tools, variables=variables)
+        own = Counter(self._spelling.findall(template.render(harmless, check_parts=False)))
+        for token in Counter(self._spelling.findall(text)) - own:
+            raise PromptError(f"the model's chat template would make {token} of this chat's text")
 
     def _secret_name(self, spelling: str) -> str:
         return f"<{self._secret}c{self._control[spelling]}>"
@@ -151,6 +199,32 @@ class LlamaTokenizer:
         return copy, {token: real_ids[entry.content] for token, entry in added.items()}
 
 
+def _guarded(vocabulary: Vocabulary, literals: str) -> dict[str, int]:
+    """The tokens that the folder says a chat must not spell, as `transformers` reads that."""
+    listed = vocabulary.settings.get("chat_control_tokens")
+    sanitize = vocabulary.settings.get("sanitize_control_tokens")
+
+    def is_guarded(name: str, special: bool) -> bool:
+        if sanitize and special:
+            return True
+        if isinstance(listed, list):
+            return name in listed
+        return bool(sanitize) and name in literals and not name.isspace()
+
+    added = vocabulary.added.items()
+    return {each.content: token for token, each in added if is_guarded(each.content, each.special)}
+
+
+def _with_texts(value: Any, change: Callable[[str], str]) -> Any:
+    if isinstance(value, str):
+        return change(value)
+    if isinstance(value, list):
+        return [_with_texts(item, change) for item in value]
+    if isinstance(value, dict):
+        return {change(key): _with_texts(item, change) for key, item in value.items()}
+    return value
+
+
 def _own_tags(before: dict[str, Any], message: dict[str, Any]) -> tuple[str, ...]:
     """The control tokens that a message may spell, which templates look for in it."""
     if message["role"] == "assistant":
@@ -158,9 +232,9 @@ def _own_tags(before: dict[str, Any], message: dict[str, Any]) -> tuple[str, ...
     if message["role"] != "user" or before.get("role") != "assistant":
         return ()
     text = message["content"].strip()
-    wrapped = text.startswith(_RESULT_TAGS[0]) and text.endswith(_RESULT_TAGS[1])
+    wrapped = text.startswith(RESULT_TAGS[0]) and text.endswith(RESULT_TAGS[1])
     called = "tool_calls" in before or "<tool_call>" in before["content"]
-    return _RESULT_TAGS if wrapped and called else ()
+    return RESULT_TAGS if wrapped and called else ()
 
 
 def _forget_spellings(

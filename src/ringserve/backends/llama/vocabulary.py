@@ -22,6 +22,15 @@ os.environ.setdefault("TOKENIZERS_PARALLELISM", "false")
 TOKENIZER_CONFIG = "tokenizer_config.json"
 SPECIAL_TOKENS = "special_tokens_map.json"
 ADDED_TOKENS = "added_tokens.json"
+VOCABULARY_FILES = (
+    files.CONFIG,
+    GENERATION_CONFIG,
+    TOKENIZER,
+    TOKENIZER_CONFIG,
+    SPECIAL_TOKENS,
+    ADDED_TOKENS,
+)
+"""All that `Vocabulary` reads."""
 
 _STANDARD = [f"{name}_token" for name in ("bos", "eos", "unk", "sep", "pad", "cls", "mask")]
 _KNOWN = frozenset(
@@ -71,6 +80,8 @@ class Vocabulary:
         if not self._byte_level and '"▁"' not in decoder:
             raise self._error(TOKENIZER, f"the decoder {decoder} is not supported")
         self.end_tokens = self._end_tokens()
+        self.unsaid = self.end_tokens if checkpoint.version > 1 else []
+        """Tokens that have no text, even if they are not special."""
 
     def texts(self) -> list[bytes]:
         """Return each id's bytes. Special tokens, and ids that only pad the model, have none."""
@@ -79,6 +90,8 @@ class Vocabulary:
         for token, added in self.added.items():
             if token < self.size and (added.special or self._byte_level):
                 texts[token] = b"" if added.special else added.content.encode()
+        for token in self.unsaid:
+            texts[token] = b""
         return texts
 
     def _end_tokens(self) -> list[int]:
@@ -162,6 +175,8 @@ class Vocabulary:
         asked = {key: value for key, value in self.settings.items() if value is not False}
         known = _KNOWN | {key for key in asked if key.endswith("_token")}
         files.refuse_unknown(self._checkpoint.folder / TOKENIZER_CONFIG, asked, known)
+        if not isinstance(self.settings.get("chat_control_tokens") or [], list):
+            raise self._error(TOKENIZER_CONFIG, "chat_control_tokens is not a list")
         if written["model"].get("dropout"):
             raise self._error(TOKENIZER, "dropout would tokenize a prompt at random")
         if (count := tokenizer.get_vocab_size(with_added_tokens=False)) > self.size:
