@@ -1,6 +1,7 @@
 # A flipped bit in the journal was believed
 
-Suspected by an independent tester, a model, from reading the code. It had no script.
+Suspected by an independent tester, a model, from reading the code. Two more then showed a skipped layer on real
+processes: part `core`, script `flipped-journal-bit-wrong-answers.py`, and part `operator`, `flipped-bit-in-store.py`.
 
 **How it showed.** In a test, one changed bit turned host `east-1` into `east-3`, in an entry and in a snapshot, and
 both replayed.

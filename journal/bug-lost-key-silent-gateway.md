@@ -10,6 +10,9 @@ gateway was answered by a newer generation.
 **Fix.** For a day after a known loss, keys are held until every known gateway has offered its log or is forgotten.
 The names come back from the runs that nodes remember.
 
+The first form waited for every gateway, and so refused keys that another gateway had given back, which an existing
+fault test showed. A silent gateway is now excused if one that holds its copies has run throughout.
+
 **Test.** `test_keys_wait_for_a_silent_gateway_for_as_long_as_a_lost_one_could_hold`.
 
 **Cost.** After a restore with a gateway down, requests with their own key get 503 until it returns or is forgotten.

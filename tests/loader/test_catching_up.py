@@ -15,8 +15,17 @@ from ringserve.loader.state import State
 from ringserve.loader.store import Store
 from ringserve.protocol.control import Restore
 from ringserve.protocol.keys import RETENTION_S, Hold
-from ringserve.protocol.operator import Done, Forget, Replace, Settled, Unload, Unloaded, Wait
-from tests.loader.world import UNIX_TIME, Node, World, plan, why
+from ringserve.protocol.operator import (
+    Amend,
+    Done,
+    Forget,
+    Replace,
+    Settled,
+    Unload,
+    Unloaded,
+    Wait,
+)
+from tests.loader.world import PIN, UNIX_TIME, Node, World, plan, why
 
 ON_H1 = plan("a", {"east": "h1"})
 
@@ -59,7 +68,7 @@ def behind(request):
 
 def test_a_load_that_may_have_been_replaced_waits_for_the_absent_nodes(behind):
     assert open_to_requests(behind["g1"]) == set()
-    [text, _] = [each.text for each in behind.status().problems if each.kind == "catching_up"]
+    [text, *_] = [each.text for each in behind.status().problems if each.kind == "catching_up"]
     assert "gateway g2" in text
     set_up(behind, True, "h2", "g2")
     behind.run(1)
@@ -96,13 +105,22 @@ def test_a_ring_that_answered_through_the_loss_is_never_held_back():
     assert all(each == {1} for each in seen)
 
 
-def test_keys_wait_for_a_silent_gateway_for_as_long_as_a_lost_one_could_hold(behind):
-    core = behind.core
-    hold = Hold(lambda: core.state.gateways, lost=True, lacking=core.may_lack_keys)
-    hold.heard(0, "g1", Restore(()))
-    assert hold.holds(3600)
-    behind.now += RETENTION_S
-    behind.step()
+@pytest.mark.parametrize("g2_has_copies", [False, True])
+def test_keys_wait_for_a_silent_gateway_for_as_long_as_a_lost_one_could_hold(g2_has_copies):
+    world = World("h1", "g1 g2")
+    world["g1"].incarnation, world["g2"].incarnation, world["g2"].up = 2, 3, g2_has_copies
+    world.load(ON_H1)
+    world.run(1)
+    world["g2"].up = True
+    world.run(1)
+    world["g1"].up = False
+    world.lose_journal()
+    world.run(6)
+    hold = Hold(lambda: world.core.state.gateways, lost=True, needed=world.core.sole_keepers)
+    hold.heard(0, "g2", Restore(()))
+    assert hold.holds(3600) != g2_has_copies
+    world.now += RETENTION_S
+    world.step()
     assert not hold.holds(3600)
 
 
@@ -117,8 +135,13 @@ def test_a_move_after_a_restore_does_not_use_the_number_of_one_that_was_lost():
     set_up(world, False, "h2", "g2")
     set_up(world, True, "h3", "g1")
     restore(world, backup)
-    assert isinstance(world.ask(Replace("h1", "h3")), Done)
-    world.run(1)
+    assert "needs word from nodes agent h2, gateway g2" in why(world.ask(Replace("h1", "h3")))
+    world.save(ON_H1)
+    world["h3"].slow_starts.add("a")
+    replacing = world.begin(Replace("h1", "h3"))
+    assert world.answer(replacing, 5) is None
+    world["h3"].slow_starts.clear()
+    assert isinstance(world.answer(replacing), Done)
     [lost], [made] = world["h2"].running(), world["h3"].running()
     assert made.placement > lost.placement
     set_up(world, True, "h2", "g2")
@@ -126,13 +149,42 @@ def test_a_move_after_a_restore_does_not_use_the_number_of_one_that_was_lost():
     assert world.placed() == {(1, "east", "h3")}
 
 
-def test_a_load_is_not_complete_while_a_replaced_gateway_may_use_the_old_ring():
+def test_a_new_machine_at_the_same_address_does_not_silence_the_old_ones_ring():
+    world = World("h1 h2", "g1 g2")
+    world.load(ON_H1)
+    set_up(world, False, "h1", "g2")
+    world.run(4)
+    world.nodes["h1"] = Node("agent", "h1", incarnation=2, source="10.0.0.2")
+    assert "needs word from gateway g2" in why(world.load(plan("b", {"east": "h2"})))
+
+
+def test_a_load_is_not_complete_while_a_gateway_that_the_journal_missed_may_use_the_old_ring():
+    world = World("h1 h2", "g1 g2")
+    world["g2"].incarnation = 2
+    world.load(ON_H1)
+    set_up(world, False, "h1", "g2")
+    world.lose_journal()
+    assert "needs word from gateway g2" in why(world.load(plan("b", {"east": "h2"})))
+
+
+def test_every_rings_amended_standbys_come_back_from_its_own_hosts():
+    world = World("h1 h2 h3 h4 old new")
+    world.load(plan("a", standby="old"))
+    backup = list(world.disk)
+    world.ask(Amend(plan("a", standby="new"), PIN))
+    world.run(1)
+    restore(world, backup)
+    assert [ring.standby for ring in world.status().rings] == [("new",), ("new",)]
+
+
+@pytest.mark.parametrize("place", [{"source": "10.0.0.2"}, {"port": 2}])
+def test_a_load_is_not_complete_while_a_replaced_gateway_may_use_the_old_ring(place):
     world = World("h1 h2")
     world.load(ON_H1)
     set_up(world, False, "h1", "g1")
     world.run(4)
-    world.nodes["g1"] = Node("gateway", "g1", incarnation=2, port=2)
-    assert "g1 (at its former address" in why(world.load(plan("b", {"east": "h2"})))
+    world.nodes["g1"] = Node("gateway", "g1", incarnation=2, **place)
+    assert "g1 (its former machine" in why(world.load(plan("b", {"east": "h2"})))
     assert isinstance(world.ask(Forget("gateway", "g1")), Done)
     assert world.save(plan("b", {"east": "h2"})).joined
     assert isinstance(world.ask(Wait(2)), Settled)

@@ -37,7 +37,8 @@ def test_a_commit_and_a_nodes_news_each_bring_a_review_without_a_tick(tmp_path, 
         said.put_nowait(Join("127.0.0.1:1", None))
         peer = Mock(purpose="control", role="agent", incarnation=1)
         peer.name = "h1"
-        await leadership.converse(Mock(peer=peer, receive=lambda _: said.get()))
+        socket = Mock(getpeername=lambda: ("127.0.0.1", 2))
+        await leadership.converse(Mock(peer=peer, socket=socket, receive=lambda _: said.get()))
 
     async def lead(worker):
         core = Loader("l", SIGNER, 1, State(), clock.now(), 0)

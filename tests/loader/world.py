@@ -40,6 +40,7 @@ class Node:
     up: bool = True
     incarnation: int = 1
     port: int = 1
+    source: str = "10.0.0.1"
     said: tuple = ()
     unread: list = field(default_factory=list)
     """What reached its socket while it was paused."""
@@ -255,7 +256,7 @@ class World:
             if self.core.objection(self.now, self.hello(node)):
                 return
             node.link, node.said = next(self._numbers), ()
-            self.core.node_connected(self.now, node.link, self.hello(node))
+            self.core.node_connected(self.now, node.link, self.hello(node), node.source)
             self.core.node_said(
                 self.now, node.link, control.Join(f"{node.name}:{node.port}", node.known)
             )

@@ -5,7 +5,7 @@ import argparse
 from ringserve.cli import changes
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import say
-from ringserve.errors import RingserveError
+from ringserve.errors import OptionError, RingserveError
 from ringserve.protocol.control import BY_LOADER, Load
 from ringserve.protocol.operator import Amend, Fetched, GetLoad, Saved, Settled, Wait
 
@@ -36,7 +36,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> None:
     if args.amend and args.hold is not None:
-        raise RingserveError("--amend makes no new generation, so there is none to --hold")
+        raise OptionError("--amend makes no new generation, so there is none to --hold")
     plan, pin = changes.given_plan(args, patient=True)
     client = Client(args.cluster, patient=True)
     signed = changes.signature(args)

@@ -56,6 +56,7 @@ class Assignments:
         tombstones = replace(state.tombstones, rings=self._unplaced_tombstones | retired)
         hosts = [other for ring in rings if ring.state.has_stages for other in ring.all_hosts]
         hosts += filter(None, map(self._mirror, rings))
+        hosts += (other for ring in rings if len(ring.hosts) == 1 for other in ring.ring.standby)
         staged = (self._staging[host],) if host in self._staging else ()
         hosts += (other for each in staged for ring in each.rings for other in ring.hosts)
         assignment = self._assignment(rings, hosts, tombstones, host)

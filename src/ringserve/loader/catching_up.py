@@ -8,21 +8,23 @@ the live ones, so those take no new request until one of three things shows othe
   older ring can do that, so none is missing. A cluster that ran on through the loss loses nothing.
 - The operator loads that plan again.
 
-Commands, moves and new loads go on meanwhile. Keys are held back by `protocol.keys.Hold`.
+Unloads, takeovers and new loads go on meanwhile. Keys are held back by `protocol.keys.Hold`.
 """
 
+import math
 from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from ringserve.errors import RingserveError
 from ringserve.loader import records
 from ringserve.loader.fleet import Fleet, Node
 from ringserve.loader.journal import Journal
 from ringserve.loader.review import Review, listed
-from ringserve.loader.state import State
+from ringserve.loader.state import LiveRing, State
 from ringserve.protocol.control import Assignment, RingState
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.keys import RETENTION_S
+from ringserve.protocol.keys import RETENTION_S, copy_to
 from ringserve.protocol.operator import Problem
 
 
@@ -74,26 +76,55 @@ def advance(review: Review) -> None:
         journal.write(move)
 
 
-def may_lack_keys(state: State, unix_time: float) -> bool:
-    """Whether a key that the store lost with its journal may still have its day."""
-    return bool(state.lost_at) and unix_time < state.lost_at + RETENTION_S
+def check_move(review: Review, rings: list[LiveRing], old: str) -> None:
+    """Refuse to mend a ring that would still take no request. The lost host is not waited for."""
+    absent = [name for name in unheard(review.state, review.fleet) if name != f"agent {old}"]
+    if absent and any(ring.id.generation in review.state.doubted for ring in rings):
+        raise RingserveError(f"nothing was changed, since {_doubt(absent)}")
+
+
+def _doubt(absent: list[str]) -> str:
+    return (
+        "the journal is old and may lack a later load: it needs word from "
+        f"{listed('node', absent)}; forget those that are gone, or load the plan that should serve"
+    )
+
+
+def sole_keepers(review: Review) -> list[str]:
+    """The gateways that may have the only copy of a key which the store lost with its journal.
+
+    A gateway in contact has another's keys if it has run for as long as that could bind any.
+    """
+    state = review.state
+    oldest_kept = review.journal.unix_time - RETENTION_S
+    if not state.lost_at or state.lost_at < oldest_kept:
+        return []
+    first = state.load(1)
+    no_keys_before = max(oldest_kept, first.load.saved_at if first else 0)
+    runs = (state.runs.get(node.hello.incarnation) for node in review.fleet.gateways.values())
+    running_since = {run.name: run.since for run in runs if run}
+    found = []
+    for name in state.gateways:
+        own = (
+            run.since for run in state.runs.values() if (run.role, run.name) == ("gateway", name)
+        )
+        needed_since = max(no_keys_before, min(own, default=0))
+        copies = (running_since.get(other, math.inf) for other in copy_to(name, state.gateways))
+        if min(copies, default=math.inf) > needed_since:
+            found.append(name)
+    return found
 
 
 def problems(review: Review) -> Iterator[Problem]:
     state = review.state
     absent = unheard(state, review.fleet) if state.doubted else []
     if absent and (doubted := [str(g) for g in state.live if g in state.doubted]):
-        yield Problem(
-            "catching_up",
-            f"no new request goes to {listed('generation', doubted)}, since the journal is old "
-            f"and may lack a later load: it needs word from {listed('node', absent)}; "
-            "forget those that are gone, or load the plan that should serve",
-        )
+        text = f"no new request goes to {listed('generation', doubted)}, since {_doubt(absent)}"
+        yield Problem("catching_up", text)
         serving = (ring for ring in state.rings() if ring.state == RingState.SERVING)
         if all(ring.id.generation in state.doubted for ring in serving):
             yield Problem("no_ring", "no ring can answer: the loader is catching up")
-    gateways = [name for name in state.gateways if ("gateway", name) not in review.fleet.heard]
-    if gateways and may_lack_keys(state, review.journal.unix_time):
+    if gateways := [g for g in sole_keepers(review) if ("gateway", g) not in review.fleet.heard]:
         yield Problem(
             "catching_up",
             "requests with a key of their own are refused, since the store may have lost keys: "

@@ -145,8 +145,9 @@ class Loader:
             return f"another {hello.role} named {hello.name} is running"
         return None
 
-    def node_connected(self, now: float, link: int, hello: Hello) -> None:
-        self._nodes[link] = Node(link, "agent" if hello.role == "agent" else "gateway", hello, now)
+    def node_connected(self, now: float, link: int, hello: Hello, source: str = "") -> None:
+        role: records.NodeRole = "agent" if hello.role == "agent" else "gateway"
+        self._nodes[link] = Node(link, role, hello, now, source)
 
     def disconnected(self, now: float, link: int) -> None:
         self._requests.pop(link, None)
@@ -220,8 +221,8 @@ class Loader:
         """Whether that node's memory has been merged in this term."""
         return (role, name) in self.fleet.heard
 
-    def may_lack_keys(self) -> bool:
-        return catching_up.may_lack_keys(self.state, self._journal.unix_time)
+    def sole_keepers(self) -> list[str]:
+        return catching_up.sole_keepers(self._review)
 
     def note_runs(self, news: Iterable[Run], dropped: Iterable[int]) -> None:
         """Keep what the ledger has decided, so that it outlives the ledger."""
@@ -276,8 +277,12 @@ class Loader:
         if key not in self.fleet.heard:
             self._listen_until = max(self._listen_until, now + QUIET_S)
         self.fleet.heard[key] = self.fleet.heard.get(key, False) or known is not None
-        if journal.state.roster(node.role).get(node.hello.name) != join.address:
-            journal.write(records.NodeJoined(*key, join.address, stranger=known is None))
+        # A new machine may take over a name in DNS too, and so have the same address.
+        moved = journal.state.roster(node.role).get(node.name) != join.address
+        source = journal.state.sources.get(key, "")
+        if moved or source != node.source:
+            stranger = join.known is None and (moved or bool(source))
+            journal.write(records.NodeJoined(*key, join.address, stranger, node.source))
         runs.begin(journal, node.hello.incarnation, *key)
         return None
 

@@ -48,6 +48,8 @@ class Node:
     role: NodeRole
     hello: Hello
     heard_at: float
+    source: str = ""
+    """The IP address that it dialled from."""
     joined: bool = False
     sent: Assignment | None = None
     first_sent: int = 0

@@ -154,10 +154,10 @@ class KeyService:
         gateways: Callable[[], Collection[str]],
         *,
         lost: bool,
-        lacking: Callable[[], bool] = lambda: False,
+        needed: Callable[[], Collection[str]] = tuple,
     ) -> None:
         self._location = location
-        self._hold = Hold(gateways, lost=lost, lacking=lacking)
+        self._hold = Hold(gateways, lost=lost, needed=needed)
         self._keepers: dict[str, Link] = {}
         """The linked gateways that keep a log."""
         self._offers: dict[str, tuple[Restore, Link]] = {}

@@ -134,7 +134,7 @@ def forget(review: Review, request: operator.Forget) -> Done:
     state.guard(request)
     if had_strays := state.has_strays(role, name):
         review.journal.write(records.NodeLeft(role, name, former=True))
-        note(review, request, "forget", None, f"{role} {name} at its former address")
+        note(review, request, "forget", None, f"the former machine of {role} {name}")
     if had_strays and (name in review.fleet.nodes[role] or name not in state.roster(role)):
         return Done(f"the machine that was {role} {name} before is forgotten")
     if name not in state.roster(role):

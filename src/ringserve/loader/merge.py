@@ -105,9 +105,10 @@ def _merge_load(journal: Journal, assigned: AssignedLoad) -> None:
     # Safeguard: a revision only rises
     if not live or load.revision > live.load.revision:
         journal.write(records.LoadSaved(load, assigned.ring_names, remembered=True))
-    elif rings := tuple(ring for ring in load.plan.rings if ring.name not in live.rings):
+    elif rings := tuple(ring for ring in load.plan.rings if _is_news(live, ring, load.revision)):
         more = replace(live.load, plan=replace(live.load.plan, rings=rings))
-        journal.write(records.LoadSaved(replace(more, placements=load.placements), live.ring_names))
+        more = replace(more, placements=load.placements)
+        journal.write(records.LoadSaved(more, live.ring_names, rings_revision=load.revision))
     live = state.live[load.generation]
     for ring in load.plan.rings:
         # Safeguard: a placement comes back from the nodes
@@ -119,6 +120,11 @@ def _merge_load(journal: Journal, assigned: AssignedLoad) -> None:
         journal.write(records.TookOver(load.generation))
     for step in (RingState.PLACING, RingState.SERVING, RingState.DRAINING, RingState.RETIRED):
         journal.move((live.rings[name] for name, at in assigned.states.items() if at >= step), step)
+
+
+def _is_news(live: LiveLoad, ring: Ring, revision: int) -> bool:
+    held = live.rings.get(ring.name)
+    return held is None or (held.revision < revision and held.ring.standby != ring.standby)
 
 
 def _merge_placement(journal: Journal, held: LiveRing, known: RingId, ring: Ring) -> None:

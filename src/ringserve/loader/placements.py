@@ -7,7 +7,7 @@ host never puts stages there in silence: the answer says so, or the plan is refu
 from msgspec.structs import replace
 
 from ringserve.errors import RingserveError
-from ringserve.loader import moves, records
+from ringserve.loader import catching_up, moves, records
 from ringserve.loader.review import STOP_S, Review, listed, placement_s, trouble
 from ringserve.loader.state import LiveRing
 from ringserve.plan.schema import Plan
@@ -120,12 +120,14 @@ def replace_host(
     arriving = [ring for ring in state.rings() if old in ring.substitutions().values()]
     unmoved = [ring for ring in state.rings() if old in ring.hosts] + arriving
     # Once a ring has moved, the freed host may come back into it at once, as its standby.
-    at_first = review.first(("replace", link), {ring.id.unplaced: ring.id for ring in unmoved})
-    unmoved = [ring for ring in unmoved if at_first.get(ring.id.unplaced, ring.id) == ring.id]
+    hosts_now = {ring.id.unplaced: ring.ring.stage_hosts for ring in unmoved}
+    at_first = hosts_now | review.first(("replace", link), hosts_now)
+    unmoved = [ring for ring in unmoved if at_first[ring.id.unplaced] == ring.ring.stage_hosts]
     if not begun:
         state.guard(request)
         if old == new:
             raise RingserveError(f"host {old} cannot replace itself")
+        catching_up.check_move(review, unmoved, old)
         if arriving:
             under_way = moves.described(arriving[0].substitutions())
             raise RingserveError(f"{arriving[0].id} is moving {under_way}; nothing was changed")

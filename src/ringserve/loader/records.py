@@ -36,6 +36,8 @@ class LoadSaved(Struct, frozen=True, tag=True):
     ring_names: tuple[str, ...]
     remembered: bool = False
     """The journal had missed it, and so may have missed its end too."""
+    rings_revision: int | None = None
+    """The revision that the rings are of, if it is not the load's."""
 
 
 class Vouched(Struct, frozen=True, tag=True):
@@ -123,7 +125,9 @@ class NodeJoined(Struct, frozen=True, tag=True):
     address: str
     """Empty for a gateway that is known only from other nodes' memories."""
     stranger: bool = False
-    """It remembered nothing."""
+    """It remembered nothing, and is not where the name was before."""
+    source: str = ""
+    """The IP address that it dialled from."""
 
 
 class NodeLeft(Struct, frozen=True, tag=True):

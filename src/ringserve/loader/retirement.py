@@ -74,7 +74,7 @@ def unfenced_gateways(review: Review, ring: LiveRing) -> list[str]:
     fenced = {name for name, gateway in gateways.items() if gateway.has(ring.sequence)}
     former = sorted(name for role, name in ring.strays if role == "gateway")
     return [name for name in review.state.gateways if name not in fenced] + [
-        f"{name} (at its former address; if that is off, forget it)" for name in former
+        f"{name} (its former machine; if that is off, forget it)" for name in former
     ]
 
 

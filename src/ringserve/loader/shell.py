@@ -22,7 +22,7 @@ from ringserve.loader.keys import KeyService
 from ringserve.loader.review import listed
 from ringserve.loader.store import Store
 from ringserve.protocol.control import AgentToLoader, Bind, GatewayToLoader, Restore
-from ringserve.protocol.handshake import Hello, Identity
+from ringserve.protocol.handshake import Hello, Identity, LinkError
 from ringserve.protocol.link import Link, serve
 from ringserve.protocol.operator import OperatorToLoader, Status
 from ringserve.sql import Database, FileGoneError, StoreError
@@ -52,7 +52,7 @@ class Leadership:
         self.core = core
         self.term = term
         self._keys = KeyService(
-            location, lambda: core.state.gateways, lost=core.state.lost, lacking=core.may_lack_keys
+            location, lambda: core.state.gateways, lost=core.state.lost, needed=core.sole_keepers
         )
         self._ledger = LedgerService(Database(location, "ledger"), core)
         self._links: dict[int, Link] = {}
@@ -81,7 +81,7 @@ class Leadership:
             elif peer.purpose == "usage":
                 await self._ledger.converse(link)
             else:
-                core.node_connected(clock.now(), number, peer)
+                core.node_connected(clock.now(), number, peer, _source(link))
                 while True:
                     said = await link.receive(FROM_NODE[peer.role])
                     if isinstance(said, Bind):
@@ -242,6 +242,13 @@ async def _until_one_ends(*jobs: Coroutine[Any, Any, object]) -> None:
         await asyncio.wait(tasks)
     for task in done:
         task.result()
+
+
+def _source(link: Link) -> str:
+    try:
+        return str(link.socket.getpeername()[0])
+    except (OSError, AttributeError) as error:  # A transport that has closed has no socket.
+        raise LinkError("the link has closed") from error
 
 
 def _log(record: records.Record) -> None:

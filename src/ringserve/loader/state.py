@@ -34,6 +34,8 @@ class LiveRing(Struct):
     lease_s: float = 0
     """The longest that any revision has given it."""
     served: bool = False
+    revision: int = 0
+    """That of the load from which its standbys are. An agent remembers only its own rings."""
     newcomers: tuple[str, ...] = ()
     """Hosts that the ring has not always run on, or whose name has passed to another machine."""
     strays: frozenset[tuple[NodeRole, str]] = frozenset()
@@ -178,6 +180,7 @@ class State(Struct):
     agents: dict[str, str] = {}
     gateways: dict[str, str] = {}
     """The address of every node that has joined, and not left."""
+    sources: dict[tuple[NodeRole, str], str] = {}
     replaced: dict[str, str] = {}
     """Each host whose stages have moved away, and where they are now, until it serves again."""
     given_up: dict[str, str] = {}
@@ -332,13 +335,7 @@ class State(Struct):
                     if not self.leftovers[host]:
                         del self.leftovers[host]
             case records.NodeJoined():
-                if record.role == "agent" and record.name in self.agents:
-                    # Safeguard: a name that moves is noted
-                    self._note_new_machine(record.name)
-                elsewhere = self.roster(record.role).get(record.name)
-                if elsewhere and (record.role == "gateway" or record.stranger):
-                    self._note_stray(record.role, record.name)
-                self.roster(record.role)[record.name] = record.address
+                self._join(record)
             case records.NodeLeft() if record.former:
                 for load in (*self.live.values(), *self.recent.values()):
                     for ring in load.rings.values():
@@ -347,6 +344,7 @@ class State(Struct):
                     ring.strays -= {(record.role, record.name)}
             case records.NodeLeft():
                 del self.roster(record.role)[record.name]
+                self.sources.pop((record.role, record.name), None)
                 if record.role == "agent":
                     self.leftovers.pop(record.name, None)
             case records.RunsNoted():
@@ -416,6 +414,17 @@ class State(Struct):
         for host in hosts:
             self.replaced.pop(host, None)
             self.given_up.pop(host, None)
+
+    def _join(self, record: records.NodeJoined) -> None:
+        before = self.roster(record.role).get(record.name)
+        if before and (before != record.address or record.stranger):
+            if record.role == "agent":
+                # Safeguard: a name that moves is noted
+                self._note_new_machine(record.name)
+            if record.role == "gateway" or record.stranger:
+                self._note_stray(record.role, record.name)
+        self.roster(record.role)[record.name] = record.address
+        self.sources[record.role, record.name] = record.source
 
     def _note_new_machine(self, host: str) -> None:
         for ring in (*self.rings(), *self.unsilenced.values()):
@@ -502,6 +511,8 @@ class State(Struct):
                 new.first_hosts = ring.stage_hosts
                 new.newcomers = ring.hosts if new.id.placement else ()
                 live.rings[ring.name] = new
+            revision = record.rings_revision
+            live.rings[ring.name].revision = load.revision if revision is None else revision
         for kept in live.rings.values():
             # Safeguard: the longest lease is remembered
             kept.lease_s = max(kept.lease_s, load.plan.lease_s(kept.ring))

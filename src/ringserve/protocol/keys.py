@@ -3,7 +3,7 @@
 A store cannot tell a key that it has lost from a new one, and would bind it to today's generation.
 So a gateway logs each `Bound` before the first token leaves, and offers its log on every new link,
 newest first. A loader binds no key until the gateways have had their say. It waits for a silent one
-only briefly, unless the store is known to have lost something. A gateway may share the store's
+only briefly, unless it alone may have what the store has lost. A gateway may share the store's
 fate, so the loader also sends each `Bound` to two other gateways.
 
 A store that went back in time lacks only the newest keys. So an offer ends at a page of which
@@ -84,10 +84,10 @@ class Hold:
         gateways: Callable[[], Collection[str]],
         *,
         lost: bool,
-        lacking: Callable[[], bool] = lambda: False,
+        needed: Callable[[], Collection[str]] = tuple,
     ) -> None:
-        """`lost`: the journal was, so `gateways` may lack any. `lacking`: keys may be missing."""
-        self._lacking = lacking
+        """`lost`: the journal was, so `gateways` may lack any. `needed` are always waited for."""
+        self._needed = needed
         self._gateways = gateways
         self._least_s = MAX_HOLD_S if lost else MIN_HOLD_S
         self._began_at = math.inf
@@ -111,7 +111,7 @@ class Hold:
         return now < self._began_at + hold_s or offering
 
     def _longest_s(self) -> float:
-        return math.inf if self._lacking() else MAX_HOLD_S
+        return MAX_HOLD_S if self._done.issuperset(self._needed()) else math.inf
 
 
 class SureClock:

@@ -160,7 +160,7 @@ class Loader(Process):
         term = journal.lead.term
         unix_time = EPOCH_S + self.world.now
         self.core = core.Loader(self.machine, SIGNER, term, state, self.clock, unix_time)
-        self._hold = Hold(lambda: state.gateways, lost=state.lost, lacking=self.core.may_lack_keys)
+        self._hold = Hold(lambda: state.gateways, lost=state.lost, needed=self.core.sole_keepers)
 
     def _accept(self, end: End, hello: Hello) -> bool:
         leader = self.core
