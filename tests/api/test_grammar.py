@@ -424,3 +424,16 @@ def test_a_format_is_as_its_standard_has_it(name, right, wrong):
     matcher = compiled(TEXT | {"format": name})
     for text in right + wrong:
         assert takes(matcher, json.dumps(text)) == (text in right), text
+
+
+@pytest.mark.xfail(strict=True, reason="the mask steers these valid answers to other valid ones")
+@pytest.mark.parametrize(
+    ("schema", "text"),
+    [
+        ({"required": ["a"]}, '{"note": 1, "a": 2}'),
+        (WHOLE, "1.0"),
+        ({"format": "time"}, '"15:59:60-08:00"'),
+    ],
+)
+def test_every_valid_answer_can_be_written(schema, text):
+    assert takes(compiled(schema), text)

@@ -5,8 +5,8 @@ the folder guards. Where a request spells one, it stays text, so that a message 
 another's turn. Nothing else about the prompt changes. The exceptions forge nothing: the assistant's
 own thinking, and results of its calls that a client has wrapped in their tags itself.
 
-A template that cuts or joins texts may make a control token out of a request's pieces. Such a chat
-is refused.
+A template that cuts or joins texts may make a control token out of a request's pieces, and a
+normalizer out of other characters. Such a chat is refused.
 """
 
 import functools
@@ -72,6 +72,7 @@ class LlamaTokenizer:
         self._control |= guarded
         spellings = sorted(self._control, key=len, reverse=True)
         self._spelling = re.compile("|".join(map(re.escape, spellings)) or "(?!)")
+        self._normalized = [n for n, t in self._control.items() if vocabulary.added[t].normalized]
         self._template_tags = {*re.findall(_TAG, literals), THINK, THOUGHT, *RESULT_TAGS}
         signs = {sign for each in spellings for sign in re.findall(r"[^\w\s]", each)[:1]}
         self._sign = re.compile("|".join(map(re.escape, signs)) or "(?!)")
@@ -115,6 +116,7 @@ class LlamaTokenizer:
         text = self.template.render(chat)
         self._refuse_forgery(self.template, chat, text)
         if self._secret not in text:
+            self._refuse_look_alikes(text)
             return self.text(text, chat.add_special_tokens)
         # Give the template's control tokens their secret names, and the request its spellings back.
         text = self._spelling.sub(lambda match: self._secret_name(match[0]), text)
@@ -181,6 +183,16 @@ class LlamaTokenizer:
         own = Counter(self._spelling.findall(template.render(harmless, check_parts=False)))
         for token in Counter(self._spelling.findall(text)) - own:
             raise PromptError(f"the model's chat template would make {token} of this chat's text")
+
+    def _refuse_look_alikes(self, text: str) -> None:
+        """Some tokens are looked for only after a normalizer has folded case or width."""
+        normalizer = self.vocabulary.tokenizer.normalizer
+        if not (normalizer and self._normalized):
+            return
+        folded = normalizer.normalize_str(text)
+        for token in self._normalized:
+            if folded.count(token) > text.count(token):
+                raise PromptError(f"the model's tokenizer would make {token} of this chat's text")
 
     def _secret_name(self, spelling: str) -> str:
         return f"<{self._secret}c{self._control[spelling]}>"
