@@ -16,3 +16,7 @@ fault test showed. A silent gateway is now excused if one that holds its copies 
 **Test.** `test_keys_wait_for_a_silent_gateway_for_as_long_as_a_lost_one_could_hold`.
 
 **Cost.** After a restore with a gateway down, requests with their own key get 503 until it returns or is forgotten.
+
+**Still open:** the script's `--lost`, where the store is lost with the only gateway that logged the key.
+`test_a_key_has_one_answer_when_the_store_is_lost_with_the_only_gateway` is expected to fail. Hosts' usage logs name
+each request and its generation, so a rebuilt ledger could refuse such a key. That has not been tried.

@@ -442,3 +442,16 @@ def test_two_placements_that_got_one_number_from_an_old_journal_are_both_retired
     world.run(2)
     assert in_force(world) == (2, "h8")
     assert world["h7"].known.tombstones.covers(RingId(1, 0, "east", 1))
+
+
+def test_a_standby_in_use_in_one_generation_takes_no_second_host_in_another():
+    world = World("h1 h2 h3 h4 h7")
+    world.load(plan("a", {"west": "h3 h4"}, "h7"))
+    world.run(6)
+    world["g1"].busy = True
+    world.save(plan("b", {"east": "h1 h2"}, "h7"))
+    world.run(6)
+    for host in "h2", "h4":
+        world[host].up = False
+        world.run(10)
+    assert {each[:2] for each in world.placed() if each[2] == "h7"} == {(2, "east")}

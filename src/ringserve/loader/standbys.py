@@ -49,11 +49,13 @@ class Standbys:
     def choose(self, ring: LiveRing, lost: list[str]) -> dict[str, str]:
         """A standby for each of the lost hosts, or none at all if that would not mend the ring."""
         state = self._review.state
-        stands_in_for = {
-            new: old for other in self._rings for old, new in other.substitutions().items()
-        }
+        # In a reload, a standby that is idle in this generation may be in use in the other.
+        rings = list(state.rings()) if lost else []
+        in_use = {host for other in rings for host in other.hosts}
+        stands_in_for = {new: old for old, new in state.replaced.items() if new in in_use}
+        stands_in_for |= {new: old for each in rings for old, new in each.substitutions().items()}
         for old in lost:
-            if state.replaced.get(old) in self._in_use:
+            if state.replaced.get(old) in in_use:
                 stands_in_for[state.replaced[old]] = old
         chosen: dict[str, str] = {}
         for old in lost:

@@ -1,0 +1,64 @@
+"""Promises that the loader does not keep yet. The README describes each."""
+
+import pytest
+
+from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
+from ringserve.protocol.control import RingState
+from ringserve.protocol.operator import Unload
+from tests.faults.conftest import start  # noqa: F401
+from tests.faults.scenario import BRISK, completion
+from tests.loader.world import Node, World, plan
+
+EAST = ring("east", "h1 h2", 12)
+
+
+def known(reason, strict=True):
+    return pytest.mark.xfail(strict=strict, raises=AssertionError, reason=reason)
+
+
+@known("a gateway and a ring that are cut off together cannot tell that from a loader that is down")
+def test_an_unloaded_generation_takes_no_request_behind_a_partition():
+    world = World("h1", "g1")
+    world.load(plan("a", {"east": "h1"}))
+    world["g1"].cut_from_loader = world["h1"].cut_from_loader = True
+    world.ask(Unload(1))
+    assert not (world.routes(RingState.SERVING) and world.placed())
+
+
+@known("a machine that is cut off cannot be told from one that is off, nor be told to stop")
+def test_a_stage_has_one_process_when_a_new_machine_takes_a_cut_off_ones_name():
+    world = World("h1 h2")
+    world.load(plan("a", {"east": "h1 h2"}))
+    first = world["h2"]
+    first.cut_from_loader = True
+    world.run(4)
+    world.nodes["h2"] = Node("agent", "h2", incarnation=2, port=2)
+    world.run(30)
+    assert not (first.running() and world["h2"].running())
+
+
+@known("nothing is left of a key that the store and every gateway which logged it have lost")
+def test_a_key_has_one_answer_when_the_store_is_lost_with_the_only_gateway(cluster, start):  # noqa: F811
+    run = start(cluster.plan(EAST, stand_in=BRISK))
+    first = run.ask(completion(), key="k")
+    cluster.load(cluster.plan(EAST, model=cluster.model(2), stand_in=BRISK))
+    for node in "gw1", "loader":
+        cluster.wipe(node)
+    cluster.run("recover", "--state-dir", cluster.node("loader").state_dir)
+    for node in "gw1", "loader":
+        cluster.restart(node)
+    wait_for(lambda: run.ask(completion(seed=1), key="other").generation, "an answer")
+    assert run.ask(first.body, key="k").generation in (None, first.generation)
+
+
+@known("the loader binds a key even if its gateway has refused the request meanwhile", strict=False)
+def test_a_key_that_was_never_answered_is_free_after_a_reload(cluster, start):  # noqa: F811
+    tables = {"stand_in": BRISK, "limits": {"queue_s": 1}}
+    run = start(cluster.plan(EAST, **tables))
+    wait_for(lambda: run.ask(completion(seed=1), key="first").generation, "keys to be bound")
+    with cluster.paused("loader"):
+        refused = run.ask(completion(), key="k")
+    wait_for(lambda: run.ask(completion(seed=2), key="next").generation, "keys to be bound")
+    cluster.load(cluster.plan(EAST, model=cluster.model(2), **tables))
+    assert (refused.status, run.ask(refused.body, key="k").status) != (503, 410)
