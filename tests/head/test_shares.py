@@ -1,9 +1,14 @@
 """Tenants keep their shares and their limits beside floods, reloads and moves."""
 
 import pytest
+from msgspec.structs import replace
 
 from ringserve.protocol.sessions import Share
-from tests.head.test_sharing import refused, small
+from tests.head.effort import lines_run
+from tests.head.ring import TICK_S, Pipeline
+from tests.head.test_sharing import FIXED, refused, small
+from tests.schedule.model_ring import ModelRing, Shape
+from tests.schedule.test_schedule import offer
 
 
 @pytest.mark.parametrize(("sessions", "share"), [(5, Share()), (100, Share(sessions=5))])
@@ -14,3 +19,101 @@ def test_requests_that_a_gateway_held_keep_to_the_limits_on_sessions(sessions, s
     ring.run_dry()
     assert refused(held) == held[5:]
     assert begun.finished
+
+
+def test_two_floods_leave_sessions_for_further_tenants():
+    ring = small(sessions=100)
+    for tenant in "ab":
+        assert refused([ring.ask(10, 5000, tenant=tenant) for _ in range(120)])
+    assert not refused([ring.ask(10, 5000, tenant=tenant) for tenant in "ccde"])
+
+
+@pytest.mark.parametrize("begun", [False, True])
+def test_a_large_request_that_lacks_room_lets_small_ones_of_other_tenants_pass(begun):
+    ring = Pipeline(2, cache_rows=32_768)
+    for _ in range(3):
+        ring.ask(1000, 3500, options=FIXED, tenant="b")
+    ring.run(2)
+    large = ring.replay(31_000, 5) if begun else ring.ask(31_000, 5, resumed=True)
+    tiny = ring.offer(2, 10, 10, 5, tenant="c")
+    ring.run(15)
+    assert not large.times
+    assert all(request.good for request in tiny)
+
+
+def test_a_tenants_streams_make_room_for_anothers_prompts():
+    ring = Pipeline(2, step_s=0.004, row_s=8e-4)
+    streams = [ring.ask(1, 3000, options=FIXED) for _ in range(600)]
+    ring.run(15)
+    prompts = ring.offer(2, 30, 200, 2, tenant="b")
+    ring.run(40)
+    assert all(request.finished for request in prompts)
+    assert max(request.longest_gap for request in streams) < 3
+
+
+def test_thousands_of_tenants_cost_each_tick_little_and_the_excess_is_refused_at_once():
+    ring = Pipeline(2, step_s=0.01, row_s=2e-4)
+    requests = [ring.ask(300, 5, tenant=f"t{number}") for number in range(1000)]
+    accepted = [request for request in requests if not request.ended]
+    assert 100 < len(accepted) < 300
+    for number in range(1000):
+        ring.ask(300, 5, tenant=f"held{number}", resumed=True)
+    assert lines_run(lambda: ring.head.tick(TICK_S, ring.now)) < 1200 * 200
+
+
+def test_a_reload_of_a_crowded_ring_leaves_another_tenant_its_share():
+    ring = ModelRing(Shape(layers=(2, 2), stages_per_host=1, batch_ms=2, row_us=400))
+    for _ in range(600):
+        ring.ask(1, 2000, tenant="a")
+    ring.run(15)
+    assert ring.plan.crowded
+    ring.load(2)
+    ring.run(5)
+    tiny = offer(ring, 1, 20, 10, 5, tenant="b", generation=2)
+    ring.run(25)
+    assert all(request.count == 5 and not request.late for request in tiny)
+
+
+class Move:
+    """Two heads on one cache, with what their hosts would tell each of the other."""
+
+    def __init__(self, old, **limits):
+        old.head.hand_over()
+        self.old = old
+        self.new = Pipeline(2, checks=True, taken=lambda: old.head.keeps()[1], **limits)
+        self._add_to_heartbeats(self.new.head, lambda: {"drainers": old.head.claims()})
+        self._add_to_heartbeats(old.head, lambda: {"may_keep": self.new.head.leaves()})
+
+    def _add_to_heartbeats(self, head, fields):
+        returned = head.heartbeat_returned
+        head.heartbeat_returned = lambda beat, *rest: returned(replace(beat, **fields()), *rest)
+
+    def run(self, seconds):
+        for _ in range(round(seconds / TICK_S)):
+            self.old.run(TICK_S)
+            self.new.run(TICK_S)
+
+
+@pytest.mark.parametrize("tenant", "ab")
+def test_in_a_live_move_only_a_tenant_within_its_share_gets_room_from_the_old_head(tenant):
+    old = Pipeline(2, step_s=0.04, cache_rows=24_000, checks=True)
+    long = [old.ask(3000, 900, options=FIXED, tenant="a") for _ in range(6)]
+    old.run(10)
+    move = Move(old, cache_rows=24_000)
+    move.run(1)
+    request = move.new.ask(7000, 5, tenant=tenant)
+    move.run(12)
+    sent_back = [each for each in long if each.ended == "lost"]
+    assert (request.finished, len(sent_back)) == ((True, 1) if tenant == "b" else (False, 0))
+
+
+def test_an_answer_that_waits_for_the_old_heads_room_shows_progress_and_gets_its_turn():
+    old = Pipeline(2, step_s=0.1, cache_rows=4000, checks=True)
+    holder = old.ask(1000, 2500, options=FIXED, tenant="b")
+    old.run(2)
+    move = Move(old, cache_rows=4000)
+    paused = move.new.replay(3500, 5)
+    move.run(60)
+    assert len(paused.progress) > 40 and not holder.ended
+    move.run(60)
+    assert paused.finished and holder.ended == "lost"

@@ -22,6 +22,7 @@ from ringserve.agent.queue import StageQueue
 from ringserve.agent.slot import DeviceSlot
 from ringserve.agent.supervisor import Event, State, Supervisor
 from ringserve.head import survey
+from ringserve.head.handover import count_blocks
 from ringserve.mirror.feed import Feed, Standby
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Load, StageStatus
@@ -210,7 +211,7 @@ class HostedRing:
     def inspect(self, heartbeat: Heartbeat, now: float) -> Heartbeat | None:
         """Add this host's condition to a heartbeat, or withhold it."""
         pipeline = self.pipelines[heartbeat.ring.placement]
-        pipeline.keeps = heartbeat.keeps
+        pipeline.keeps, pipeline.claims = heartbeat.keeps, heartbeat.claims
         # Safeguard: what a placement keeps counts for one epoch
         if heartbeat.keeps and heartbeat.keeps[0] != pipeline.epoch and pipeline.epoch_open:
             pipeline.lose("its head has given it up", now)
@@ -224,7 +225,7 @@ class HostedRing:
         busy = any(step.owner is pipeline for step in steps) or any(each.waiting for each in queues)
         costs = b"".join(self._cost(pipeline, stage).pack() for stage in stages)
         return replace(
-            heartbeat,
+            self._between_placements(heartbeat, pipeline),
             # Safeguard: a heartbeat says what is down
             ready=heartbeat.ready and linked and all(stage.loaded for stage in stages),
             busy=heartbeat.busy or busy,
@@ -258,6 +259,23 @@ class HostedRing:
             link = self._host.links.cost(following[0].host, self.row_bytes)
         cost = stage.cost
         return StageCost(stage.index, cost.fixed_s, cost.row_s, cost.handover_s, *link)
+
+    def _between_placements(self, heartbeat: Heartbeat, pipeline: Pipeline) -> Heartbeat:
+        """Heads that share this host's stages may have no other way to hear of each other."""
+        earlier = [
+            each
+            for placement, each in self.pipelines.items()
+            if placement < heartbeat.ring.placement and each.epoch_open
+        ]
+        if heartbeat.leaves is not None:
+            kept = {each: count_blocks(each.keeps[1]) for each in earlier if each.keeps}
+            if (excess := sum(kept.values()) - heartbeat.leaves) > 0:
+                for each, blocks in kept.items():
+                    each.may_keep = max(0, blocks - excess)
+        claims = tuple(claim for each in earlier for claim in each.claims)
+        may_keep = heartbeat.may_keep if pipeline.may_keep is None else pipeline.may_keep
+        pipeline.may_keep = None
+        return replace(heartbeat, drainers=heartbeat.drainers or claims, may_keep=may_keep)
 
     def _taken(self, heartbeat: Heartbeat) -> bytes | None:
         if heartbeat.taken is None:

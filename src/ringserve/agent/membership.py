@@ -141,6 +141,7 @@ class Membership:
             keeps = (self.head.keeps() or (0, b"")) if self._draining else None
             # Safeguard: the head vouches only for returned heartbeats
             heartbeat = Heartbeat(self.id, self.head.next_heartbeat(), self._returned, keeps=keeps)
+            heartbeat = replace(heartbeat, claims=self.head.claims(), leaves=self.head.leaves())
             if self._hosted.standby:
                 heartbeat = replace(heartbeat, copy=self.head.copy_order(now))
             if self.head.wants_survey:

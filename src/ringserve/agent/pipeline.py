@@ -18,7 +18,7 @@ from ringserve.agent.queue import StageQueue
 from ringserve.agent.slot import DeviceSlot
 from ringserve.agent.supervisor import Event, Step, Supervisor
 from ringserve.head.epoch import NewBatch
-from ringserve.protocol.ring import Alarm, Batch, Lane, Returned
+from ringserve.protocol.ring import Alarm, Batch, Claim, Lane, Returned
 from ringserve.stage.messages import Done, NearlyDone, NotStarted
 
 
@@ -49,7 +49,10 @@ class Pipeline:
         # Each join counts from a base of its own, so that no fingerprint can come back.
         self.flight_losses = join << 32
         self.keeps: tuple[int, bytes] | None = None
-        """The last `Heartbeat.keeps` to pass this host."""
+        self.claims: tuple[Claim, ...] = ()
+        """These two are from the last heartbeat to pass this host."""
+        self.may_keep: int | None = None
+        """For the next one, from a later placement."""
         self._shared = shared
         self._buffers = shared.buffers
         self._links = links

@@ -11,7 +11,12 @@ ring has now, so a flood gets no other tenant refused. What fits depends on the 
   *overloaded*, and its queue is kept so short that the prompts in it are on time.
 
 A backlog is forgotten once it has cleared and refusals have stopped. An answer that has begun is
-never refused for load. journal/admission.md has the measurements.
+never refused for load.
+
+Gateways end whatever has been silent for too long. So a prompt is refused if it could not be read
+in that time, and a session that has started is *pressed* once its share may no longer be enough. It
+then goes ahead of all prefill and most streams, and in a full cache it takes its turn from running
+answers. journal/admission.md has the measurements.
 """
 
 import math
@@ -20,7 +25,7 @@ from dataclasses import dataclass
 from ringserve.head.session import Priority, Session, Tenant
 from ringserve.head.work import Work
 from ringserve.plan.schema import Limits
-from ringserve.rows import MAX_SESSIONS
+from ringserve.rows import MAX_BATCH_ROWS, MAX_SESSIONS
 
 USABLE = 0.8
 """Of any longest wait. The rest is for error in the prediction."""
@@ -45,6 +50,10 @@ LONG_SILENCE = 0.5
 prompt in, and the other tenants' streams give up their pace to its replays."""
 RESERVED_SESSIONS = 0.25
 """Of `sessions`, on top of it, for tenants that are below their share."""
+FEW_RIVALS = 8
+"""So many tenants' queues get no other tenant refused, however slow the ring seems."""
+PRESSED_SPEED = 0.6
+"""Of the ring's top speed: what sessions that are pressed are sure to get."""
 
 
 @dataclass(slots=True)
@@ -89,17 +98,19 @@ class Admission:
             if session.priority is Priority.PROMPT and now > session.token_due:
                 self._defer(session, limits, now)
             return None
-        if session.tenant.is_behind:
+        if session.tenant.is_behind or self._has_too_many_rivals(session, limits):
             return max(1, limits.queue_s / 2)
 
         backlog = self._backlogs.get(session.tenant.name) or _Backlog(self._served_s)
-        wait_s = self._wait_s(session.tenant)
+        wait_s = self._wait_s(session.tenant, work.waiting.rows_ahead(session.tenant))
         longest_s = USABLE * limits.queue_s
         if backlog.overloaded or self._keeps_growing(backlog, session.tenant, wait_s, limits):
             longest_s = min(longest_s, OVERLOAD_ROUNDS * work.capacity.inter_token_s)
         elif self._may_defer(backlog, wait_s, limits):
             self._defer(session, limits, now)
-            wait_s = self._wait_s(session.tenant, deferred=True)
+            wait_s = self._wait_s(
+                session.tenant, work.waiting.rows_ahead(session.tenant, deferred=True)
+            )
             longest_s *= DEFERRED_QUEUES
         # Safeguard: a long wait is refused at once
         accepted = wait_s <= longest_s
@@ -111,10 +122,32 @@ class Admission:
         backlog.last_refusal = self._served_s
         return max(1, wait_s / 2)
 
-    def _wait_s(self, tenant: Tenant, *, deferred: bool = False) -> float:
-        """The predicted wait of a new prompt."""
+    def is_too_long(self, session: Session, limits: Limits) -> bool:
+        """Whether a new prompt could not be read, by its tenant's share, in the longest silence."""
         waiting, capacity = self._work.waiting, self._work.capacity
-        rows = waiting.rows_ahead(tenant, deferred=deferred)
+        rows = session.unsent_rows
+        # Short prompts always run, or a cost that is far too high would never be corrected.
+        if rows <= MAX_BATCH_ROWS or not session.refusable:
+            return False
+        rows_per_s = max(capacity.prefill_rows_per_s, PRESSED_SPEED * capacity.most_rows_per_s)
+        spare_rows = limits.silence_s * rows_per_s - rows
+        if waiting.rows <= spare_rows:
+            return False
+        own_rows = waiting.rows_of(session.tenant) + rows
+        return waiting.rows_beside(session.tenant, own_rows) > spare_rows
+
+    def _has_too_many_rivals(self, session: Session, limits: Limits) -> bool:
+        """A tenant with no queue has the next turn, but so do thousands of others."""
+        waiting = self._work.waiting
+        most_rows = USABLE * limits.queue_s * self._work.capacity.prefill_rows_per_s
+        most_rows = max(most_rows, FEW_RIVALS * MAX_BATCH_ROWS)
+        if waiting.rows <= most_rows or waiting.rows_of(session.tenant):
+            return False
+        return waiting.rows_in_turns_of(min(session.unsent_rows, MAX_BATCH_ROWS)) > most_rows
+
+    def _wait_s(self, tenant: Tenant, rows: float) -> float:
+        """The predicted wait of a new prompt with that many rows ahead of it."""
+        waiting, capacity = self._work.waiting, self._work.capacity
         rows += min(rows, capacity.rival_rows)
         # A queue can also stand still, for want of room in the cache or among the streams.
         waited_s = self._served_s - waiting.waits_since(tenant)
@@ -160,10 +193,14 @@ class Admission:
             return False
         if 0 < tenant.share.cache_rows <= tenant.tokens:
             return False
-        most = limits.sessions
-        if tenant.sessions + 1 <= self._work.tenants.share_of(tenant) * limits.sessions:
-            most += int(RESERVED_SESSIONS * limits.sessions)
-        return len(self._work.sessions) < most
+        free = limits.sessions - len(self._work.sessions)
+        if free > 0:
+            return True
+        if tenant.sessions + 1 > self._work.tenants.share_of(tenant) * limits.sessions:
+            return False
+        # Of the reserve's second half a tenant leaves as many as it has, so later ones find some.
+        reserve = int(RESERVED_SESSIONS * limits.sessions)
+        return free + reserve > min(tenant.sessions, reserve // 2)
 
     # Time
 
@@ -175,6 +212,9 @@ class Admission:
         long_ago = self._served_s - LONG_SILENCE * limits.stall_s
         for tenant in work.tenants:
             tenant.is_behind = work.waiting.silent_since(tenant) < long_ago
+            backlog = self._backlogs.get(tenant.name)
+            tenant.flooded = bool(backlog and backlog.overloaded and work.waiting.rows_of(tenant))
+        self._press(limits)
         if work.has_replays:
             # All that a recovery holds up is one burst, which starts to wait when that is over.
             for backlog in self._backlogs.values():
@@ -186,11 +226,37 @@ class Admission:
                 has_prompts = work.waiting.waits_since(tenant) < math.inf
                 tenant.stuck_s = tenant.stuck_s + served_s if has_prompts else 0
 
+    def _press(self, limits: Limits) -> None:
+        """Find the last session that would be late, and press it and all that are due before it."""
+        waiting = self._work.waiting
+        rows_per_s = PRESSED_SPEED * self._work.capacity.most_rows_per_s
+        long_ago = self._served_s - limits.longest_wait_s
+
+        def counts(session: Session) -> bool:
+            if session.ending.count:
+                return True
+            # A short prompt's own share will do, unless it has waited long already.
+            is_large = session.unsent_rows > MAX_BATCH_ROWS or session.silent_since < long_ago
+            return bool(session.attempt) and is_large and session.priority is not Priority.WARMING
+
+        begun = list(filter(counts, waiting))
+        # Those of one loss go shortest first.
+        begun.sort(key=lambda each: each.silent_since + each.unsent_rows / rows_per_s)
+        ends_at, count = self._served_s, 0
+        for place, session in enumerate(begun, 1):
+            ends_at += session.unsent_rows / rows_per_s
+            if ends_at > session.silent_since + USABLE * limits.silence_s:
+                count = place
+        for place, session in enumerate(begun):
+            session.pressed |= place < count
+            session.has_turn = session.pressed and session.silent_since < long_ago
+        waiting.press(session for session in begun if session.pressed)
+
     def _watch_backlogs(self, limits: Limits) -> None:
         backlogged = {
             tenant.name: (tenant.sessions, wait_s)
-            for tenant in self._work.tenants
-            if (wait_s := self._wait_s(tenant)) > BACKLOG * limits.first_token_s
+            for tenant, rows in self._work.waiting.rows_ahead_of_each()
+            if (wait_s := self._wait_s(tenant, rows)) > BACKLOG * limits.first_token_s
         }
         for name, backlog in list(self._backlogs.items()):
             if self._served_s > backlog.last_refusal + CALM_S:
@@ -206,12 +272,12 @@ class Admission:
     def overdue(self, limits: Limits) -> list[Session]:
         """The prompts whose wait was predicted wrongly, and which must be refused after all."""
         oldest = self._served_s - limits.queue_s
-        longest_s = max(limits.stall_s, (DEFERRED_QUEUES + 1) * limits.queue_s)
 
         def is_overdue(session: Session) -> bool:
             is_unstarted = session.priority is Priority.PROMPT and not session.attempt
             # Whatever the excuse, a client that has had nothing gets its answer in a stated time.
-            if is_unstarted and self._served_s - session.opened_at > longest_s:
+            since = session.opened_at if session.resumed else session.silent_since
+            if is_unstarted and self._served_s - since > limits.longest_wait_s:
                 return session.request.purpose != "trial"
             # Letting others pass excuses a long wait only while some do pass.
             is_stuck = session.tenant.stuck_s > limits.queue_s

@@ -77,7 +77,10 @@ class KvCache:
         return sum(self._shared[block].users > 0 for block in prefix)
 
     def has_room(self, session: Session, prefix: list[int]) -> bool:
-        return self.held + blocks_for(len(session.tokens)) - self.in_use(prefix) <= self.size
+        return self.lacking(session, prefix) <= 0
+
+    def lacking(self, session: Session, prefix: list[int]) -> int:
+        return self.held + blocks_for(len(session.tokens)) - self.in_use(prefix) - self.size
 
     def allocate(self, session: Session, prefix: list[int]) -> None:
         """Give the session blocks for all its tokens. The caller has checked `has_room`."""

@@ -21,32 +21,38 @@ class Capacity:
     inter_token_s: float
     """How far a stream's deadline moves with each token."""
     plan: RoundPlan | None = None
-    streams: int = 0
-    """This generation's part of the plan's streams."""
     rival_rows: int = 0
     """Those that wait in the other generations on the same devices."""
 
     @classmethod
-    def of(
-        cls, plan: RoundPlan, waiting_rows: int, streams: int = 0, own_rows: int = 0
-    ) -> "Capacity":
+    def of(cls, plan: RoundPlan, waiting_rows: int, own_rows: int = 0) -> "Capacity":
         rows_per_s = max(plan.fullest.prefill_rows_per_s, _least_room(plan))
         transit_s = {
             Lane.DECODE: plan.layout.period_s,
             Lane.PREFILL: plan.transit_s(plan.step_s(waiting_rows)) + plan.prefill_delay_s,
         }
-        return cls(rows_per_s, transit_s, plan.gap_s, plan, streams, waiting_rows - own_rows)
+        return cls(rows_per_s, transit_s, plan.gap_s, plan, waiting_rows - own_rows)
 
     @property
     def round_rows(self) -> float:
         """The prefill that fits in one round."""
         return self.prefill_rows_per_s * self.inter_token_s
 
-    def room_for_streams(self) -> float:
-        """How many streams this generation can keep on target, with the least room for prefill."""
+    @property
+    def most_rows_per_s(self) -> float:
+        return self.plan.conditions.costs.most_rows_per_s if self.plan else self.prefill_rows_per_s
+
+    @property
+    def streams(self) -> int:
+        """Those of all generations and placements on the devices."""
+        return sum(self.plan.conditions.streams) if self.plan else 0
+
+    def room_for_streams(self, prefill_rows_per_s: float) -> float:
+        """How many streams can keep their target beside that much prefill, or the least room."""
         if self.plan is None or not self.streams:
             return MAX_SESSIONS
-        return self.streams * self.plan.stream_factor(_least_room(self.plan))
+        beside = max(prefill_rows_per_s, _least_room(self.plan))
+        return self.streams * self.plan.stream_factor(beside)
 
 
 def _least_room(plan: RoundPlan) -> float:

@@ -11,6 +11,7 @@
 """
 
 import dataclasses
+import heapq
 import math
 from collections import OrderedDict, defaultdict
 from dataclasses import dataclass
@@ -33,8 +34,10 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.mirror import Copy
 from ringserve.protocol.ring import (
     MAX_BATCHES_IN_FLIGHT,
+    MAX_CLAIMS,
     Alarm,
     Batch,
+    Claim,
     Heartbeat,
     HeartbeatId,
     Lane,
@@ -217,6 +220,10 @@ class Head:
         assert residence
         if heartbeat.taken is not None:
             residence.work.avoid(heartbeat.taken)
+            residence.work.predecessor_claims = heartbeat.drainers
+        if self._handed_over and heartbeat.may_keep is not None:
+            residence.work.give_way(heartbeat.may_keep)
+            self._make_room(residence.work)
         self._take_costs(residence, heartbeat)
         epoch.costs = residence.costs
         epoch.limits = self.limits
@@ -322,6 +329,15 @@ class Head:
             return None
         return self.epoch.number, self.epoch.work.keep_least(self.epoch.sessions)
 
+    def claims(self) -> tuple[Claim, ...]:
+        """After `hand_over`: the tenants that hold most, for the next head to count."""
+        claims = self.work.claims() if self.work and self._handed_over else []
+        return tuple(heapq.nlargest(MAX_CLAIMS, claims, key=attrgetter("blocks")))
+
+    def leaves(self) -> int | None:
+        """The most blocks that older heads should keep, if they keep some that are owed here."""
+        return self.work.ask_predecessor() if self.work else None
+
     def _make_room(self, work: Work) -> None:
         work.make_room()
         if self._handed_over:
@@ -349,17 +365,20 @@ class Head:
             for session in self._residence.admission.overdue(self.limits):
                 epoch.work.close(session)
                 self._refuse(session, max(1, self.limits.queue_s / 2))
-            self._report_progress(epoch.work)
+            self._report_progress(epoch)
             idle_s = SLOW_PROBE_S if epoch.costs.slow_stages else IDLE_PROBE_S
             if self._quiet_s > idle_s and not epoch.in_flight and not epoch.probes:
                 epoch.probes.append((Lane.DECODE, 1))
 
-    def _report_progress(self, work: Work) -> None:
+    def _report_progress(self, epoch: Epoch) -> None:
+        work = epoch.work
         if self._served_s < self._progress_at + min(PROGRESS_S, self.limits.stall_s / 4):
             return
         self._progress_at = self._served_s
+        # The rows that bring room may all be those of the head before.
+        awaits_room = work.predecessor_sessions and not epoch.in_flight
         # Safeguard: a ring that completes no rows reports no progress
-        if self._totals.rows_done == self._progress_rows:
+        if self._totals.rows_done == self._progress_rows and not awaits_room:
             return
         self._progress_rows = self._totals.rows_done
         silent: defaultdict[int, list[int]] = defaultdict(list)
@@ -388,15 +407,22 @@ class Head:
             return
         if retry_after_s := admission.judge(session, self.limits, self._trip_s, now):
             self._refuse(session, retry_after_s)
+        elif admission.is_too_long(session, self.limits):
+            why = (
+                f"the ring could not read this prompt within {self.limits.silence_s:.0f} s; try "
+                "again later, shorten it, or have the operator raise `limits.stall_s`"
+            )
+            self._refuse(session, max(1, self.limits.queue_s), why)
         else:
             work.add(session)
             self._note_conversation(session)
 
-    def _refuse(self, session: Session, retry_after_s: float) -> None:
+    def _refuse(self, session: Session, retry_after_s: float, why: str = "") -> None:
         if self.work and session.request.purpose == "client":
             self._totals.refused += 1
             self.work.refused_rows += session.unsent_rows
-        self.out.append((session.gateway, Ended(self.id, session.id, "overloaded", retry_after_s)))
+        ended = Ended(self.id, session.id, "overloaded", retry_after_s, why)
+        self.out.append((session.gateway, ended))
 
     def cancel(self, request: Cancel) -> None:
         work = self.work
@@ -499,6 +525,8 @@ class Head:
             work.rows_returned(session, end)
             if session.closed:
                 continue
+            session.silent_since = self._served_s
+            session.pressed = session.has_turn = False
             message = messages[session.gateway]
             index = session.ending.count
             finish = session.ending.judge(text, ends)

@@ -96,7 +96,12 @@ class CacheForecast:
     def peak_rows_after(self, curve: Curve, steps: float) -> float:
         """The same if all waiting sessions start too, leaving out the first `steps`."""
         counted = (curve[0] > 0) & (STEPS[:-1] >= steps)
-        return self._peak(self._started + self._waiting + curve, counted)
+        others = self._started + self._waiting
+        if counted.any():
+            return self._peak(others + curve, counted)
+        # It is over within that time, so it needs room at only one moment of it.
+        least = others[0, : np.searchsorted(STEPS, steps) + 1].min()
+        return float(least + curve[0].max()) + self._unowned_rows
 
     def _peak(self, total: Curve, counted: npt.NDArray[np.bool_]) -> float:
         mean, variance = total[:, counted]

@@ -3,6 +3,9 @@
 Their heads, which may be on two hosts, must never write to one block or use one seat. So the old
 head publishes a bitmap of what it keeps, which only shrinks, and the new head uses the rest.
 
+If a session of the new head is owed more, by its tenant's share or as its turn, the old head gives
+up that much, and its gateways take the sessions that it sends back to the new one.
+
 Both heads do this with every heartbeat, so neither walks more than what has changed.
 """
 
@@ -26,6 +29,10 @@ def union(bitmap: bytes, other: bytes) -> bytes:
 
 def difference(bitmap: bytes, other: bytes) -> bytes:
     return _bitmap(_bits(bitmap) & ~_bits(other))
+
+
+def count_blocks(bitmap: bytes) -> int:
+    return (_bits(bitmap) >> MAX_SESSIONS).bit_count()
 
 
 def seats_and_blocks(bitmap: bytes) -> tuple[set[int], set[int]]:

@@ -2,17 +2,20 @@
 
 - A prompt starts only if the `forecast` says that all running answers will fit beside it.
 - A tenant that keeps within its share of the cache need not wait for that. It may have a tenant
-  beyond its share preempted.
+  beyond its share preempted. Shares are of the whole cache, with what a draining head keeps of it.
+- A session that is `pressed` is not preempted, so each one gets to its next token.
 - The forecast is costly, so it is consulted only if the sessions' worst case would not fit.
 """
 
+import math
 from collections.abc import Collection
+from operator import attrgetter
 
 from ringserve.head.cache import KvCache
 from ringserve.head.forecast import CacheForecast
 from ringserve.head.session import Session, Tenant
 from ringserve.head.tenants import Tenants
-from ringserve.rows import BLOCK_ROWS
+from ringserve.rows import BLOCK_ROWS, blocks_for
 
 
 class Room:
@@ -37,7 +40,8 @@ class Room:
 
     def will_fit(self, new: Session, steps: float) -> bool:
         """Whether a new session could start, once the streams have had `steps` more tokens."""
-        if not self._sessions or not self._may_fill(new) or self.is_within_share(new, new=True):
+        is_first = not (self._sessions or self._cache.pool.withheld)
+        if is_first or not self._may_fill(new) or self.is_within_share(new, new=True):
             return True
         return self.forecast.peak_rows_after(self.forecast.curve(new), steps) <= self._cache_rows
 
@@ -50,7 +54,7 @@ class Room:
     def is_within_share(self, session: Session, *, new: bool = False) -> bool:
         """Whether its tenant competes for the cache, and would keep to its share as it grows."""
         tenant = session.tenant
-        if self._tenants.is_alone(tenant) or not self._may_fill(session):
+        if self._tenants.is_alone(tenant, self._tenants.in_cache) or not self._may_fill(session):
             return False
         rows = len(session.tokens)
         growth = max(0, self.forecast.curve(session)[0].max() - rows)
@@ -58,15 +62,25 @@ class Room:
             expected = tenant.tokens + rows + growth * (tenant.sessions + 1)
         else:
             expected = tenant.blocks * BLOCK_ROWS + rows + growth * (len(tenant.started) + 1)
-        return bool(expected <= self._tenants.share_of(tenant) * self._cache_rows)
+        expected += self._tenants.in_cache.of(tenant).blocks * BLOCK_ROWS
+        return bool(expected <= self._share_blocks(tenant) * BLOCK_ROWS)
 
-    def richest(self) -> Tenant | None:
-        """The tenant that holds most of the cache for its weight."""
-        holders = (tenant for tenant in self._tenants if tenant.started)
-        return max(holders, key=lambda tenant: tenant.weighted_blocks, default=None)
+    def victim(self) -> Session | None:
+        """The newest session of the tenant that holds most of the cache for its weight."""
+        holders = (t for t in self._tenants if not all(each.pressed for each in t.started))
+        richest = max(holders, key=self.weighted_blocks, default=None)
+        sessions = (each for each in richest.started if not each.pressed) if richest else ()
+        return max(sessions, key=attrgetter("opened_at"), default=None)
+
+    def weighted_blocks(self, tenant: Tenant, more: int = 0) -> float:
+        held = tenant.blocks + self._tenants.in_cache.of(tenant).blocks
+        return (held + more) / tenant.share.weight
 
     def is_beyond_share(self, tenant: Tenant) -> bool:
-        return tenant.blocks > self._tenants.share_of(tenant) * self._cache.size
+        return self.weighted_blocks(tenant) * tenant.share.weight > self._share_blocks(tenant)
+
+    def _share_blocks(self, tenant: Tenant) -> float:
+        return self._tenants.share_of(tenant, self._tenants.in_cache) * self._cache.whole_size
 
     @property
     def _cache_rows(self) -> int:
@@ -82,3 +96,26 @@ class Room:
 
     def check_invariants(self) -> None:
         assert self._most_rows == sum(session.most_rows for session in self._sessions)
+
+
+class Shortage:
+    """Keeps later prompts of one step from taking the room that an earlier one waits for."""
+
+    def __init__(self, room: Room) -> None:
+        self._room = room
+        self._tenants: set[Tenant] = set()
+        self._least = math.inf
+
+    def note(self, session: Session) -> None:
+        session.lacks_room = True
+        self._tenants.add(session.tenant)
+        self._least = 0 if session.has_turn else self._would_hold(session)
+
+    def lets_pass(self, session: Session) -> bool:
+        """Another tenant's prompt may, if that tenant would then hold less."""
+        if not self._tenants or session.has_turn:
+            return self._least > 0
+        return session.tenant not in self._tenants and self._would_hold(session) < self._least
+
+    def _would_hold(self, session: Session) -> float:
+        return self._room.weighted_blocks(session.tenant, blocks_for(len(session.tokens)))

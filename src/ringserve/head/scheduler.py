@@ -8,7 +8,7 @@ In this order:
 3. Replays, in the same way and in large steps, if every tenant has some or one has waited long.
    Streams then get a token with each trip, which can take a second. While some tenant has no
    replays, the steps are short and never queue, so that its trips stay short. Otherwise replays
-   are only their tenant's most urgent prefill.
+   are only their tenant's most urgent prefill. Whatever is `pressed` goes in large steps too.
 4. Whatever the timetable has next. It decides when a step leaves and how many rows it has, and
    `work` decides whose rows those are.
 """
@@ -108,7 +108,7 @@ def _is_full_of_shared_steps(epoch: Epoch) -> bool:
     work, costs = epoch.work, epoch.costs
     if not costs or epoch.decode_steps < len(costs.stages):
         return False
-    return work.replays_lead and not work.all_replaying
+    return work.replays_lead and not (work.all_replaying or work.is_pressed)
 
 
 def _replay_step(epoch: Epoch, now: float) -> Step | None:
@@ -121,10 +121,13 @@ def _replay_step(epoch: Epoch, now: float) -> Step | None:
         return None
     # Each step adds a fixed cost, and each row of the last step adds to its trip. This is the size
     # at which their sum is least. A few replays thus go in steps that hold no stream up for long.
-    best = math.sqrt(work.waiting.replay_rows * costs.slowest_stage.step(0) / costs.row_s)
+    lacking = max(work.waiting.replay_rows, work.waiting.pressed_rows)
+    best = math.sqrt(lacking * costs.slowest_stage.step(0) / costs.row_s)
     rows = min(max(math.ceil(best), CATCH_UP_ROWS), MAX_STEP_ROWS)
     most_resumed = rows
-    if not work.all_replaying:
+    if work.is_pressed:
+        most_resumed = int(RESUMED_SHARE * rows)
+    elif not work.all_replaying:
         stage = costs.slowest_stage
         rows = min(rows, max(int(stage.rows_within(SHARED_STEP * stage.step(0))), CATCH_UP_ROWS))
         most_resumed = int(RESUMED_SHARE * rows)

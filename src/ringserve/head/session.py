@@ -64,10 +64,12 @@ class Tenant:
     """How many should (see `tenants`)."""
     is_behind: bool = False
     """Its next replay is of an answer that has been silent for too long."""
+    flooded: bool = False
+    """Admission finds it overloaded, and keeps its queue shorter than what it asks for."""
 
     @property
-    def weighted_blocks(self) -> float:
-        return self.blocks / self.share.weight
+    def answers(self) -> int:
+        return self.streams + len(self.resting)
 
 
 class Session:
@@ -132,7 +134,11 @@ class Session:
         if request.purpose == "warm":
             self.priority = Priority.WARMING
         self.silent_since = served_s - request.waited_s
-        """When it last had a token before it came here, by the clock of `opened_at`."""
+        """When it last had a token, or else reached its gateway, by the clock of `opened_at`."""
+        self.pressed = False
+        """By its share alone it might stay silent too long, so it goes first until its token."""
+        self.has_turn = False
+        """It is pressed, and has waited so long that running answers give up their blocks to it."""
         self.lacks_room = False
         """Its turn has come, and it could not start."""
         self.replay_rows = 0

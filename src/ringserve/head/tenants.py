@@ -1,26 +1,54 @@
 """The tenants that have sessions on a ring, and each one's share of it.
 
-A tenant's share is its weight over the weights of all that are here. Prefill is shared in
-`waiting`, the cache in `room`, and the decode steps here:
-
-All streams go round together, so too many would slow every tenant's. While there are more than the
-inter-token target allows, tenants beyond their share give up the excess, and their streams take
-turns to rest. The numbers follow from the present load alone, so resting ends with its cause.
+A tenant's share is its weight over the weights of all that use the same thing. Other generations
+and placements use the same devices, and a placement that drains the same cache, so their tenants
+count too. Prefill is shared in `waiting`, the cache in `room`, and the decode steps in `rests`.
 """
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterable, Iterator
 
 from ringserve.head.session import Session, Tenant
+from ringserve.protocol.ring import Claim
 from ringserve.protocol.sessions import Share
 
-MOST_RESTING = 0.8
-"""Of a tenant's streams, so that each still gets a token every fifth round."""
+
+class Elsewhere:
+    """What tenants have under other heads."""
+
+    def __init__(self, claims: Iterable[Claim] = (), here: Container[str] = ()) -> None:
+        self.claims = merged(claims)
+        self.answers = sum(claim.answers for claim in self.claims.values())
+        self.absent_weight = sum(c.weight for c in self.claims.values() if c.tenant not in here)
+        """Of those that have no session under this head."""
+
+    def of(self, tenant: Tenant) -> Claim:
+        return self.claims.get(tenant.name, _NOTHING)
+
+
+_NOTHING = Claim("", 0)
+
+
+def merged(claims: Iterable[Claim]) -> dict[str, Claim]:
+    """One for each tenant."""
+    by_name: dict[str, Claim] = {}
+    for claim in claims:
+        before = by_name.get(claim.tenant, _NOTHING)
+        by_name[claim.tenant] = Claim(
+            claim.tenant,
+            claim.weight,
+            before.answers + claim.answers,
+            before.blocks + claim.blocks,
+            before.waiting_rows + claim.waiting_rows,
+        )
+    return by_name
 
 
 class Tenants:
     """A tenant is here from its first session's start until its last one's end."""
 
     def __init__(self) -> None:
+        self.on_devices = Elsewhere()
+        self.in_cache = Elsewhere()
         self._by_name: dict[str, Tenant] = {}
         self._weights = 0.0
 
@@ -29,6 +57,10 @@ class Tenants:
 
     def __iter__(self) -> Iterator[Tenant]:
         return iter(self._by_name.values())
+
+    def note_others(self, on_devices: Iterable[Claim], in_cache: Iterable[Claim]) -> None:
+        self.on_devices = Elsewhere(on_devices, self._by_name)
+        self.in_cache = Elsewhere(in_cache, self._by_name)
 
     def named(self, name: str, share: Share) -> Tenant:
         """The tenant, with its newest share. A new one is not counted until `add`."""
@@ -43,6 +75,8 @@ class Tenants:
         if not tenant.sessions:
             self._by_name[tenant.name] = tenant
             self._weights += tenant.share.weight
+            for others in (self.on_devices, self.in_cache):
+                others.absent_weight -= others.of(tenant).weight
         tenant.sessions += 1
         tenant.tokens += len(session.tokens)
 
@@ -53,27 +87,15 @@ class Tenants:
         if not tenant.sessions:
             del self._by_name[tenant.name]
             self._weights = self._weights - tenant.share.weight if self._by_name else 0
+            for others in (self.on_devices, self.in_cache):
+                others.absent_weight += others.of(tenant).weight
 
-    def share_of(self, tenant: Tenant) -> float:
+    def share_of(self, tenant: Tenant, others: Elsewhere | None = None) -> float:
         weight = tenant.share.weight
-        return weight / (self._weights if tenant.sessions else self._weights + weight)
+        weights = self._weights + (others.absent_weight if others else 0)
+        if not tenant.sessions:
+            weights += weight - (others.of(tenant).weight if others else 0)
+        return weight / weights
 
-    def is_alone(self, tenant: Tenant) -> bool:
-        return self._by_name.keys() <= {tenant.name}
-
-    def plan_rests(self, room_for_streams: float) -> None:
-        """Divide the room by weight. What one tenant does not use goes to the others."""
-        left, weights = room_for_streams, self._weights
-        some_keep_pace = False
-        for tenant in sorted(self, key=lambda each: _answers(each) / each.share.weight):
-            answers, weight = _answers(tenant), tenant.share.weight
-            given = min(answers, left * weight / max(weights, weight))
-            # If all are beyond their shares, resting helps nobody, and a longer round costs less.
-            some_keep_pace |= given == answers
-            tenant.to_rest = int(min(answers - given, MOST_RESTING * answers)) * some_keep_pace
-            left -= given
-            weights -= weight
-
-
-def _answers(tenant: Tenant) -> int:
-    return tenant.streams + len(tenant.resting)
+    def is_alone(self, tenant: Tenant, others: Elsewhere) -> bool:
+        return self._by_name.keys() <= {tenant.name} >= others.claims.keys()

@@ -153,9 +153,8 @@ class Timetable:
         assert busiest.costs
         plan = self._planner.plan(busiest.costs, busiest.limits, workload, now)
         for work in (epoch.work for epoch in epochs):
-            work.capacity = Capacity.of(
-                plan, workload.waiting_rows, work.decoding, work.waiting.rows
-            )
+            work.capacity = Capacity.of(plan, workload.waiting_rows, work.waiting.rows)
+            work.meet((epoch.work for epoch in epochs), now)
         return Round(plan, _order(epochs, last, plan), self._planner.hops_s, last, now)
 
     # Steps
@@ -191,7 +190,9 @@ class Timetable:
         window = plan.fullest.prefill_rows_per_s * (transit_s + plan.layout.period_s / 2)
         in_flight = sum(epoch.prefill_rows for epoch in epochs)
         rows = min(rows, max(window, MAX_BATCH_ROWS) - in_flight, MAX_STEP_ROWS)
-        for epoch in sorted(epochs, key=lambda epoch: epoch.work.waiting.most_urgent):
+        if len(epochs) > 1:
+            epochs = sorted(epochs, key=lambda epoch: epoch.work.waiting.most_urgent)
+        for epoch in epochs:
             batches = MAX_PREFILL_BATCHES - len(epoch.flights[Lane.PREFILL])
             room = int(min(rows, batches * plan.batch_rows))
             worthwhile = min(plan.batch_rows / 2, epoch.work.waiting.rows)

@@ -5,25 +5,29 @@
 2. Within a tenant, by `Priority`.
 3. Within a priority, replays go longest silent first, preempted answers oldest first, and new
    prompts by their deadlines.
+
+Sessions that are `pressed` go ahead of this order (see `admission`).
 """
 
 import bisect
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from itertools import accumulate, islice
 from operator import attrgetter
 
 from ringserve.head.session import Priority, Session, Tenant
 
 LOOK_AHEAD = 32
-"""How far into a queue, and into how many queues, to look for a prompt that suits a step."""
+MOST_LOOKS = 1024
+"""How far into a queue to look for a prompt that suits a step, and at how many in all."""
 REPLAY_ROW_S = 0.002
 """Each row that a replay lacks counts as this much less silence. So those of one loss go shortest
 first, which ends most silences soonest, and later ones cannot pass a long one for ever."""
 _VIRTUAL_TIME = attrgetter("virtual_time")
 
 
-@dataclass(slots=True)
+@dataclass(eq=False, slots=True)
 class _Queue:
     """One tenant's waiting sessions, in order."""
 
@@ -33,6 +37,7 @@ class _Queue:
     rows: int = 0
     deferred_rows: int = 0
     """The part of `rows` that lets new prompts pass."""
+    started: dict[Session, None] = field(default_factory=dict)
 
 
 class Waiting:
@@ -42,11 +47,20 @@ class Waiting:
         self.rows = 0
         self.replay_rows = 0
         """Of all replays that have come since none was waiting."""
+        self.replaying: dict[Tenant, None] = {}
+        """The tenants whose next session is a replay."""
+        self.pressed: dict[Session, None] = {}
+        """In the order in which they run."""
+        self.pressed_rows = 0
+        """The most that those have lacked together, since none was waiting."""
+        self.pressed_tenants: set[Tenant] = set()
+        self.started: dict[Session, None] = {}
         self._rows: dict[Session, int] = {}
         """What each session adds to `rows`."""
         self._queues: dict[Tenant, _Queue] = {}
         """None of them is empty."""
-        self._started: dict[Session, None] = {}
+        self._turns: list[_Queue] = []
+        """The same, by virtual time."""
 
     def __len__(self) -> int:
         return len(self._rows)
@@ -64,8 +78,10 @@ class Waiting:
         return min(fronts, default=(math.inf, 0))
 
     def has_replays(self, tenant: Tenant) -> bool:
-        queue = self._queues.get(tenant)
-        return queue is not None and queue.sessions[0].priority is Priority.REPLAY
+        return tenant in self.replaying
+
+    def rows_of(self, tenant: Tenant) -> int:
+        return self._queues[tenant].rows if tenant in self._queues else 0
 
     def next_of(self, tenant: Tenant) -> Session:
         return self._queues[tenant].sessions[0]
@@ -76,24 +92,31 @@ class Waiting:
 
     def add(self, session: Session) -> None:
         if session.priority is Priority.REPLAY:
-            if not any(map(self.has_replays, self._queues)):
+            if not self.replaying:
                 self.replay_rows = 0
             session.replay_rows = session.unsent_rows
             self.replay_rows += session.unsent_rows
+            self.replaying[session.tenant] = None
         if session.tenant not in self._queues:
             # Neither a tenant's past nor its absence earns it anything.
-            start = min(map(_VIRTUAL_TIME, self._queues.values()), default=0)
+            start = self._turns[0].virtual_time if self._turns else 0
             self._queues[session.tenant] = _Queue(start)
+            bisect.insort(self._turns, self._queues[session.tenant], key=_VIRTUAL_TIME)
         bisect.insort(self._queues[session.tenant].sessions, session, key=_order)
         self._rows[session] = 0
         self.recount(session)
 
     def first(self, suits: Callable[[Session], bool]) -> Session | None:
-        for queue in sorted(self._queues.values(), key=_VIRTUAL_TIME)[:LOOK_AHEAD]:
-            if session := next(filter(suits, queue.sessions[:LOOK_AHEAD]), None):
-                return session
+        in_front = (each for queue in self._turns for each in queue.sessions[:LOOK_AHEAD])
+        found = next(filter(suits, islice(in_front, MOST_LOOKS)), None)
         # Those in front may all be waiting for the blocks that one of these holds.
-        return next(filter(suits, self._started), None)
+        return found or next(filter(suits, self.started), None)
+
+    def press(self, sessions: Iterable[Session]) -> None:
+        self.pressed = dict.fromkeys(sessions)
+        self.pressed_tenants = {session.tenant for session in self.pressed}
+        rows = sum(session.unsent_rows for session in self.pressed)
+        self.pressed_rows = rows and max(rows, self.pressed_rows)
 
     def postpone(self, session: Session, seconds: float) -> None:
         sessions = self._queues[session.tenant].sessions
@@ -102,7 +125,10 @@ class Waiting:
         bisect.insort(sessions, session, key=_order)
 
     def served(self, session: Session, rows: int) -> None:
-        self._queues[session.tenant].virtual_time += rows / session.tenant.share.weight
+        queue = self._queues[session.tenant]
+        self._turns.remove(queue)
+        queue.virtual_time += rows / session.tenant.share.weight
+        bisect.insort(self._turns, queue, key=_VIRTUAL_TIME)
         if session.unsent_rows:
             self.recount(session)
         else:
@@ -111,17 +137,21 @@ class Waiting:
     def recount(self, session: Session) -> None:
         """Take note that a waiting session has started, or that its unsent rows have changed."""
         if session.started:
-            self._started[session] = None
+            self.started[session] = self._queues[session.tenant].started[session] = None
         self._count(session, session.unsent_rows)
 
     def remove(self, session: Session) -> None:
         self._count(session, 0)
         del self._rows[session]
-        self._started.pop(session, None)
-        sessions = self._queues[session.tenant].sessions
-        sessions.remove(session)
-        if not sessions:
+        queue = self._queues[session.tenant]
+        for sessions in (self.started, queue.started, self.pressed):
+            sessions.pop(session, None)
+        queue.sessions.remove(session)
+        if not queue.sessions or queue.sessions[0].priority is not Priority.REPLAY:
+            self.replaying.pop(session.tenant, None)
+        if not queue.sessions:
             del self._queues[session.tenant]
+            self._turns.remove(queue)
 
     def _count(self, session: Session, rows: int) -> None:
         more = rows - self._rows[session]
@@ -138,23 +168,48 @@ class Waiting:
 
     def rows_ahead(self, tenant: Tenant, *, deferred: bool = False) -> float:
         """About how many rows would run before a new prompt of this tenant, `deferred` or not."""
-        own = self._queues.get(tenant)
-        if own is None:
+        if tenant not in self._queues:
             return 0
-        rows = own.rows
-        if not deferred:
-            rows -= own.deferred_rows
-            # A long prompt that is under way but late takes only half of the room from the others.
-            late = (s for s in self._started if s.tenant is tenant and s.late and not s.deferred)
-            late_rows = sum(session.unsent_rows for session in late)
-            rows = min(rows, 2 * (rows - late_rows))
+        return self.rows_beside(tenant, self._own_rows_ahead(tenant, deferred=deferred))
+
+    def rows_beside(self, tenant: Tenant, rows: float) -> float:
+        """How many of the waiting rows will have run when this tenant has had `rows`."""
         turns = rows / tenant.share.weight
         return sum(min(turns * each.share.weight, q.rows) for each, q in self._queues.items())
 
+    def rows_ahead_of_each(self) -> Iterator[tuple[Tenant, float]]:
+        """`rows_ahead` for every tenant that has a queue, in one pass for thousands of them."""
+        ends = sorted(
+            (q.rows / t.share.weight, q.rows, t.share.weight) for t, q in self._queues.items()
+        )
+        ended_rows = list(accumulate((rows for _, rows, _ in ends), initial=0))
+        ended_weights = list(accumulate((weight for _, _, weight in ends), initial=0))
+        for tenant in self._queues:
+            turns = self._own_rows_ahead(tenant, deferred=False) / tenant.share.weight
+            ended = bisect.bisect(ends, (turns,))
+            yield tenant, ended_rows[ended] + turns * (ended_weights[-1] - ended_weights[ended])
+
+    def _own_rows_ahead(self, tenant: Tenant, *, deferred: bool) -> int:
+        own = self._queues[tenant]
+        if deferred:
+            return own.rows
+        rows = own.rows - own.deferred_rows
+        # A long prompt that is under way but late takes only half of the room from the others.
+        late_rows = sum(each.unsent_rows for each in own.started if each.late and not each.deferred)
+        return min(rows, 2 * (rows - late_rows))
+
+    def rows_in_turns_of(self, rows: int) -> int:
+        """What runs if every queue has one turn of at most `rows`."""
+        return sum(min(rows, queue.rows) for queue in self._turns)
+
     def check_invariants(self) -> None:
         assert all(rows == session.unsent_rows > 0 for session, rows in self._rows.items())
-        assert set(self._started) == {session for session in self if session.started}
-        for queue in self._queues.values():
+        assert set(self.started) == {session for session in self if session.started}
+        assert self.pressed.keys() <= self._rows.keys()
+        assert self._turns == sorted(self._turns, key=_VIRTUAL_TIME)
+        assert set(self._turns) == set(self._queues.values())
+        for tenant, queue in self._queues.items():
+            assert self.has_replays(tenant) == (queue.sessions[0].priority is Priority.REPLAY)
             assert queue.sessions == sorted(queue.sessions, key=_order)
             assert queue.rows == sum(each.unsent_rows for each in queue.sessions)
             assert queue.deferred_rows == sum(s.unsent_rows for s in queue.sessions if s.deferred)

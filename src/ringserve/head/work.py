@@ -6,7 +6,7 @@ A session with rows to send is in exactly one queue:
     ready            for a decode step
     catching_up      after a loss, with so few rows to send that they go ahead of everything
     _needs_block     it has filled its last block, and none is free yet
-    tenant.resting   it sits out a few rounds, to make way for other tenants (see `tenants`)
+    tenant.resting   it sits out a few rounds, to make way for other tenants (see `rests`)
 
 - Blocks and seats are freed only once no row of theirs is in flight, or that row would overwrite
   the cache of their next owner. Batches in flight are kept in `epoch`.
@@ -14,10 +14,9 @@ A session with rows to send is in exactly one queue:
   run its lost rows and others not, and a back end need only be able to write a block afresh.
 - An answer that has begun is never dropped for room. When no block is left, the newest session of
   the tenant that holds most is preempted: it gives up its blocks, waits, and is computed again. So
-  each tenant's oldest session always advances.
+  each tenant's oldest session always advances. One that has waited long takes its turn from others.
 """
 
-import math
 from collections import deque
 from collections.abc import Callable, Iterable
 from operator import attrgetter
@@ -29,12 +28,13 @@ from ringserve.head.cache import KvCache
 from ringserve.head.capacity import Capacity
 from ringserve.head.handover import bitmap_of, difference, seats_and_blocks, union
 from ringserve.head.pool import Pool
-from ringserve.head.room import Room
+from ringserve.head.rests import resting_shares
+from ringserve.head.room import Room, Shortage
 from ringserve.head.session import Priority, Session, Tenant
-from ringserve.head.tables import Span
-from ringserve.head.tenants import Tenants
+from ringserve.head.tables import Span, rows_of
+from ringserve.head.tenants import Tenants, merged
 from ringserve.head.waiting import Waiting
-from ringserve.protocol.ring import Lane
+from ringserve.protocol.ring import Claim, Lane
 from ringserve.protocol.sessions import Open
 from ringserve.rows import BLOCK_ROWS, MAX_BATCH_ROWS, MAX_SESSIONS, PROBE_ROWS, blocks_for
 
@@ -42,6 +42,13 @@ CATCH_UP_ROWS = 2 * BLOCK_ROWS
 """An interrupted session that lacks no more than this goes ahead of all prefill."""
 LATE_SHARE = 0.5
 """A late prompt takes at most this much of the room while others wait."""
+UNPRESSED_SHARE = 8
+"""Beside sessions that are pressed, other tenants get one row of prefill in so many."""
+FLOOD_ROWS = 2**31
+MET_S = 5.0
+"""Another head shares the devices for this long after their last round together."""
+SLACK_BLOCKS = 16
+"""Asked of a draining head beyond what a prompt lacks, so that its answer can grow."""
 _TOKEN_DUE = attrgetter("token_due")
 
 
@@ -70,11 +77,18 @@ class Work:
         """Of the prompts that were refused since the timetable last looked."""
         self.attachment_room = MAX_ATTACHMENT_BYTES
         """What is left for the step that is being made."""
+        self.predecessor_claims: tuple[Claim, ...] = ()
+        self.asked_blocks = 0
+        """How many of the draining head's blocks some session here has a right to."""
+        self._neighbours: dict[Work, float] = {}
+        """Those of other heads on the same devices, and when each was last met."""
+        self._resting = 0
+        self._most_kept = blocks
         self._kept: bytes | None = None
         self._taken: bytes | None = None
         """Bitmaps: this head's blocks once it drains, and all that older ones keep."""
         self._needs_block: deque[Session] = deque()
-        self._leaving = 0
+        self._leaving: set[Session] = set()
         """Closed and preempted sessions that hold blocks until their rows are back."""
         self._seats = Pool(0, MAX_SESSIONS)
         """A seat numbers a running session, for the last stage to keep its sampler under."""
@@ -110,13 +124,14 @@ class Work:
         """Have the session send no more rows."""
         if session in self.waiting:
             self.waiting.remove(session)
+        self._resting -= session in session.tenant.resting
         for queue in (self.ready, self.catching_up, self._needs_block, session.tenant.resting):
             if session in queue:
                 queue.remove(session)
         self._set_streaming(session, False)
         if session in session.tenant.started:
             del session.tenant.started[session]
-            self._leaving += 1
+            self._leaving.add(session)
 
     def _release_if_settled(self, session: Session) -> None:
         # Safeguard: blocks and seats are freed once rows are back
@@ -126,7 +141,7 @@ class Work:
         self.cache.release(session)
         self._seats.give_back([session.seat])
         session.end_attempt()
-        self._leaving -= 1
+        self._leaving.remove(session)
         if not session.closed:
             self._estimate(session)
             self.forecast.add(session)
@@ -142,11 +157,19 @@ class Work:
 
     @property
     def has_replays(self) -> bool:
-        return any(map(self.waiting.has_replays, self.tenants))
+        return bool(self.waiting.replaying)
 
     @property
     def all_replaying(self) -> bool:
-        return bool(self.waiting) and all(map(self.waiting.has_replays, self.tenants))
+        return 0 < len(self.waiting.replaying) == len(self.tenants)
+
+    @property
+    def is_pressed(self) -> bool:
+        """Whether some session that is pressed can run."""
+        first = next(iter(self.waiting.pressed), None)
+        if first is None:
+            return False
+        return not first.lacks_room or any(each.pressed for each in self.waiting.started)
 
     @property
     def replays_lead(self) -> bool:
@@ -156,13 +179,12 @@ class Work:
         So on a full ring the last would wait until most other answers had ended. One that waits for
         room in the cache gains nothing by leading.
         """
-        replaying = filter(self.waiting.has_replays, self.tenants)
-        behind = (self.waiting.next_of(tenant) for tenant in replaying if tenant.is_behind)
-        return self.all_replaying or any(not session.lacks_room for session in behind)
+        behind = (self.waiting.next_of(each) for each in self.waiting.replaying if each.is_behind)
+        return self.all_replaying or self.is_pressed or any(not s.lacks_room for s in behind)
 
     @property
     def has_rests(self) -> bool:
-        return any(tenant.resting for tenant in self.tenants)
+        return self._resting > 0
 
     @property
     def contested(self) -> bool:
@@ -171,30 +193,61 @@ class Work:
 
     def is_owed(self, session: Session) -> bool:
         """Whether a prompt must advance even though streams could fill the ring."""
-        tenant = session.tenant
-        has_few_streams = tenant.streams < self.tenants.share_of(tenant) * self.decoding
-        return not session.refusable or (len(self.tenants) > 1 and has_few_streams)
+        if not session.refusable:
+            return True
+        tenant, others = session.tenant, self.tenants.on_devices
+        share = self.tenants.share_of(tenant, others) * (self.decoding + others.answers)
+        has_few_streams = tenant.streams + others.of(tenant).answers < share
+        return has_few_streams and not self.tenants.is_alone(tenant, others)
+
+    def _leading_tenants(self) -> set[Tenant]:
+        return self.waiting.replaying.keys() | self.waiting.pressed_tenants
 
     def goes_with_replays(self) -> Callable[[Session], bool]:
         """Replay steps leave no time for other prefill, so every tenant has its share in them.
 
         This is decided for a whole step, or a tenant's own prompts would swell its last one.
         """
-        replaying = set(filter(self.waiting.has_replays, self.tenants))
+        replaying = self._leading_tenants()
         return lambda session: session.tenant not in replaying or self.is_owed(session)
 
     def rides(self, session: Session) -> bool:
         """While some tenant rests, prefill steps are rare. Others' short prompts avoid them."""
         in_prefill_lane = session.started and session.lane is Lane.PREFILL
-        is_short = session.unsent_rows <= MAX_BATCH_ROWS
+        is_short = self.waiting.rows_of(session.tenant) <= MAX_BATCH_ROWS
         return is_short and not (session.tenant.resting or in_prefill_lane)
+
+    def meet(self, works: Iterable["Work"], now: float) -> None:
+        """These share a round with this one."""
+        self._neighbours |= ((work, now) for work in works if work is not self)
+
+    def claims(self) -> list[Claim]:
+        return [
+            Claim(
+                tenant.name,
+                tenant.share.weight,
+                tenant.answers,
+                tenant.blocks,
+                FLOOD_ROWS if tenant.flooded else self.waiting.rows_of(tenant),
+            )
+            for tenant in self.tenants
+        ]
+
+    def _note_others(self, now: float) -> None:
+        self._neighbours = {w: at for w, at in self._neighbours.items() if now < at + MET_S}
+        on_devices = [claim for work in self._neighbours for claim in work.claims()]
+        if not any(work.draining for work in self._neighbours):  # Its head is on another host.
+            on_devices += self.predecessor_claims
+        self.tenants.note_others(on_devices, self.predecessor_claims)
 
     def tick(self, now: float) -> None:
         self.forecast.stale = True
-        is_shared = len(self.tenants) > 1
-        self.tenants.plan_rests(self.capacity.room_for_streams() if is_shared else MAX_SESSIONS)
+        self._note_others(now)
+        claims = merged([*self.tenants.on_devices.claims.values(), *self.claims()])
+        resting = resting_shares(claims.values(), self.capacity)
         replays_lead = self.replays_lead
         for tenant in self.tenants:
+            tenant.to_rest = int(resting.get(tenant.name, 0) * tenant.answers)
             # Then it is the replays that slow the streams, and other tenants are not to blame.
             if replays_lead and not self.waiting.has_replays(tenant):
                 tenant.to_rest = 0
@@ -203,6 +256,7 @@ class Work:
     def _wake(self, tenant: Tenant, now: float) -> None:
         while len(tenant.resting) > tenant.to_rest:
             session = tenant.resting.popleft()
+            self._resting -= 1
             session.token_due = now + self.capacity.inter_token_s  # Rest is not made up for.
             self._set_streaming(session, True)
             self.ready.append(session)
@@ -220,7 +274,7 @@ class Work:
 
         Tenants with replays get `most_resumed` of the places, and other tenants the rest.
         """
-        replaying = set(filter(self.waiting.has_replays, self.tenants))
+        replaying = self._leading_tenants()
         self.ready.sort(key=_TOKEN_DUE)
         resumed = [session for session in self.ready if session.tenant in replaying]
         others = [session for session in self.ready if session.tenant not in replaying]
@@ -251,20 +305,20 @@ class Work:
     ) -> list[Span]:
         """Take up to `rows` rows of waiting prompts."""
         spans: list[Span] = []
-        blocked_at = math.inf
-        """Once a prompt has found no room in the cache: what its tenant holds, by weight."""
+        shortage = Shortage(self.room)
+        served: set[Tenant] = set()
+        if first := next(iter(self.waiting.pressed), None):
+            others = self.waiting.rows - self.waiting.rows_of(first.tenant)
+            most = rows - min(others, rows // UNPRESSED_SHARE)
+            spans = self._take_pressed(most, lane, shortage)
+            rows -= rows_of(spans)
+            if rows_of(spans) == most:
+                served = {session.tenant for session, _, _ in spans}
 
         def suits(session: Session) -> bool:
-            if len(session.attachment) > self.attachment_room or (only and not only(session)):
+            if session.tenant in served or (only and not only(session)):
                 return False
-            if session.started:
-                # Safeguard: a session's rows use one lane at a time
-                return session.lane == lane or session.returned == session.sent
-            tenant = session.tenant
-            if tenant.resting and not self.is_owed(session):
-                return False
-            # Later prompts must not take the room that one waits for, unless they have less.
-            return tenant.weighted_blocks < blocked_at
+            return self._may_go(session, lane, shortage)
 
         while rows > 0 and (session := self.waiting.first(suits)):
             if self._will_be_late(session, lane, now):
@@ -275,9 +329,34 @@ class Work:
                 spans.append(self._take_waiting(session, rows, lane))
                 rows -= session.sent - spans[-1][1]
             else:
-                session.lacks_room = True
-                blocked_at = session.tenant.weighted_blocks
+                shortage.note(session)
         return spans
+
+    def _take_pressed(self, rows: int, lane: Lane, shortage: Shortage) -> list[Span]:
+        spans: list[Span] = []
+        for session in list(self.waiting.pressed):
+            if rows <= 0:
+                break
+            if not self._may_go(session, lane, shortage):
+                continue
+            if session.started or self._start(session):
+                # Its tenant is not charged, or it would have nothing for long afterwards.
+                spans.append(self._take(session, rows, lane))
+                self.waiting.served(session, 0)
+                rows -= session.sent - spans[-1][1]
+            else:
+                shortage.note(session)
+        return spans
+
+    def _may_go(self, session: Session, lane: Lane, shortage: Shortage) -> bool:
+        if len(session.attachment) > self.attachment_room:
+            return False
+        if session.started:
+            # Safeguard: a session's rows use one lane at a time
+            return session.lane == lane or session.returned == session.sent
+        if session.tenant.resting and not self.is_owed(session):
+            return False
+        return shortage.lets_pass(session)
 
     def _take_waiting(self, session: Session, rows: int, lane: Lane) -> Span:
         span = self._take(session, rows, lane)
@@ -327,6 +406,7 @@ class Work:
         elif session.tenant.to_rest:  # It takes the place of the stream that has rested longest.
             self._set_streaming(session, False)
             session.tenant.resting.append(session)
+            self._resting += 1
             self._wake(session.tenant, now)
         else:
             self.ready.append(session)
@@ -337,6 +417,7 @@ class Work:
         for tenant in self.tenants:
             while tenant.resting:
                 self._set_streaming(tenant.resting.pop(), True)
+        self._resting = 0
         self.ready.clear()
         self.catching_up.clear()
         started = (session for tenant in self.tenants for session in tenant.started)
@@ -370,13 +451,25 @@ class Work:
                 # After a rewind its sampler must go again, which no plain decode row does.
                 session = self._needs_block.popleft()
                 (self.catching_up if session.attachment else self.ready).append(session)
-            elif not self._leaving and (richest := self.room.richest()):
-                self._preempt(richest)
+            elif not self._leaving:
+                self._preempt(self.room.victim() or self._needs_block[0])
             else:
                 return  # Blocks will come free when their rows are back.
+        if self.cache.held > self._most_kept:
+            self._free(lambda: self.cache.held - self._most_kept, lambda owner: True)
 
-    def _preempt(self, tenant: Tenant) -> None:
-        session = max(tenant.started, key=attrgetter("opened_at"))
+    def _free(self, lacking: Callable[[], int], must_give: Callable[[Tenant], bool]) -> int:
+        """Preempt until no blocks will be `lacking`. Return how many could not be found."""
+        coming = sum(len(session.blocks) for session in self._leaving)
+        while (blocks := lacking() - coming) > 0:
+            victim = self.room.victim()
+            if victim is None or not must_give(victim.tenant):
+                return blocks
+            self._preempt(victim)
+            coming += len(victim.blocks)  # It still has them if its rows are in flight.
+        return 0
+
+    def _preempt(self, session: Session) -> None:
         self._withdraw(session)
         session.preempted = True
         session.reached = max(session.reached, session.sent)
@@ -397,8 +490,8 @@ class Work:
             self.waiting.recount(session)
         if self._needs_block or not self._seats.free:
             return False
-        if self.room.is_within_share(session):
-            self._take_back_share(session, prefix)
+        if session.has_turn or self.room.is_within_share(session):
+            self._take_room(session, prefix)
         elif self.room.would_overflow(session):
             return False
         if not self.cache.has_room(session, prefix):
@@ -417,13 +510,16 @@ class Work:
         self.forecast.add(session)
         return True
 
-    def _take_back_share(self, session: Session, prefix: list[int]) -> None:
+    def _take_room(self, session: Session, prefix: list[int]) -> None:
+        """From anyone for a session's turn, and otherwise from tenants beyond their share."""
+
+        def must_give(owner: Tenant) -> bool:
+            is_greedy = owner is not session.tenant and self.room.is_beyond_share(owner)
+            return session.has_turn or is_greedy
+
         # Preempting frees blocks, and evicts none, so the prefix stays.
-        while not (self.cache.has_room(session, prefix) or self._leaving):
-            richest = self.room.richest()
-            if not richest or richest is session.tenant or not self.room.is_beyond_share(richest):
-                return
-            self._preempt(richest)
+        if blocks := self._free(lambda: self.cache.lacking(session, prefix), must_give):
+            self.asked_blocks = max(self.asked_blocks, blocks + SLACK_BLOCKS)
 
     # Sharing the stages with another head
 
@@ -448,6 +544,16 @@ class Work:
             self.cache.pool.inherit(blocks)
         self._taken = taken
 
+    def ask_predecessor(self) -> int | None:
+        """The most blocks that it should keep, if a session here has asked since the last call."""
+        asked, self.asked_blocks = self.asked_blocks, 0
+        withheld = len(self.cache.pool.withheld)
+        return max(0, withheld - asked) if asked and withheld else None
+
+    def give_way(self, blocks: int) -> None:
+        """Keep at most this many for good, since the newer head's sessions are owed the rest."""
+        self._most_kept = min(self._most_kept, blocks)
+
     def keep_least(self, in_flight: Iterable[Session]) -> bytes:
         """Give away what the sessions do not need, and return the bitmap of the rest.
 
@@ -458,6 +564,7 @@ class Work:
         holders = {*self.sessions.values(), *in_flight}
         growth = sum(blocks_for(s.most_rows) - len(s.blocks) for s in self.sessions.values())
         spare = min(growth, (self.cache.whole_size - self.cache.held) // 2)
+        spare = max(0, min(spare, self._most_kept - self.cache.held))
         self._kept = difference(self._kept, bitmap_of([], self.cache.shrink(spare)))
         return union(self._kept, bitmap_of([each.seat for each in holders if each.started], []))
 
@@ -474,9 +581,10 @@ class Work:
         assert all(session.sent <= len(session.blocks) * BLOCK_ROWS for session in holders)
         assert len({session.seat for session in holders}) == len(holders)
         assert len(holders) + self._seats.free == self._seats.size, "a seat is lost"
-        assert self._leaving == sum(session.closed or session.preempted for session in holders)
+        assert self._leaving == {each for each in holders if each.closed or each.preempted}
         assert not self._needs_block or self._leaving, "a stream waits for a block in vain"
         assert self.decoding == sum(session.streaming for session in sessions)
+        assert self._resting == sum(len(tenant.resting) for tenant in self.tenants)
         assert len(sessions) == sum(tenant.sessions for tenant in self.tenants)
         self.room.check_invariants()
         self.waiting.check_invariants()

@@ -90,7 +90,7 @@ class Limits(Struct, frozen=True):
     queue_s: float = 10
     """A request that would wait longer than this to start is refused, except in a burst."""
     stall_s: float = 60
-    """A request that gets no token for this long ends in an error."""
+    """A request whose ring makes no progress for this long ends in an error."""
     first_token_s: float = 2
     """The scheduler's target for the first token, plus `first_token_row_ms` a prompt token."""
     first_token_row_ms: float = 0.25
@@ -109,6 +109,16 @@ class Limits(Struct, frozen=True):
     @property
     def token_gap_s(self) -> float:
         return self.token_gap_ms / 1000
+
+    @property
+    def longest_wait_s(self) -> float:
+        """For a prompt to start on a running ring, whatever holds it up."""
+        return max(self.stall_s, 5 * self.queue_s)
+
+    @property
+    def silence_s(self) -> float:
+        """A running ring gives each session that it has taken a token within this time."""
+        return 2 * self.longest_wait_s
 
     @property
     def mirrored_rows(self) -> int:

@@ -11,9 +11,9 @@
 
 import struct
 from enum import IntEnum
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from ringserve.backends.interface import Token
 from ringserve.protocol.fence import Refused, RingId
@@ -29,6 +29,9 @@ LEAD_S = 0.003
 
 CALIBRATING_BATCHES = 2
 """The first batches of each lane in an epoch are probes, by which a new stage is timed."""
+
+MAX_CLAIMS = 64
+"""A head that drains tells of so many tenants."""
 
 HeartbeatId = tuple[int, int]
 """The head's incarnation and a counter. It is never reused."""
@@ -102,6 +105,16 @@ class StageCost(NamedTuple):
         return _COST.pack(*self)
 
 
+class Claim(Struct, frozen=True, array_like=True):
+    """What a tenant has under one head. Heads that share devices or a cache count each other's."""
+
+    tenant: str
+    weight: Annotated[float, Meta(gt=0)]
+    answers: int = 0
+    blocks: int = 0
+    waiting_rows: int = 0
+
+
 class Heartbeat(Struct, frozen=True, tag=True):
     """Renews the ring's lease (see `agent.lease`), and gathers its condition on the way round."""
 
@@ -129,6 +142,14 @@ class Heartbeat(Struct, frozen=True, tag=True):
     """The union of what earlier placements keep of this one's stages. None means everything."""
     copy: Copy | None = None
     """For the ring's mirror."""
+    claims: tuple[Claim, ...] = ()
+    """From the head of a placement that drains."""
+    drainers: tuple[Claim, ...] = ()
+    """The `claims` of earlier placements that share this one's stages."""
+    leaves: int | None = None
+    """From a head whose sessions are owed room: the most blocks that earlier ones should keep."""
+    may_keep: int | None = None
+    """This placement's part of what a later one `leaves`."""
 
     def stage_costs(self) -> list[StageCost]:
         """By stage index."""

@@ -86,6 +86,8 @@ class Ended(Struct, frozen=True, tag=True):
     reason: Literal["overloaded", "lost", "too_large"]
     """`lost`: the ring lost its state or is not up, so replay. `too_large`: it can never fit."""
     retry_after_s: float = 0
+    why: str = ""
+    """For the client, if the cause is not plain load."""
 
 
 class Progress(Struct, frozen=True, tag=True):

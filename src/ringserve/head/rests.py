@@ -1,0 +1,53 @@
+"""Whose streams sit out some rounds, so that other tenants keep their share of the ring's time.
+
+All streams go round together, so too many would slow every tenant's, and leave no time for its
+prompts. Tenants beyond their share then give up the excess, and their streams take turns to rest.
+The numbers follow from the present load alone, so resting ends with its cause.
+"""
+
+from collections.abc import Collection
+
+from ringserve.head.capacity import Capacity
+from ringserve.protocol.ring import Claim
+
+MOST_RESTING = 0.8
+"""Of a tenant's streams, so that each still gets a token every fifth round."""
+CLEARED_S = 0.5
+"""A tenant is taken to want its waiting rows read within this time."""
+
+
+def resting_shares(claims: Collection[Claim], capacity: Capacity) -> dict[str, float]:
+    """How much of each tenant's streams should rest, under all heads on the devices alike."""
+    if len(claims) < 2:
+        return {}
+    room = capacity.room_for_streams(_owed_rows_per_s(claims, capacity))
+    shares: dict[str, float] = {}
+    some_keep_pace = False
+    for claim, given in _divided(room, [(claim, claim.answers) for claim in claims]):
+        some_keep_pace |= given == claim.answers
+        # If all are beyond their shares, resting helps nobody, and a longer round costs less.
+        if some_keep_pace and given < claim.answers:
+            shares[claim.tenant] = min(1 - given / claim.answers, MOST_RESTING)
+    return shares
+
+
+def _owed_rows_per_s(claims: Collection[Claim], capacity: Capacity) -> float:
+    """The prefill that streams must make room for, if a round's rows were divided by weight."""
+    round_s = capacity.inter_token_s
+    wants = [(claim, claim.answers + claim.waiting_rows * round_s / CLEARED_S) for claim in claims]
+    division = _divided(capacity.streams + capacity.round_rows, wants)
+    if all(given >= claim.answers for claim, given in division):
+        return 0
+    return sum(max(0, given - claim.answers) for claim, given in division) / round_s
+
+
+def _divided(room: float, wants: list[tuple[Claim, float]]) -> list[tuple[Claim, float]]:
+    """By weight, the most modest first. What one tenant does not use goes to the others."""
+    weights = sum(claim.weight for claim, _ in wants)
+    division = []
+    for claim, wanted in sorted(wants, key=lambda each: each[1] / each[0].weight):
+        given = min(wanted, room * claim.weight / max(weights, claim.weight))
+        division.append((claim, given))
+        room -= given
+        weights -= claim.weight
+    return division

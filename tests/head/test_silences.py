@@ -1,0 +1,68 @@
+"""Whatever a running ring has taken gets a token within the longest silence, or is refused."""
+
+import pytest
+
+from tests.head.ring import Pipeline
+from tests.head.test_sharing import FIXED, small
+
+SILENCE_S = 120
+
+
+def test_a_long_prompt_that_has_started_is_read_in_time_beside_a_crowd():
+    ring = Pipeline(4, step_s=0.004, row_s=8e-4)
+    for _ in range(100):
+        ring.ask(20, 600, options=FIXED)
+    ring.run(2)
+    long = ring.ask(30_000, 2)
+    ring.offer(20, SILENCE_S, 20, 600, options=FIXED)
+    ring.run(SILENCE_S)
+    assert long.finished
+
+
+def test_a_prompt_that_the_ring_could_not_read_in_time_is_refused_at_once():
+    ring = Pipeline(1, row_s=0.01)
+    too_long, long = ring.ask(30_000, 2), ring.ask(9000, 2)
+    assert too_long.ended == "overloaded"
+    ring.run(SILENCE_S)
+    assert long.finished
+
+
+def test_a_short_answer_whose_prompt_will_find_no_room_is_refused_at_once():
+    ring = Pipeline(2, cache_rows=16_000)
+    ring.ask(11_000, 4000, options=FIXED)
+    ring.run(5)
+    assert ring.ask(6000, 20).ended == "overloaded"
+    assert not ring.ask(3000, 20).ended
+
+
+def test_replays_are_resumed_in_time_beside_two_floods_that_still_get_something():
+    ring = Pipeline(4, step_s=0.004, row_s=5e-4)
+    replays = [ring.replay(1000, 5000) for _ in range(150)]
+    floods = [ring.offer(3, SILENCE_S, 600, 2, tenant=tenant) for tenant in "bc"]
+    ring.run(SILENCE_S / 2)
+    assert all(sum(request.finished for request in flood) > 5 for flood in floods)
+    ring.run(SILENCE_S / 2)
+    assert all(request.times and request.longest_gap < 5 for request in replays)
+
+
+@pytest.mark.parametrize("tenants", ["aa", "ab"])
+def test_answers_that_cannot_fit_together_take_turns(tenants):
+    ring = Pipeline(2, step_s=0.2, cache_rows=4000)
+    ring.offer(2, 10, 5, 3000, 5)  # These teach the head to expect short answers.
+    ring.run(15)
+    large = ring.ask(2500, 1400, tenant=tenants[0])
+    ring.run(2)
+    other = ring.ask(500, 1500, tenant=tenants[1])
+    ring.run_dry()
+    assert large.finished and other.finished
+    assert 30 < max(large.longest_gap, other.longest_gap) < SILENCE_S
+
+
+def test_many_answers_that_outgrow_the_cache_all_have_their_turns():
+    ring = small(cache_rows=20_000)
+    ring.offer(4, 10, 5, 8000, 5)
+    ring.run(12)
+    requests = [ring.ask(20, 8000, natural_length=1500) for _ in range(100)]
+    ring.run_dry()
+    assert all(request.finished for request in requests)
+    assert 60 < max(request.longest_gap for request in requests) < SILENCE_S
