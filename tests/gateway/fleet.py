@@ -101,6 +101,8 @@ class Fleet:
             json.dumps({"messages": messages, "max_tokens": answer_tokens}).encode(), chat=True
         )
         core = random.choice(self.gateways).core
+        for name in self.names:
+            core.head_drained(self.now, name)
         core.out.clear()
         core.arrived(self.now, Arrival(next(self._numbers), "t", ask, 0.0))
         [opened] = (

@@ -14,6 +14,7 @@ from ringserve.gateway.instructions import (
     Announce,
     Begin,
     Dial,
+    Drain,
     Fail,
     LoadTokenizer,
     Passed,
@@ -34,7 +35,7 @@ from ringserve.protocol.control import (
 )
 from ringserve.protocol.fence import RingId, Tombstones
 from ringserve.protocol.sessions import Open, RingReport, Tokens
-from ringserve.protocol.usage import Delivery
+from ringserve.protocol.usage import Delivered, Delivery
 
 WAITING, PLACING, SERVING, DRAINING = (RingState(number) for number in range(4))
 LIMITS = Limits()
@@ -77,6 +78,7 @@ class Rig:
         self.clients, self.reports = {}, {}
         self.sent = defaultdict(list)
         """Every instruction or message but the clients', by type."""
+        self.links_drain = True
         self.tokenizer = StandInTokenizer()
         self._numbers, self._sequence = count(1), count(1)
         if loads:
@@ -96,10 +98,13 @@ class Rig:
                 self.sent[type(instruction.message)].append(instruction.message)
             elif isinstance(instruction, Passed):
                 self.sent[Delivery] += [instruction.delivery] * instruction.is_last
+                self.sent[Delivered] += [Delivered(instruction.delivery)] * instruction.is_last
             else:
                 self.sent[type(instruction)].append(instruction)
                 if isinstance(instruction, LoadTokenizer) and self.tokenizer:
                     self.core.tokenizer_loaded(self.now, instruction.load, self.tokenizer)
+                elif isinstance(instruction, Drain) and self.links_drain:
+                    self.core.head_drained(self.now, instruction.host)
                 elif isinstance(instruction, Dial) and instruction.address:
                     self.core.head_linked(self.now, instruction.host)
 

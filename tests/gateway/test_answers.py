@@ -344,3 +344,9 @@ def test_a_stopping_gateway_finishes_what_it_can_and_refuses_the_rest():
     rig.core.leave()
     rig.drain()
     assert (finished.finish, stranded.code) == (END, "gateway_stopping") and rig.sent[Leave]
+
+
+def test_a_chat_of_many_short_messages_is_tokenized_away_from_the_streams():
+    rig = Rig(load(1, a=SERVING))
+    rig.ask(*"a" * 2001)
+    assert rig.sent[Tokenize] and not rig.opens

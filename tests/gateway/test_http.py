@@ -125,6 +125,7 @@ REFUSED = {
     "headers_too_large, endless": POST + b"A: " + b"a" * 5_000_000,
     "headers_too_large, unfinished": POST + b"A: " + b"a" * 40_000,
     "headers_too_large, many": POST + b"".join(b"A%d: b\r\n" % n for n in range(200)) + b"\r\n",
+    "headers_too_large, repeated": POST + b"A: b\r\n" * 200 + b"\r\n",
     "headers_too_large, target": b"GET /" + b"a" * 100_000,
     "body_too_large, declared": POST + b"Expect: 100-continue\r\nContent-Length: 99999999\r\n\r\n",
     "body_too_large, sent": post({"prompt": "x" * MAX_BODY_BYTES}),

@@ -5,7 +5,9 @@ from msgspec.structs import replace
 
 from ringserve.answer import Finish
 from ringserve.gateway.answers import ANNOUNCE_S
+from ringserve.gateway.core import STOPPING_WAIT_S
 from ringserve.gateway.instructions import Dial, Tokenize
+from ringserve.gateway.pacing import WINDOW_BYTES
 from ringserve.gateway.rings import RECOVERY_GAP_S
 from ringserve.gateway.routing import HOLD_S
 from ringserve.plan.schema import Reload, Ring, Stage
@@ -390,3 +392,62 @@ def test_a_prompt_in_prefill_is_not_counted_as_waiting():
     assert rig.core.answers.queued() == 2
     rig.report(1, "a", healthy=False)
     assert rig.core.answers.queued() == 5
+
+
+def test_a_refused_request_that_was_logged_as_running_gets_its_end():
+    rig = Rig(load(1, a=SERVING))
+    rig.ask()
+    assert [each.result for each in rig.core.answers.deliveries()] == ["unknown"]
+    rig.hear(Ended(rig.opens[0].ring, rig.opens[0].session, "overloaded", 2))
+    assert [each.result for each in rig.sent[Delivery]] == ["refused"]
+
+
+@pytest.mark.parametrize("way_back", ["same ring", "another ring"])
+def test_replays_go_no_faster_than_their_link_drains(way_back):
+    rig = Rig(load(1, a=SERVING))
+    clients = [begun(rig, system="a " * 8000)[0] for _ in range(100)]
+    size = len(rig.opens[0].tokens)
+    assert len(clients) * size > 2 * WINDOW_BYTES
+    rig.links_drain = False
+    rig.opens.clear()
+    reset(rig, "a")
+    if way_back == "same ring":
+        host = "a"
+        rig.call("head_linked", host)
+        rig.report(1, host)
+    else:
+        host = "b"
+        rig.assign(load(1, a=SERVING, b=SERVING))
+    replayed = []
+    while len(replayed) < len(clients):
+        rig.wait(2)
+        assert 0 < len(rig.opens) * size <= WINDOW_BYTES + 2 * size
+        replayed += rig.opens
+        rig.opens.clear()
+        rig.call("head_drained", host)
+    for opened in replayed:
+        rig.give(opened, 2, finish=END)
+    assert {client.text for client in clients} == {" t0 t1 t2"}
+
+
+@pytest.mark.parametrize("holds_s", [2, LIMITS.queue_s])
+def test_a_prompt_that_rings_take_and_then_refuse_is_not_passed_round_for_ever(holds_s):
+    rig = Rig(load(1, a=SERVING, b=SERVING))
+    client = rig.ask()
+    for _ in range(3 if holds_s < LIMITS.queue_s else 1):
+        assert client.code is None
+        rig.wait(holds_s)
+        rig.hear(Ended(rig.opens[-1].ring, rig.opens[-1].session, "overloaded", 1))
+    assert client.code == "overloaded"
+
+
+def test_a_stopping_gateway_counts_the_wait_for_a_ring_from_its_loss():
+    rig = Rig(load(1, a=SERVING))
+    in_prefill, tokenizing = rig.ask(), rig.ask("word " * 5000)
+    rig.core.stop()
+    rig.wait(2 * STOPPING_WAIT_S)
+    rig.report(1, "a", healthy=False)
+    rig.wait(STOPPING_WAIT_S - 1)
+    assert (in_prefill.code, tokenizing.code) == (None, None)
+    rig.wait(2)
+    assert in_prefill.code == "gateway_stopping"

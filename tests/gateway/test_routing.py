@@ -12,6 +12,7 @@ from ringserve.backends.stand_in.tokens import StandInTokenizer
 from ringserve.gateway.balance import Homes
 from ringserve.gateway.draining import LINGER_S
 from ringserve.gateway.rings import Rings
+from ringserve.protocol.control import Bind, Bound
 from tests.gateway.fleet import Fleet, many_short_prompts, one_long_prompt
 from tests.gateway.rig import DRAINING, LIMITS, PLACING, SERVING, WAITING, Rig, load, ring_id
 from tests.safeguards.rig import RING, assignment
@@ -400,3 +401,48 @@ def test_later_turns_find_their_cache_from_any_gateway_also_through_a_reload(sys
     fleet.reload()
     fleet.run(60)
     assert fleet.lost < 0.05 * fleet.later_turns and fleet.longest_wait_s < 2
+
+
+@pytest.mark.parametrize("by_id", [True, False])
+def test_a_resend_to_weights_that_were_rolled_back_is_told_so(by_id):
+    rig = Rig(load(2, a=SERVING))
+    first = rig.ask("hello")
+    rig.give(rig.opens[0], 0)
+    rig.assign(load(2, a=DRAINING), rollback(a=SERVING))
+    resent = rig.ask("hello", key=str(first.heading.id) if by_id else "k")
+    if not by_id:
+        rig.give(rig.opens[-1], 0)
+        bind = rig.sent[Bind][-1]
+        rig.call("from_loader", Bound(bind.question, bind.input_hash, 2))
+    assert resent.code == "generation_retired"
+    assert [opened.ring.generation for opened in rig.opens].count(2) == 1
+
+
+def test_a_resend_that_waited_for_its_ring_through_a_rollback_is_not_answered():
+    rig = Rig(load(2, a=SERVING))
+    first = rig.ask("hello")
+    rig.give(rig.opens[0], 0)
+    rig.report(2, "a", healthy=False)
+    resent = rig.ask("hello", key=str(first.heading.id))
+    rig.assign(load(2, a=DRAINING), rollback(a=SERVING))
+    rig.report(2, "a")
+    assert resent.code == "generation_retired" and first.code is None
+
+
+@pytest.mark.parametrize("generation", [2, 99])
+def test_a_resend_by_id_is_refused_if_its_header_names_another_generation(generation):
+    rig = Rig(load(1, a=SERVING), load(2, share=0.0, b=SERVING))
+    first = rig.ask("hello")
+    rig.give(rig.opens[0], 0)
+    key = str(first.heading.id)
+    assert rig.ask("hello", key=key, generation=generation).code == "idempotency_key_reused"
+    assert route(rig, "hello", key=key, generation=1) == ring_id(1, "a")
+
+
+def test_a_canary_takes_no_conversation_that_is_under_way():
+    rig = Rig(load(1, a=SERVING))
+    route(rig, "an old topic")
+    rig.assign(load(1, a=SERVING), load(2, share=1.0, b=SERVING))
+    assert route(rig, "an old topic", "answer", "more").generation == 1
+    assert route(rig, "a new topic").generation == 2
+    assert route(rig, "a new topic", "answer", "more").generation == 2

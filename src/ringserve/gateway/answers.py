@@ -34,6 +34,7 @@ from ringserve.gateway.instructions import (
     Tokenize,
     ToLoader,
 )
+from ringserve.gateway.pacing import Pacing
 from ringserve.gateway.requests import Arrival, Draft, Origin, Request
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.gateway.routing import Router
@@ -41,12 +42,14 @@ from ringserve.gateway.tally import Tally
 from ringserve.protocol.control import Bind, Bound
 from ringserve.protocol.fence import admits
 from ringserve.protocol.sessions import Cancel, Ended, Open, Progress, Tokens
-from ringserve.protocol.usage import NEVER, Delivered, Delivery, Result
+from ringserve.protocol.usage import NEVER, Delivery, Result
 
 INLINE_SIZE = 16_384
 """A prompt of more characters is tokenized away from the streams."""
+MESSAGE_SIZE = 64
+"""A chat template makes each message cost about as much as this many characters more."""
 MAX_REFUSALS = 3
-"""Rings that may refuse a new request as overloaded before the client hears of it."""
+"""The client hears of this many refusals by heads, or of one that comes after `limits.queue_s`."""
 INLINE_BURST = 8 * INLINE_SIZE
 """So is all beyond this many characters, when a ring comes up for many requests at once."""
 ANNOUNCE_S = 40.0
@@ -77,6 +80,7 @@ class Answers:
         self._questions: dict[int, Request] = {}
         self._backlog = Backlog(rings)
         self._inline_left = math.inf
+        self.pacing = Pacing(out)
 
     def arrive(self, now: float, arrival: Arrival) -> None:
         input_hash = arrival.ask.input_hash(arrival.tenant)
@@ -89,7 +93,7 @@ class Answers:
             nonce = key_nonce(arrival.tenant, key) if key else self._random.randbytes(ID_BYTES)
         request = self.requests[arrival.client] = Request(
             arrival,
-            now,
+            now - arrival.waited_s,
             recognise(arrival.tenant, arrival.ask),
             nonce,
             input_hash,
@@ -102,6 +106,9 @@ class Answers:
         # Safeguard: a completion id's input
         if earlier and earlier.input_hash != input_hash:
             self.fail(request, _key_reused())
+        elif earlier and arrival.generation not in (None, earlier.generation):
+            text = f"this Idempotency-Key is the id of an answer by generation {earlier.generation}"
+            self.fail(request, ApiError("idempotency_key_reused", text))
         elif earlier and earlier.load_id == NO_LOAD:
             text = "this completion id names no load, so the same answer cannot be promised"
             self.fail(request, ApiError("generation_retired", text))
@@ -196,9 +203,13 @@ class Answers:
         else:
             request.avoid[message.ring] = now + max(1, message.retry_after_s)
             text = "every ring that could take this request is too busy; try again later"
-            self._place(
-                now, request, ApiError("overloaded", text, retry_after_s=message.retry_after_s)
-            )
+            refusal = ApiError("overloaded", text, retry_after_s=message.retry_after_s)
+            request.refusals += 1
+            is_late = now - request.offered_at >= ring.generation.limits.queue_s
+            if is_late or request.refusals >= MAX_REFUSALS:
+                self.fail(request, refusal)
+            else:
+                self._place(now, request, refusal)
 
     def bound(self, now: float, message: Bound) -> None:
         request = self._questions.pop(message.question, None)
@@ -248,13 +259,21 @@ class Answers:
         self._inline_left = INLINE_BURST
         # Streams that have begun go first, and of those the ones that are cheapest to replay.
         for request in sorted(self.waiting.values(), key=lambda r: (not r.made, r.rows)):
-            if request.ring and request.ring.healthy:
-                request.cached_on = None
-                del self.waiting[request.arrival.client]
-            else:
-                self._place(now, request)
+            self._place_again(now, request)
         self._inline_left = math.inf
         self._backlog.recount(self.waiting.values())
+
+    def head_drained(self, now: float, host: str) -> None:
+        for client in self.pacing.drained(host):
+            if request := self.waiting.get(client):
+                self._place_again(now, request)
+
+    def _place_again(self, now: float, request: Request) -> None:
+        if request.ring and request.ring.healthy:
+            request.cached_on = None
+            del self.waiting[request.arrival.client]
+        else:
+            self._place(now, request)
 
     def expire(self, now: float) -> None:
         """End the requests that have waited too long."""
@@ -303,13 +322,17 @@ class Answers:
                 count += min(unanswered, view.report.waiting)
         return min(count, len(self.requests))
 
+    def running(self) -> dict[int, Delivery]:
+        """What has been passed on so far, for each client whose request a ring has been given."""
+        running = {}
+        for client, request in self.requests.items():
+            if (draft := request.draft) and (request.attempts or draft.listed):
+                draft.listed = True
+                running[client] = request.delivery(draft, "unknown")
+        return running
+
     def deliveries(self) -> list[Delivery]:
-        """What has been passed on so far, for each request that a ring has been given."""
-        return [
-            request.delivery(request.draft, "unknown")
-            for request in self.requests.values()
-            if request.draft and request.attempts
-        ]
+        return list(self.running().values())
 
     def check_invariants(self) -> None:
         for client, request in self.requests.items():
@@ -378,10 +401,11 @@ class Answers:
             return
         try:
             ring = self._router.choose(now, request)
-            if refusal and not (ring and len(request.avoid) < MAX_REFUSALS):
+            if refusal and not ring:
                 self.fail(request, refusal)
             elif ring and (prompt := self._prompt(now, request, ring.generation)):
-                self._open(now, request, ring, prompt)
+                if not self.pacing.must_wait(ring.head, request.arrival.client):
+                    self._open(now, request, ring, prompt)
             elif not (ring or request.draft or request.held):
                 self._hold(request)
         except ApiError as error:
@@ -404,7 +428,7 @@ class Answers:
             request.progress_at = now
             work = arrival.ask, tokenizer, generation.context_tokens, request.id
             check_size(arrival.ask, generation.context_tokens)
-            size = arrival.ask.size
+            size = arrival.ask.size + MESSAGE_SIZE * len(arrival.ask.messages)
             if size <= min(INLINE_SIZE, self._inline_left) and not arrival.ask.has_grammar:
                 self._inline_left -= size
                 request.prompts[load_id] = prepare(*work)
@@ -428,6 +452,8 @@ class Answers:
             request.cached_on.fled[request.arrival.client] = request.made
         request.ring = ring
         request.cached_on = None
+        if not request.offered_at:
+            request.offered_at = now
         if not request.began:
             # This machine's clock counts only as far as it agrees with the loader's.
             least, most = (request.arrived_at + ahead for ahead in self.loader_clock)
@@ -458,6 +484,7 @@ class Answers:
             began=request.began + (now - request.arrived_at),
         )
         self._out.append(ToHead(ring.head, message))
+        self.pacing.count(ring.head, message)
 
     def _start_over(self, request: Request) -> None:
         """Drop the request's draft, of which nothing has left."""
@@ -478,6 +505,7 @@ class Answers:
     def _interrupt(self, request: Request, *, cancel: bool) -> None:
         """End the request's session, if it has one. Its draft will go on in another."""
         if request.ring and request.draft:
+            request.offered_at = 0
             if cancel:
                 ring = request.ring
                 self._out.append(ToHead(ring.head, Cancel(ring.id, request.session)))
@@ -486,10 +514,9 @@ class Answers:
     def _conclude(self, request: Request, result: Result) -> None:
         """End the request's draft and its session. The head's host keeps a copy of its usage."""
         draft = request.draft
-        if draft and request.attempts:
+        if draft and (request.attempts or draft.listed):
             delivery = request.delivery(draft, result)
-            self._out.append(Passed(request.arrival.client, delivery, is_last=True))
-            self._out.append(ToHead(draft.last_ring.head, Delivered(delivery)))
+            self._out.append(Passed(request.arrival.client, delivery, True, draft.last_ring.head))
             if result != "completed":
                 ring = draft.last_ring
                 # Safeguard: a client that hangs up is cancelled
@@ -546,7 +573,8 @@ class Answers:
                 prompt.style,
             )
             if not draft.finish:
-                self._out.append(Passed(client, request.delivery(draft, "unknown"), is_last=False))
+                delivery = request.delivery(draft, "unknown")
+                self._out.append(Passed(client, delivery, False, draft.last_ring.head))
             self._out.append(Begin(client, heading))
         made = len(draft.tokens)
         notes = draft.text.take_notes()

@@ -76,6 +76,8 @@ class Gateway:
         self._unreachable: dict[str, Unreachable] = {}
         self._heard_at: dict[str, float] = {}
         """For each host with a link: when it last said anything."""
+        self._ringless_at: dict[int, float] = {}
+        """While it stops: since when each waiting client has been seen to have no ring."""
         self._tokenizer_due: dict[int, float] = {}
         self._status: GatewayStatus | None = None
         self._traffic: tuple[Traffic, ...] = ()
@@ -113,6 +115,9 @@ class Gateway:
     def head_linked(self, now: float, host: str) -> None:
         self._heard_at[host] = now
         self._unreachable.pop(host, None)
+
+    def head_drained(self, now: float, host: str) -> None:
+        self.answers.head_drained(now, host)
 
     def head_lost(self, now: float, host: str) -> None:
         for view in self._headed_by(host):
@@ -254,6 +259,7 @@ class Gateway:
 
     def _cut_off(self, now: float, host: str) -> None:
         self._heard_at.pop(host, None)
+        self.answers.pacing.forget(host)
         for view in self._headed_by(host):
             self._break(now, view, lost=True)
 
@@ -383,9 +389,7 @@ class Gateway:
         self.trials.review(now)
         self.warming.review(now, others_answer=self.router.can_answer)
         if self.stopping:
-            for request in list(self.answers.waiting.values()):
-                if now - request.token_at > STOPPING_WAIT_S:
-                    self.answers.fail(request, stopping())
+            self._end_ringless(now)
         for number, due_at in list(self._tokenizer_due.items()):
             if now >= due_at:
                 del self._tokenizer_due[number]
@@ -395,6 +399,17 @@ class Gateway:
             if now - heard_at > REDIAL_SILENT_S:
                 self._test_link(now, host)
         self.answers.emptied = True
+
+    def _end_ringless(self, now: float) -> None:
+        waiting = self.answers.waiting
+        self._ringless_at = {
+            client: self._ringless_at.get(client, now)
+            for client, request in waiting.items()
+            if not request.tokenizing
+        }
+        for client, since in self._ringless_at.items():
+            if now - since >= STOPPING_WAIT_S:
+                self.answers.fail(waiting[client], stopping())
 
     def _test_link(self, now: float, host: str) -> None:
         """A silent link may lead to a paused host, or to one that has rebooted and forgotten it."""

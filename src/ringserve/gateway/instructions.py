@@ -13,7 +13,7 @@ from ringserve.api.response import Heading
 from ringserve.backends.interface import Tokenizer
 from ringserve.protocol.control import GatewayToLoader, Load
 from ringserve.protocol.sessions import GatewayToHead
-from ringserve.protocol.usage import Delivered, Delivery
+from ringserve.protocol.usage import Delivery
 
 
 class Announce(Struct, frozen=True):
@@ -48,7 +48,13 @@ class Fail(Struct, frozen=True):
 
 class ToHead(Struct, frozen=True):
     host: str
-    message: GatewayToHead | Delivered
+    message: GatewayToHead
+
+
+class Drain(Struct, frozen=True):
+    """Answer with `head_drained` once the link to the host has little left to send."""
+
+    host: str
 
 
 class ToLoader(Struct, frozen=True):
@@ -87,8 +93,20 @@ class Passed(Struct, frozen=True):
     client: int
     delivery: Delivery
     is_last: bool
+    head: str
+    """The host that keeps a copy of the last word."""
 
 
 Instruction = (
-    Announce | Begin | Text | Fail | ToHead | ToLoader | Dial | LoadTokenizer | Tokenize | Passed
+    Announce
+    | Begin
+    | Text
+    | Fail
+    | ToHead
+    | Drain
+    | ToLoader
+    | Dial
+    | LoadTokenizer
+    | Tokenize
+    | Passed
 )

@@ -30,6 +30,8 @@ class Arrival(Struct, frozen=True):
     generation: int | None = None
     """The `Ringserve-Generation` header."""
     share: Share = Share()
+    waited_s: float = 0
+    """How long its body waited to be parsed."""
 
 
 class Origin(Struct, frozen=True):
@@ -62,6 +64,8 @@ class Draft:
     first_token_at: float = 0
     flowing: bool = False
     """The client has had its first token, and gets each later one at once."""
+    listed: bool = False
+    """The usage log may have it as running, and so must hear of its end."""
 
 
 @dataclass(eq=False, slots=True)
@@ -95,6 +99,9 @@ class Request:
     session: int = 0
     attempts: int = 0
     """The sessions that it has had, less those that a head refused."""
+    refusals: int = 0
+    offered_at: float = 0
+    """When a head was first asked to take it, since it last lost a session."""
     resumed: bool = False
     """It has lost a session or waited for a ring, so the next ring may not refuse it for load."""
     held: bool = False

@@ -1,8 +1,8 @@
 """Finds the ring for each session, or says that the request must wait.
 
 - A request that is tied to a generation, by a header, a key or a token, gets only that one. Any
-  other gets a canary by its share, or else the newest generation that serves.
-- Once a rollback serves, no new request gets an older generation.
+  other gets the newest generation that serves, or a canary by its share of new conversations.
+- Once a rollback serves, no new request or resend gets an older generation.
 - A broken ring is often back within seconds, with its cache. So its requests stay for up to
   `HOLD_S` while there is word that it is coming back. Otherwise they all leave at once.
 
@@ -126,6 +126,8 @@ class Router:
             raise ApiError("generation_retired", message)
         if generation is None or generation.ended or (generation.closed and not request.begun):
             raise _retired(number)
+        if generation.rolled_back and not request.made:
+            raise _retired(number)  # Only an answer that is under way here goes on.
         if not generation.is_named(request.arrival.ask.model):
             raise _no_such_model(request.arrival.ask.model, [generation.load.plan.name])
         return generation
@@ -147,7 +149,7 @@ class Router:
         draw = (request.conversation.key >> 32) / (1 << 32)
         for generation in self._rings.generations.values():
             is_drawn = draw < (generation.load.share or 0) and not generation.rolled_back
-            if is_drawn and generation.is_named(model):
+            if is_drawn and generation.is_named(model) and not self._is_settled(request):
                 pool = self._generation_pool(generation)
                 if pool.rings:
                     return pool
@@ -160,6 +162,13 @@ class Router:
         if model is not None and model not in self._names:
             raise _no_such_model(model, self._names)
         return self._main_pool(model)
+
+    def _is_settled(self, request: Request) -> bool:
+        """Whether it is a later turn of a conversation that began outside any canary."""
+        conversation = request.conversation
+        known = self.homes.find(conversation.key) if conversation.earlier_rows else None
+        home = self._rings.generations.get(known[0].generation) if known else None
+        return bool(home and not home.is_canary)
 
     def _main_pool(self, model: str | None) -> Pool:
         def rings() -> list[RingView]:

@@ -23,11 +23,13 @@ from ringserve.backends.registry import backend_named
 from ringserve.errors import RingserveError
 from ringserve.files import keep_reading
 from ringserve.gateway.balance import CONVERSATIONS
+from ringserve.gateway.bills import Bills
 from ringserve.gateway.core import PAUSE_S, TICK_S, Gateway
 from ringserve.gateway.instructions import (
     Announce,
     Begin,
     Dial,
+    Drain,
     Fail,
     Instruction,
     LoadTokenizer,
@@ -69,9 +71,10 @@ from ringserve.protocol.link import (
     try_dials,
 )
 from ringserve.protocol.sessions import HeadToGateway
+from ringserve.protocol.usage import Delivered
 from ringserve.state_file import StateFile
 from ringserve.usage.reporter import Reporter
-from ringserve.web.connection import HEAD_S, Connection
+from ringserve.web.connection import Connection
 from ringserve.web.output import Flusher
 
 MAX_CONNECTIONS = 32_768
@@ -124,9 +127,10 @@ class Shell:
         connections = min(MAX_CONNECTIONS, files - min(SPARE_FILES, files // 2))
         if connections < MAX_CONNECTIONS:
             log.warning("the file limit of %d allows only %d connections", files, connections)
-        self._site = Site(self._core, self._act, settings.access, connections)
         self._reporter = Reporter(identity, settings.state_dir)
-        self._reporter.running = self._core.answers.deliveries
+        self._bills = Bills(self._book, self._reporter.streams.count)
+        self._reporter.running = lambda: self._bills.running(self._core.answers.running())
+        self._site = Site(self._core, self._act, settings.access, connections, self._bills)
         self._keeper = KeyKeeper(settings.key_log)
         self._loader: Link | None = None
         self._heads: dict[str, Link] = {}
@@ -145,11 +149,9 @@ class Shell:
         keep_alive(settings.listener)
         settings.listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
         server = await loop.create_server(
-            partial(Connection, self._site, Flusher()),
+            partial(Connection, self._site, Flusher(), settings.tls),
             sock=settings.listener,
             backlog=4096,
-            ssl=settings.tls,
-            ssl_handshake_timeout=HEAD_S if settings.tls else None,
         )
         if settings.access.keys:
             keep_reading(settings.access.keys.refresh)
@@ -195,10 +197,11 @@ class Shell:
             async with asyncio.timeout(self._settings.grace_s):
                 # One wait even when idle, so that a request on its way gets an answer.
                 await asyncio.sleep(TICK_S)
-                while not stop.is_set() and not all(each.idle for each in connections):
+                while not stop.is_set() and any(not c.idle or c.unsent for c in connections):
                     await asyncio.sleep(TICK_S / 5)
         self._core.leave()
         self._act()
+        self._site.leave()
         self._loader = None
         await self._reporter.flush()
         with suppress(TimeoutError):
@@ -231,11 +234,9 @@ class Shell:
         self._acting = True
         out = self._core.out
         text = self._site.text
-        count = self._reporter.streams.count
         try:
             for instruction in out:
                 if type(instruction) is Text:
-                    count(instruction.client, instruction.tokens)
                     text(instruction)
                 else:
                     self._carry_out(instruction)
@@ -251,6 +252,9 @@ class Shell:
             case ToHead(host, message):
                 if link := self._heads.get(host):
                     link.send(message)
+            case Drain(host):
+                if link := self._heads.get(host):
+                    self._start(self._drain(host, link))
             case Begin():
                 self._site.begin(instruction)
             case Announce():
@@ -270,8 +274,13 @@ class Shell:
                 self._start(self._load_tokenizer(load))
             case Tokenize():
                 self._site.tokenize(instruction)
-            case Passed(client, delivery, is_last):
-                self._reporter.passed(client, delivery, is_last=is_last)
+            case Passed():
+                self._bills.made(instruction)
+
+    def _book(self, word: Passed) -> None:
+        self._reporter.passed(word.client, word.delivery, is_last=word.is_last)
+        if word.is_last and (link := self._heads.get(word.head)):
+            link.send(Delivered(word.delivery))
 
     async def _talk_to_loader(self, link: Link) -> None:
         if self._core.left:
@@ -338,6 +347,12 @@ class Shell:
                 core.head_lost(clock.now(), host)
                 self._act()
 
+    async def _drain(self, host: str, link: Link) -> None:
+        await link.drain()
+        if self._heads.get(host) is link:
+            self._core.head_drained(clock.now(), host)
+            self._act()
+
     async def _load_tokenizer(self, load: Load) -> None:
         result = await asyncio.to_thread(self._read_tokenizer, load.plan, load.pin)
         if isinstance(result, str):
@@ -349,7 +364,7 @@ class Shell:
         try:
             folder = plan.model_folder(self._settings.model_root)
             return backend_named(pin.backend).tokenizer(folder, pin)
-        except Exception as error:  # A back end's libraries may raise anything.
+        except BaseException as error:  # A Rust library's panic is no `Exception`.
             return str(error) or type(error).__name__
 
     async def _verify(self, link: Link, question: Verify) -> None:

@@ -12,7 +12,7 @@ import secrets
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import partial
 from ipaddress import ip_address
 from urllib.parse import unquote
@@ -21,18 +21,19 @@ from msgspec.json import encode
 
 from ringserve import clock
 from ringserve.api.errors import ApiError
-from ringserve.api.ids import CompletionId
 from ringserve.api.prompt import Prompt, prepare
 from ringserve.api.request import Ask, parse
-from ringserve.api.response import Events, Heading, error_event, whole
+from ringserve.api.response import error_event
 from ringserve.api.tokenize import Job
 from ringserve.api.tokenize import parse as parse_job
 from ringserve.gateway import metrics
 from ringserve.gateway.answers import INLINE_SIZE
+from ringserve.gateway.bills import Bills
 from ringserve.gateway.core import Gateway, stopping
 from ringserve.gateway.instructions import Announce, Begin, Fail, Text, Tokenize
 from ringserve.gateway.origins import Origins, is_preflight, preflight_headers
 from ringserve.gateway.parse_pool import ParsePool
+from ringserve.gateway.reply import JSON, Reply
 from ringserve.gateway.requests import Arrival
 from ringserve.gateway.tenants import ANYONE, BUDGET_BYTES, REQUEST_BYTES, ApiKeys, Budget
 from ringserve.protocol.control import Load
@@ -63,8 +64,6 @@ LIVE = b"/live"
 METRICS = b"/metrics"
 POSTS = (CHAT, COMPLETIONS, TOKENIZE, DETOKENIZE)
 PAGES = (MODELS, HEALTH, LIVE, METRICS)
-JSON = b"Content-Type: application/json\r\n"
-EVENTS = b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
 
 log = logging.getLogger(__name__)
 
@@ -78,33 +77,25 @@ class Access:
     public_metrics: bool
 
 
-@dataclass(eq=False, slots=True)
-class _Client:
-    connection: Connection
-    arrival: Arrival
-    heading: Heading | None = None
-    events: Events | None = None
-    backlog: bytearray = field(default_factory=bytearray)
-    """Text for a client that is not reading. As text, it is a thirtieth of its events' size."""
-    notes: bytearray = field(default_factory=bytearray)
-    tokens: int = 0
-    streaming: bool = False
-    """Its status line has gone."""
-    silent: bool = False
-
-
 class Site:
     def __init__(
-        self, core: Gateway, act: Callable[[], None], access: Access, max_connections: int
+        self,
+        core: Gateway,
+        act: Callable[[], None],
+        access: Access,
+        max_connections: int,
+        bills: Bills,
     ) -> None:
         """`act` carries out the core's instructions."""
         self._core = core
         self._act = act
+        self._bills = bills
         self._access = access
         self._keys = access.keys
         self._max_connections = max_connections
-        self.connections: dict[Connection, _Client | None] = {}
-        self._clients: dict[int, _Client] = {}
+        self.connections: dict[Connection, Reply | None] = {}
+        """The longest idle first."""
+        self._clients: dict[int, Reply] = {}
         self._numbers = itertools.count(1)
         self._memory = Budget(BUDGET_BYTES)
         self._busy_connections = Budget(max_connections)
@@ -118,19 +109,22 @@ class Site:
         self.connections[connection] = None
         if len(self.connections) > self._max_connections:
             # The longest idle makes room, so that silent connections cannot lock others out.
-            oldest = next(each for each in self.connections if each.idle and not each.unsent)
-            if oldest is connection:
-                connection.refuse(ApiError("too_many_connections", "the gateway is full"))
-                connection.transport.close()
-            else:
-                del self.connections[oldest]
-                oldest.transport.abort()
+            oldest = next(each for each in self.connections if not each.seated)
+            if oldest.is_reading:
+                oldest.refuse(ApiError("too_many_connections", "the gateway is full"))
+            del self.connections[oldest]
+            oldest.transport.abort()
 
     def closed(self, connection: Connection) -> None:
         if client := self.connections.pop(connection, None):
             self._release(client)
+            self._bills.cut(client.arrival.client, "cancelled")
             self._core.hung_up(clock.now(), client.arrival.client)
             self._act()
+
+    def answered(self, connection: Connection) -> None:
+        if connection in self.connections:
+            self.connections[connection] = self.connections.pop(connection)
 
     def admit(self, connection: Connection, exchange: Exchange) -> None:
         self.forget(exchange)
@@ -149,6 +143,8 @@ class Site:
             exchange.tenant = self._keys.tenant(authorization)
         if path in POSTS and not preflight:
             self.charge(exchange, REQUEST_BYTES + exchange.head_bytes)
+            self._busy_connections.take(exchange.tenant, 1)
+            exchange.seated = True
         elif exchange.head_bytes > FREE_HEAD_BYTES:
             self.charge(exchange, exchange.head_bytes)
 
@@ -156,9 +152,16 @@ class Site:
         self._memory.take(exchange.tenant, size)
         exchange.charged_bytes += size
 
+    def _charge_up_to(self, exchange: Exchange, request_bytes: int, response_bytes: int) -> None:
+        """A response is charged for the most that it has held."""
+        if (more := request_bytes + response_bytes - exchange.charged_bytes) > 0:
+            self.charge(exchange, more)
+
     def forget(self, exchange: Exchange) -> None:
         self._memory.give_back(exchange.tenant, exchange.charged_bytes)
+        self._busy_connections.give_back(exchange.tenant, exchange.seated)
         exchange.charged_bytes = 0
+        exchange.seated = False
         self.parse_pool.drop(exchange.tenant, exchange)
 
     def handle(self, connection: Connection, exchange: Exchange) -> None:
@@ -171,8 +174,10 @@ class Site:
             self._refuse(connection, error, exchange.tenant)
 
     def resumed(self, connection: Connection) -> None:
-        if (client := self.connections.get(connection)) and (client.backlog or client.notes):
-            self.text(Text(client.arrival.client, "", client.tokens, 0))
+        if client := self.connections.get(connection):
+            client.write_on()
+            if client.finished:
+                self._dismiss(client)
 
     def keep_streams_alive(self, now: float) -> None:
         if now - self._kept_alive_at < KEEP_ALIVE_S:
@@ -187,64 +192,46 @@ class Site:
 
     def announce(self, instruction: Announce) -> None:
         client = self._clients[instruction.client]
-        _begin_stream(client, instruction.name)
+        client.announce(instruction.name)
         client.connection.stream(KEEP_ALIVE)  # A proxy may hold a head back until some body comes.
 
     def begin(self, instruction: Begin) -> None:
-        client = self._clients[instruction.client]
-        client.heading = heading = instruction.heading
-        if client.arrival.ask.stream:
-            client.events = Events(heading, int(client.arrival.unix_time), client.arrival.ask)
-            _begin_stream(client, heading.id)
+        self._clients[instruction.client].begin(instruction.heading)
 
     def text(self, instruction: Text) -> None:
         client = self._clients[instruction.client]
-        connection = client.connection
-        text = instruction.text
-        notes = instruction.notes
-        finish = instruction.finish
-        if connection.blocked and not finish:
-            client.backlog += text.encode()
-            client.notes += notes
-            client.tokens = instruction.tokens
-            return
-        if client.backlog or client.notes:
-            text = client.backlog.decode() + text
-            notes = bytes(client.notes) + notes
-            client.backlog.clear()
-            client.notes.clear()
-        if client.events and not finish:
-            if data := client.events.text(text, instruction.tokens, 0, notes):
-                client.silent = False
-                connection.stream(data)
-            return
-        self._dismiss(client)
-        if client.events:
-            connection.end_stream(client.events.text(text, instruction.tokens, finish, notes))
-        elif heading := client.heading:
-            created = int(client.arrival.unix_time)
-            body = whole(heading, created, text, instruction.tokens, finish, notes)
-            connection.respond(200, JSON + _names(heading.id), body)
+        client.add(instruction)
+        if client.finished:
+            self._dismiss(client)
 
     def fail(self, instruction: Fail) -> None:
         client = self._clients[instruction.client]
         error = instruction.error
         tenant = client.arrival.tenant
         self._dismiss(client)
-        if client.heading and client.events:
+        if client.heading:
             name = client.heading.id
             self._core.tally.cut(clock.now(), name.generation, error)
             self._log(
                 error, {"tenant": tenant, "generation": name.generation, "request": str(name)}
             )
-            # Safeguard: a cut stream ends in an error event
-            client.connection.end_stream(error_event(error))
+            if client.streaming:
+                # Safeguard: a cut stream ends in an error event
+                client.connection.end_stream(error_event(error))
+            else:
+                client.connection.transport.abort()  # Its length shows that the body is cut.
         elif client.streaming:
             self._core.tally.refused(clock.now(), instruction.generation, tenant, error)
             self._log(error, {"tenant": tenant})
             client.connection.end_stream(error_event(error))
         else:
             self._refuse(client.connection, error, tenant, generation=instruction.generation)
+
+    def leave(self) -> None:
+        """End the answers that are made but not all written. The core has ended the others."""
+        for client in list(self._clients):
+            self._bills.cut(client, "failed")
+            self.fail(Fail(client, stopping()))
 
     def tokenize(self, job: Tokenize) -> None:
         def done(result: Prompt | ApiError) -> None:
@@ -255,15 +242,12 @@ class Site:
         work = partial(prepare, job.ask, job.tokenizer, job.context_tokens, job.request)
         self.parse_pool.add(client.arrival.tenant, client, work, done)
 
-    def _dismiss(self, client: _Client) -> None:
-        # Entering it again keeps the connections in the order in which they fell idle.
-        del self.connections[client.connection]
+    def _dismiss(self, client: Reply) -> None:
         self.connections[client.connection] = None
         self._release(client)
 
-    def _release(self, client: _Client) -> None:
+    def _release(self, client: Reply) -> None:
         del self._clients[client.arrival.client]
-        self._busy_connections.give_back(client.arrival.tenant, 1)
         self.parse_pool.drop(client.arrival.tenant, client)
 
     def _refuse(
@@ -337,13 +321,14 @@ class Site:
                 raise arrival
             if self._core.left:
                 raise stopping()
-            if size := _logprob_bytes(arrival.ask):
-                self.charge(exchange, size)
-            self._busy_connections.take(tenant, 1)
+            request_bytes = exchange.charged_bytes
+            self._charge_up_to(exchange, request_bytes, _logprob_bytes(arrival.ask))
         except ApiError as error:
             self._refuse(connection, error.with_traceback(None), tenant)
             return
-        self._clients[arrival.client] = self.connections[connection] = _Client(connection, arrival)
+        hold = partial(self._charge_up_to, exchange, request_bytes)
+        client = Reply(connection, arrival, self._bills, hold)
+        self._clients[arrival.client] = self.connections[connection] = client
         self._core.arrived(clock.now(), arrival)
         self._act()
 
@@ -434,19 +419,6 @@ def _logprob_bytes(ask: Ask) -> int:
     if ask.stream or alternatives is None:
         return 0
     return LOGPROB_BYTES * (1 + alternatives) * min(ask.max_tokens or USUAL_TOKENS, MOST_TOKENS)
-
-
-def _begin_stream(client: _Client, name: CompletionId | None) -> None:
-    if not client.streaming:
-        client.streaming = True
-        client.connection.begin_stream(EVENTS + (_names(name) if name else b""))
-
-
-def _names(name: CompletionId) -> bytes:
-    return b"Ringserve-Generation: %d\r\nX-Request-Id: %b\r\n" % (
-        name.generation,
-        str(name).encode(),
-    )
 
 
 def _idempotency_key(header: bytes) -> str | None:

@@ -26,7 +26,7 @@ from ringserve.files import keep_reading
 from ringserve.monitor import metrics, tokens
 from ringserve.protocol.operator import Status
 from ringserve.web import https
-from ringserve.web.connection import HEAD_S, METRICS_TYPE, Connection, Exchange
+from ringserve.web.connection import METRICS_TYPE, Connection, Exchange
 from ringserve.web.output import Flusher
 
 MAX_CONNECTIONS = 128
@@ -74,10 +74,7 @@ class Monitor:
         await asyncio.to_thread(self._read_tokens)
         keep_reading(self._read_tokens)
         server = await asyncio.get_running_loop().create_server(
-            partial(Connection, self, Flusher()),
-            sock=self._listener,
-            ssl=self._tls,
-            ssl_handshake_timeout=HEAD_S if self._tls else None,
+            partial(Connection, self, Flusher(), self._tls), sock=self._listener
         )
         try:
             while True:
@@ -113,6 +110,9 @@ class Monitor:
 
     def resumed(self, connection: Connection) -> None:
         """Nothing is streamed."""
+
+    def answered(self, connection: Connection) -> None:
+        """The oldest connection makes room, whatever it has been doing."""
 
     def handle(self, connection: Connection, exchange: Exchange) -> None:
         def respond(status: int, headers: bytes, body: bytes) -> None:

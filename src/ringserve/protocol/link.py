@@ -102,6 +102,11 @@ class Link:
             transport.write(data := frame(message))
             self._carried += len(data)
 
+    async def drain(self) -> None:
+        """Wait until little is unsent, or the link has ended. For a sender that can burst."""
+        with suppress(OSError):
+            await self._writer.drain()
+
     async def receive(
         self,
         decoder: msgspec.msgpack.Decoder[T],

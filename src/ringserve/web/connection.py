@@ -2,12 +2,15 @@
 
 - It goes on reading while it answers, because that is how a hang-up is seen.
 - Every state in which it waits for the client has a deadline, so silent clients cannot fill it up.
+- A response has ended only when its last byte has left. Until then its request is still held, and
+  any other end of the connection shows that the response was cut.
 - A request that a proxy might frame or route otherwise than we do is refused (RFC 9112).
 """
 
 import asyncio
 import re
 import socket
+import ssl
 import struct
 import time
 from collections import deque
@@ -23,6 +26,7 @@ from ringserve import clock
 from ringserve.api.errors import ApiError
 from ringserve.api.request import MAX_BODY_BYTES
 from ringserve.web.output import Flusher, Output
+from ringserve.web.tls import Tls
 
 MAX_HEAD_BYTES = 32 << 10
 MAX_HEADERS = 128
@@ -35,12 +39,13 @@ UNREAD_S = 60.0
 """How long a client may read nothing once its buffers are full."""
 LINGER_S = 5.0
 """Closing on a client that is still sending would reset the connection and lose the response."""
-UNSENT_BYTES = 32 << 10
 NEVER = float("inf")
 METRICS_TYPE = b"Content-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
 """Prometheus's text format."""
 
 _STATUS_LINES = {s.value: b"HTTP/1.1 %d %b\r\n" % (s.value, s.phrase.encode()) for s in HTTPStatus}
+_TCP_INFO = struct.Struct("24xI92xQ16xI")
+"""`tcpi_unacked`, `tcpi_bytes_acked` and `tcpi_notsent_bytes` of `struct tcp_info`."""
 _ORIGIN = re.compile(rb"^https?://[^/?]*", re.IGNORECASE)
 """A target may be a whole URL, as a proxy is sent it."""
 _HOST = re.compile(rb"[\w.~%!$&'()*+,;=:\[\]-]*")
@@ -53,6 +58,7 @@ class Exchange:
     target: bytes = b""
     headers: dict[bytes, bytes] = field(default_factory=dict)
     head_bytes: int = 0
+    fields: int = 0
     body: bytearray = field(default_factory=bytearray)
     keep_alive: bool = False
     http_1_0: bool = False
@@ -63,6 +69,8 @@ class Exchange:
     error: ApiError | None = None
     tenant: str = ""
     charged_bytes: int = 0
+    seated: bool = False
+    """It counts against its tenant's connections, so its own is not closed to make room."""
 
 
 class Site(Protocol):
@@ -74,21 +82,26 @@ class Site(Protocol):
     def handle(self, connection: "Connection", exchange: Exchange) -> None: ...
     def forget(self, exchange: Exchange) -> None: ...
     def resumed(self, connection: "Connection") -> None: ...
+    def answered(self, connection: "Connection") -> None: ...
     def closed(self, connection: "Connection") -> None: ...
 
 
 class Connection(asyncio.Protocol):
     transport: asyncio.Transport
 
-    def __init__(self, site: Site, flusher: Flusher) -> None:
+    def __init__(self, site: Site, flusher: Flusher, tls: ssl.SSLContext | None = None) -> None:
         self._site = site
+        self._tls = Tls(tls) if tls else None
         self._flusher = flusher
         self._parser = httptools.HttpRequestParser(self)
         self._reading: Exchange | None = None
         self._queue: deque[Exchange] = deque()
         """Requests that are read. The first is being answered, if `_answering`."""
         self._answering = self._in_head = self._deaf = self._upgrading = self._chunked = False
-        self._unparsed_bytes = 0
+        self._resets = self._closing = False
+        self._leaving = False
+        """The response is all written, but the kernel has not taken it all."""
+        self._unparsed_bytes = self._acknowledged = 0
         self._read_by = self._write_by = NEVER
         self.last_response = False
         """Close after the response in progress, or else the next."""
@@ -100,13 +113,42 @@ class Connection(asyncio.Protocol):
         return not self._queue and self._reading is None
 
     @property
+    def is_reading(self) -> bool:
+        return self._reading is not None
+
+    @property
+    def seated(self) -> bool:
+        reading = self._reading
+        return any(each.seated for each in self._queue) or bool(reading and reading.seated)
+
+    @property
+    def writable(self) -> bool:
+        return not (self.blocked or self.transport.is_closing())
+
+    @property
     def unsent(self) -> bool:
-        return bool(self._output.data or self.transport.get_write_buffer_size())
+        """Whether the client's machine lacks anything. A container takes its buffers with it."""
+        return bool(self._output.data) or self.blocked or self._progress()[1]
+
+    def _progress(self) -> tuple[int, bool]:
+        """How many bytes the client's machine has taken, and whether the kernel has more for it."""
+        try:
+            sock = self.transport.get_extra_info("socket")
+            info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        except OSError:  # It has just been closed.
+            return 0, False
+        on_the_way, acknowledged, waiting = _TCP_INFO.unpack(info)
+        return acknowledged, bool(on_the_way or waiting)
 
     def check_deadlines(self, now: float) -> None:
-        if now > self._write_by:
+        if self._write_by < NEVER and (acknowledged := self._progress()[0]) > self._acknowledged:
+            self._acknowledged = acknowledged
+            self._write_by = now + UNREAD_S
+        if self._closing and now > self._read_by and not self.unsent:
+            self.transport.close()
+        elif now > self._write_by:
             self.transport.abort()
-        elif now > self._read_by and not self._queue:
+        elif now > self._read_by and not (self._queue or self._closing):
             if self._reading and not self._deaf:
                 self.refuse(ApiError("request_timeout", "the request did not arrive in time"))
             else:
@@ -125,14 +167,18 @@ class Connection(asyncio.Protocol):
         self._write(head if self._queue[0].method == b"HEAD" else head + body)
         self._finish()
 
-    def begin_stream(self, headers: bytes) -> None:
-        self._chunked = not self._queue[0].http_1_0
-        if self._chunked:
+    def begin_response(self, headers: bytes, length: int | None = None) -> None:
+        """Begin a 200, whose body follows by `stream` and `end_stream`."""
+        self._chunked = length is None and not self._queue[0].http_1_0
+        if length is not None:
+            headers += b"Content-Length: %d\r\n" % length
+        elif self._chunked:
             headers += b"Transfer-Encoding: chunked\r\n"
         else:
-            # The body ends when the connection does, so a gateway's death must be a reset.
+            # The body ends when the connection does, so any other end must be a reset.
             self.last_response = True
-            self._reset_on_close(True)
+            if not self.transport.is_closing():
+                self._reset_on_close(True)
         self._write(self._head(200, headers))
 
     def stream(self, data: bytes) -> None:
@@ -145,7 +191,6 @@ class Connection(asyncio.Protocol):
             self._write(b"%x\r\n%b\r\n0\r\n\r\n" % (len(data), data))
         else:
             self._write(data)
-            self._reset_on_close(False)
         self._finish()
 
     def _head(self, status: int, headers: bytes) -> bytes:
@@ -162,25 +207,25 @@ class Connection(asyncio.Protocol):
         self._flusher.write(self._output, data)
 
     def _reset_on_close(self, reset: bool) -> None:
-        if not self.transport.is_closing():
+        if reset != self._resets:
+            self._resets = reset
             sock = self.transport.get_extra_info("socket")
             # Safeguard: a killed gateway resets a stream that has no chunks
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
 
     def _finish(self) -> None:
-        exchange = self._queue.popleft()
-        self._site.forget(exchange)
-        self._answering = False
+        self._output.flush()
+        self._leaving = True
+        if self.writable:
+            self._left()
+
+    def _left(self) -> None:
+        self._reset_on_close(False)
+        self._site.forget(self._queue.popleft())
+        self._site.answered(self)
+        self._answering = self._leaving = False
         if self.last_response:
-            self._output.flush()
-            unread = self._deaf or not self.idle
-            self._drop_requests()
-            if unread:
-                self._read_by = clock.now() + LINGER_S
-                if self.transport.can_write_eof() and not self.transport.is_closing():
-                    self.transport.write_eof()
-            else:
-                self._close()
+            self._close(LINGER_S if self._deaf or not self.idle else 0)
         elif self._queue:
             # Not at once: the core is in the middle of the instructions for the last response.
             asyncio.get_running_loop().call_soon(self._advance)
@@ -193,11 +238,21 @@ class Connection(asyncio.Protocol):
             self._reading.awaits_continue = False
             self._write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
-    def _close(self) -> None:
-        self._read_by = NEVER
-        self._write_by = min(self._write_by, clock.now() + UNREAD_S)
+    def _close(self, linger_s: float = 0) -> None:
+        """Say that no more will come, and keep the socket until the client has it all."""
+        self._drop_requests()
         self._output.flush()
-        self.transport.close()
+        if self.transport.is_closing():
+            return
+        self._closing = True
+        self._read_by = clock.now() + linger_s
+        self._write_by = clock.now() + UNREAD_S
+        if self._tls:
+            self.transport.write(self._tls.goodbye())
+        if not (linger_s or self.unsent):
+            self.transport.close()
+        elif not self.transport.is_closing():
+            self.transport.write_eof()
 
     def _advance(self) -> None:
         if self._queue and not self._answering and not self.blocked:
@@ -227,9 +282,9 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        self._output = Output(self.transport)
-        self.transport.set_write_buffer_limits(UNSENT_BYTES)
-        self._read_by = clock.now() + IDLE_S
+        self._output = Output(self.transport, self._tls)
+        self.transport.set_write_buffer_limits(0)  # So `blocked` holds until the kernel has it all.
+        self._read_by = clock.now() + (HEAD_S if self._tls else IDLE_S)
         self._site.opened(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -243,12 +298,38 @@ class Connection(asyncio.Protocol):
 
     def resume_writing(self) -> None:
         self.blocked = False
-        if not self.transport.is_closing():
+        # Not at once, since the transport is in the middle of a write.
+        asyncio.get_running_loop().call_soon(self._write_on)
+
+    def _write_on(self) -> None:
+        if self.writable and not self._closing:
             self._write_by = NEVER
-            self._site.resumed(self)
-            self._advance()
+            if self._leaving:
+                self._left()
+            else:
+                self._site.resumed(self)
+                self._advance()
 
     def data_received(self, data: bytes) -> None:
+        tls = self._tls
+        if self._closing:
+            return
+        if tls is None:
+            self._read(data)
+            return
+        was_established = tls.established
+        data = tls.decrypt(data)
+        self.transport.write(tls.replies())
+        if tls.established and not was_established:
+            self._read_by = clock.now() + IDLE_S
+        self._read(data)
+        if tls.ended and self.idle:
+            self._close()
+        elif tls.ended:
+            self.eof_received()
+            self.transport.close()
+
+    def _read(self, data: bytes) -> None:
         if self._deaf:
             return
         try:
@@ -310,7 +391,8 @@ class Connection(asyncio.Protocol):
             name = name.lower()
             value = value.strip(b" \t")
             headers[name] = b"%b, %b" % (headers[name], value) if name in headers else value
-            if len(headers) > MAX_HEADERS:
+            self._reading.fields += 1
+            if self._reading.fields > MAX_HEADERS:
                 raise _head_too_large()
 
     def on_headers_complete(self) -> None:

@@ -7,19 +7,24 @@ a stream is also sent to only once in `HOLD_S`. Its first and last tokens never 
 """
 
 import asyncio
+import ssl
 
 from ringserve import clock
+from ringserve.web.tls import Tls
 
 BUSY_EVENTS_PER_S = 10_000
 HOLD_S = 0.05
 RATE_WINDOW_S = 0.5
+PIECE_BYTES = 16 << 10
+"""This much is sent at once, so that a writer soon learns of a client that is not reading."""
 
 
 class Output:
-    __slots__ = ("data", "sent_at", "transport")
+    __slots__ = ("data", "sent_at", "tls", "transport")
 
-    def __init__(self, transport: asyncio.Transport) -> None:
+    def __init__(self, transport: asyncio.Transport, tls: Tls | None) -> None:
         self.transport = transport
+        self.tls = tls
         self.data = b""
         self.sent_at = 0.0
 
@@ -27,7 +32,10 @@ class Output:
         data = self.data
         self.data = b""
         if data and not self.transport.is_closing():
-            self.transport.write(data)
+            try:
+                self.transport.write(self.tls.encrypt(data) if self.tls else data)
+            except ssl.SSLError:
+                self.transport.abort()
 
 
 class Flusher:
@@ -46,11 +54,13 @@ class Flusher:
     def stream(self, output: Output, data: bytes) -> None:
         """Write something that may wait a moment."""
         self._events += 1
-        if output.data:
-            output.data += data
+        is_due = bool(output.data)
+        output.data += data
+        if len(output.data) >= PIECE_BYTES:
+            output.flush()
+        elif is_due:
             return
-        output.data = data
-        if self._busy and clock.now() - output.sent_at < HOLD_S:
+        elif self._busy and clock.now() - output.sent_at < HOLD_S:
             if not self._later:
                 self._loop.call_later(HOLD_S, self._flush, self._later)
             self._later.append(output)

@@ -33,6 +33,7 @@ from ringserve.protocol.control import (
 )
 from ringserve.protocol.keys import Offer
 from ringserve.protocol.sessions import Ended, HeadToGateway
+from ringserve.protocol.usage import Delivered
 
 
 @dataclass
@@ -152,6 +153,9 @@ class Gateway(Process):
             self.world.reached[f"session {message.reason}"] += 1
         self._feed(self.core.from_head, self.clock, host, message)
 
+    def _drained(self, host: str) -> None:
+        self._feed(self.core.head_drained, self.clock, host)
+
     def _dial(self, host: str, address: str | None) -> None:
         if host in self._heads:
             self._heads.pop(host).stop()
@@ -209,12 +213,16 @@ class Gateway(Process):
                     self._end(client, "error" if self.calls[client].heading else "refused", order)
                 case do.ToHead(host, message) if host in self._heads:
                     self._heads[host].send(message)
+                case do.Drain(host):
+                    self.after(0.001, partial(self._drained, host))
                 case do.ToLoader(message):
                     self._loader.send(message)
                 case do.Dial(host, address):
                     self._dial(host, address)
                 case do.Passed():
                     self._site.usage.on_passed(self, order)
+                    if order.is_last and order.head in self._heads:
+                        self._heads[order.head].send(Delivered(order.delivery))
                 case do.Tokenize():
                     self.after(0.001, partial(self._tokenize, order))
                 case do.LoadTokenizer(load):

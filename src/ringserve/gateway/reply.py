@@ -1,0 +1,133 @@
+"""Writes one answer to its connection, no faster than the client reads it.
+
+What the client is not ready for waits here, in pieces, and counts against its tenant's memory. A
+piece is billed when the connection takes it, so what is dropped from here was never billed.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from ringserve.api.errors import ApiError
+from ringserve.api.ids import CompletionId
+from ringserve.api.response import Events, Heading, whole
+from ringserve.gateway.bills import Bills
+from ringserve.gateway.instructions import Text
+from ringserve.gateway.requests import Arrival
+from ringserve.web.connection import Connection
+from ringserve.web.output import PIECE_BYTES
+
+JSON = b"Content-Type: application/json\r\n"
+EVENTS = b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
+
+
+@dataclass(slots=True)
+class _Piece:
+    """Some tokens of a stream, or a part of a whole body."""
+
+    data: bytes
+    """A stream's waits as text, which is a thirtieth of its events' size."""
+    tokens: int
+    finish: int = 0
+    notes: bytes = b""
+
+    @property
+    def size(self) -> int:
+        return len(self.data) + len(self.notes)
+
+
+class Reply:
+    def __init__(
+        self, connection: Connection, arrival: Arrival, bills: Bills, hold: Callable[[int], None]
+    ) -> None:
+        """`hold` is told how many bytes wait, and refuses too many by raising `ApiError`."""
+        self.connection = connection
+        self.arrival = arrival
+        self.heading: Heading | None = None
+        self.streaming = False
+        """Its status line has gone, and that of a stream."""
+        self.silent = False
+        self.finished = False
+        """The connection has its last piece."""
+        self._bills = bills
+        self._hold = hold
+        self._events: Events | None = None
+        self._waiting: deque[_Piece] = deque()
+        self._waiting_bytes = 0
+
+    def announce(self, name: CompletionId | None) -> None:
+        if not self.streaming:
+            self.streaming = True
+            self.connection.begin_response(EVENTS + (_names(name) if name else b""))
+
+    def begin(self, heading: Heading) -> None:
+        self.heading = heading
+        if self.arrival.ask.stream:
+            self._events = Events(heading, int(self.arrival.unix_time), self.arrival.ask)
+            self.announce(heading.id)
+
+    def add(self, text: Text) -> None:
+        events = self._events
+        if events and not self._waiting and self.connection.writable:
+            data = events.text(text.text, text.tokens, text.finish, text.notes)
+            self._write(data, text.tokens, text.finish)
+            return
+        if events:
+            self._add_to_stream(_Piece(text.text.encode(), text.tokens, text.finish, text.notes))
+        else:
+            self._add_body(text)
+        self.write_on()
+
+    def write_on(self) -> None:
+        while self._waiting and self.connection.writable:
+            piece = self._waiting.popleft()
+            self._waiting_bytes -= piece.size
+            data = piece.data
+            if self._events:
+                data = self._events.text(data.decode(), piece.tokens, piece.finish, piece.notes)
+            self._write(data, piece.tokens, piece.finish)
+        if not self.finished:
+            try:
+                self._hold(self._waiting_bytes)
+            except ApiError:
+                self._waiting.clear()
+                self.connection.transport.abort()  # It is not reading, so no words would reach it.
+
+    def _add_to_stream(self, piece: _Piece) -> None:
+        self._waiting_bytes += piece.size
+        if self._waiting and (last := self._waiting[-1]).size < PIECE_BYTES:
+            piece.data = last.data + piece.data
+            piece.notes = last.notes + piece.notes
+            self._waiting.pop()
+        self._waiting.append(piece)
+
+    def _add_body(self, text: Text) -> None:
+        assert self.heading
+        created = int(self.arrival.unix_time)
+        body = whole(self.heading, created, text.text, text.tokens, text.finish, text.notes)
+        self.connection.begin_response(JSON + _names(self.heading.id), len(body))
+        self._waiting_bytes = len(body)
+        # The text comes first in the body, so a cut body holds about this share of its tokens.
+        text_bytes = max(1, len(text.text.encode()))
+        for end in range(PIECE_BYTES, len(body) + PIECE_BYTES, PIECE_BYTES):
+            tokens = min(text.tokens, text.tokens * end // text_bytes)
+            finish = text.finish if end >= len(body) else 0
+            self._waiting.append(_Piece(body[end - PIECE_BYTES : end], tokens, finish))
+
+    def _write(self, data: bytes, tokens: int, finish: int) -> None:
+        if finish:
+            self.finished = True
+            self._bills.finishing(self.arrival.client)
+            self.connection.end_stream(data)
+            return
+        self._bills.writing(self.arrival.client, tokens)
+        if data:
+            self.silent = False
+            self.connection.stream(data)
+
+
+def _names(name: CompletionId) -> bytes:
+    return b"Ringserve-Generation: %d\r\nX-Request-Id: %b\r\n" % (
+        name.generation,
+        str(name).encode(),
+    )

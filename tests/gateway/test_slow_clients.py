@@ -1,0 +1,215 @@
+"""What a slow reader gets, and is billed: the site over a real socket, with no ring."""
+
+import asyncio
+import socket
+import ssl
+from collections import defaultdict
+from contextlib import asynccontextmanager, suppress
+from functools import partial
+
+import pytest
+import uvloop
+
+from ringserve import clock
+from ringserve.answer import Finish
+from ringserve.gateway.bills import Bills
+from ringserve.gateway.instructions import Begin, Fail, Passed, Text
+from ringserve.gateway.origins import Origins
+from ringserve.gateway.site import Access, Site
+from ringserve.proof.local import HANG_S
+from ringserve.web.connection import UNREAD_S, Connection
+from ringserve.web.output import Flusher
+from tests.certificates import certificate
+from tests.gateway.rig import SERVING, Rig, load
+from tests.gateway.wire import HELLO, post
+
+TOKENS = 300
+WORD = b" " + b"x" * 2000
+EVERY_WAY = pytest.mark.parametrize(
+    ("tls", "version", "stream"),
+    [(tls, *way) for tls in (False, True) for way in ((b"1.0", 1), (b"1.1", 1), (b"1.1", 0))],
+)
+
+
+class Front(Rig):
+    """The test plays the ring, and the core's instructions for clients go to a real site."""
+
+    def __init__(self):
+        self.booked, self.counted = [], 0
+        self.bills = Bills(lambda word: self.booked.append(word.delivery), self._count)
+        super().__init__(load(1, a=SERVING))
+        self.clients = defaultdict(object)
+        self.now = clock.now()
+        self.site = Site(
+            self.core, self.drain, Access(None, Origins(keys=False), False), 4, self.bills
+        )
+
+    def _count(self, client, tokens):
+        self.counted = tokens
+
+    def drain(self):
+        for order in self.core.out:
+            if isinstance(order, Passed):
+                self.bills.made(order)
+            elif isinstance(order, Begin | Text | Fail):
+                getattr(self.site, type(order).__name__.lower())(order)
+        super().drain()
+
+    def _tell(self, client, instruction):
+        """The site has."""
+
+    @property
+    def connection(self):
+        return next(iter(self.site.connections))
+
+    def make(self, *, finish):
+        for index in range(TOKENS):
+            last = finish and index == TOKENS - 1
+            self.give(self.opens[0], index, WORD, Finish.LENGTH if last else 0)
+
+    def pass_time(self, seconds):
+        for connection in list(self.site.connections):
+            connection.forgive(-seconds)
+            connection.check_deadlines(clock.now())
+
+
+async def until(condition):
+    async with asyncio.timeout(HANG_S):
+        while not condition():
+            await asyncio.sleep(0.002)
+
+
+@asynccontextmanager
+async def serving(tmp_path, tls):
+    front, context, issued = Front(), None, certificate()
+    if tls:
+        (tmp_path / "pem").write_text(issued.key + issued.chain)
+        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        context.load_cert_chain(tmp_path / "pem")
+    listener = socket.create_server(("127.0.0.1", 0))
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 8192)
+    front.address = listener.getsockname()
+
+    def connect(request):
+        sock = socket.socket()
+        sock.settimeout(HANG_S)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+        sock.connect(front.address)
+        if tls:
+            sock = issued.trust.wrap_socket(
+                sock, server_hostname="127.0.0.1", suppress_ragged_eofs=False
+            )
+        sock.sendall(request)
+        return sock
+
+    front.connect = partial(asyncio.to_thread, connect)
+    protocol = partial(Connection, front.site, Flusher(), context)
+    server = await asyncio.get_running_loop().create_server(protocol, sock=listener)
+    pool = asyncio.create_task(front.site.parse_pool.run())
+    try:
+        yield front
+    finally:
+        pool.cancel()
+        server.close()
+        for connection in list(front.site.connections):
+            connection.transport.abort()
+        await until(lambda: not front.site.connections)
+
+
+@asynccontextmanager
+async def asked(tmp_path, tls, version, stream):
+    async with serving(tmp_path, tls) as front:
+        body = {**HELLO, "max_tokens": TOKENS, "stream": bool(stream)}
+        with await front.connect(post(body, b"Connection: close\r\n", version)) as sock:
+            await until(lambda: front.opens)
+            yield front, sock
+
+
+async def read(sock, most=float("inf")):
+    """Return what came, and whether the connection then ended cleanly."""
+
+    def receive():
+        data = b""
+        with suppress(ConnectionResetError, ssl.SSLError):
+            while len(data) < most and (more := sock.recv(1 << 16)):
+                data += more
+            return data, True
+        return data, False
+
+    return await asyncio.to_thread(receive)
+
+
+@EVERY_WAY
+def test_a_steady_reader_gets_it_all_and_only_then_has_the_answer_ended(
+    tmp_path, tls, version, stream
+):
+    async def main():
+        async with asked(tmp_path, tls, version, stream) as (front, sock):
+            front.make(finish=True)
+            data = b""
+            while len(data) < TOKENS * len(WORD) / 2:
+                assert not front.connection.idle
+                assert [each.result for each in front.bills.running({})] == ["unknown"]
+                assert "completed" not in [each.result for each in front.booked]
+                data += (await read(sock, 60_000))[0]
+                front.pass_time(UNREAD_S - 5)
+            rest, clean = await read(sock)
+            assert clean and (data + rest).count(WORD[:2]) >= TOKENS - 1
+            assert b'"finish_reason":"length"' in rest
+            assert (front.booked[-1].result, front.booked[-1].completion_tokens) == (
+                "completed",
+                TOKENS,
+            )
+
+    uvloop.run(main())
+
+
+@EVERY_WAY
+def test_an_answer_that_is_left_unread_is_visibly_cut_and_billed_as_far_as_it_was_written(
+    tmp_path, tls, version, stream
+):
+    async def main():
+        async with asked(tmp_path, tls, version, stream) as (front, sock):
+            front.make(finish=True)
+            await until(lambda: front.pass_time(UNREAD_S + 1) or not front.site.connections)
+            data, clean = await read(sock)
+            assert not (clean and version == b"1.0") and b"length" not in data
+            bill = front.booked[-1]
+            assert bill.result == "cancelled" and 0 < bill.completion_tokens < TOKENS / 4
+
+    uvloop.run(main())
+
+
+@pytest.mark.parametrize("cause", ["the ring", "the gateway"])
+def test_text_that_was_held_back_is_not_billed_when_the_stream_fails(tmp_path, cause):
+    async def main():
+        async with asked(tmp_path, False, b"1.0", True) as (front, sock):
+            front.make(finish=cause == "the gateway")
+            [running] = front.bills.running(front.core.answers.running())
+            if cause == "the ring":
+                front.assign(retired=[1])
+            else:
+                front.site.leave()
+            data, clean = await read(sock)
+            assert clean and b"event: error" in data and b"[DONE]" not in data
+            bill = front.booked[-1]
+            assert bill.result == "failed" and 0 < bill.completion_tokens < TOKENS
+            assert data.count(WORD) == bill.completion_tokens
+            assert running.completion_tokens == front.counted == bill.completion_tokens
+
+    uvloop.run(main())
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_silent_connections_make_room_but_one_with_an_answer_does_not(tmp_path, tls):
+    async def main():
+        async with asked(tmp_path, tls, b"1.1", True) as (front, sock):
+            strangers = [socket.create_connection(front.address, HANG_S) for _ in range(12)]
+            for stranger in strangers[:8]:
+                assert (await read(stranger))[0] == b""
+            front.give(front.opens[0], 0, finish=Finish.LENGTH)
+            assert b"[DONE]" in (await read(sock))[0]
+            for stranger in strangers:
+                stranger.close()
+
+    uvloop.run(main())
