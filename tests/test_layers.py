@@ -19,7 +19,7 @@ SHELLS = {
     "keeper": "handover messages process",
     "loader": "keys reserve shell store",
     "mirror": "image sender shell",
-    "protocol": "handshake link trust",
+    "protocol": "handshake link lobby trust",
     "stage": "arena flags linux loading process",
 }
 """Every other module of these packages is part of a core."""

@@ -1,5 +1,6 @@
 """Small files: replacing them durably, and noticing that they have changed."""
 
+import logging
 import os
 import tempfile
 import threading
@@ -7,7 +8,14 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from ringserve.errors import RingserveError
+
 REREAD_S = 0.5
+LOOK_S = 0.1
+SETTLED_LOOKS = 7
+"""A file that has looked the same so often is no longer being saved. That is under a second."""
+
+log = logging.getLogger(__name__)
 
 
 def write_durably(path: Path, data: bytes) -> None:
@@ -41,18 +49,45 @@ def stamp(path: Path) -> tuple[int, int, int]:
     return found.st_ino, found.st_size, found.st_ctime_ns
 
 
-def keep_reading(read: Callable[[], None]) -> None:
-    """Call `read` every `REREAD_S` for as long as the process lives, on a thread of its own.
+def keep_reading(read: Callable[[], None], every_s: float = REREAD_S) -> None:
+    """Call `read` again and again for as long as the process lives, on a thread of its own.
 
     An event loop then uses what was last read, so a disk that stalls only delays a change.
     """
 
     def repeat() -> None:
+        failure = ""
         while True:
-            time.sleep(REREAD_S)
-            read()
+            time.sleep(every_s)
+            try:
+                read()
+                failure = ""
+            except Exception as error:  # Or no later change, such as a revoked key, would count.
+                if failure != (failure := type(error).__name__):
+                    log.error("a file could not be read again: %s", failure)
 
     threading.Thread(target=repeat, name="reread", daemon=True).start()
+
+
+class Watch:
+    """Takes up a changed file once it has settled, since a half-saved one may well be valid."""
+
+    def __init__(self, in_use: object, what: str) -> None:
+        self._in_use = self._seen = in_use
+        self._what = what
+        self._looks = 0
+
+    def look(self, found: object, take: Callable[[], None]) -> None:
+        """Call every `LOOK_S`. If `take` raises `RingserveError`, it is tried again later."""
+        self._looks = self._looks + 1 if found == self._seen else 1
+        self._seen = found
+        if found != self._in_use and self._looks % SETTLED_LOOKS == 0:
+            try:
+                take()
+                self._in_use = found
+            except RingserveError as error:
+                if self._looks == SETTLED_LOOKS:
+                    log.error("keeping the old %s: %s", self._what, error)
 
 
 def sync_folder(folder: Path) -> None:

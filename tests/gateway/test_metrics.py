@@ -23,7 +23,7 @@ def samples(page, name):
     return {tuple(sample.labels.values()): sample.value for sample in found if sample.value}
 
 
-def scrape(rig, access, peer, key):
+def scrape(rig, access, peer, key, host="x"):
     """The response to a scraper at `peer`. The socket is a mock, so that it can be anywhere."""
 
     async def main():
@@ -32,7 +32,7 @@ def scrape(rig, access, peer, key):
         connection = Connection(Site(rig.core, rig.drain, access, 10, Mock()), Flusher())
         connection.connection_made(transport)
         authorization = f"Authorization: Bearer {key}\r\n" if key else ""
-        request = f"GET /metrics HTTP/1.1\r\nHost: x\r\n{authorization}\r\n"
+        request = f"GET /metrics HTTP/1.1\r\nHost: {host}\r\n{authorization}\r\n"
         connection.data_received(request.encode())
         await asyncio.sleep(0)
         return b"".join(call.args[0] for call in transport.write.call_args_list)
@@ -80,3 +80,17 @@ def test_a_canary_s_latency_and_errors_are_apart():
     rig.wait(1)
     endings = {each.generation: +each.long.endings for each in rig.status.traffic}
     assert endings == {1: {"completed": 1}, 2: {"completed": 2, "late": 1, "cut": 1}}
+
+
+@pytest.mark.parametrize(
+    ("host", "status"),
+    [
+        *((host, b"200") for host in ("localhost:8000", "127.0.0.1:8000", "[::1]:8000")),
+        *((host, b"401") for host in ("rebound.example:8000", "127.0.0.1.example")),
+        ("localhost\r\nX-Forwarded-For: 192.0.2.1", b"401"),
+    ],
+)
+def test_loopback_opens_the_metrics_to_no_web_page_or_proxy(tmp_path, host, status):
+    (path := tmp_path / "keys.toml").write_text('ann="a"')
+    access = Access(ApiKeys(path), Origins(keys=True), False)
+    assert scrape(Rig(), access, "127.0.0.1", "", host).split()[1] == status

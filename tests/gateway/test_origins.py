@@ -39,3 +39,10 @@ def test_any_origin_may_be_allowed_with_keys():
     assert ALLOWED + b": *" in Origins(["*"], keys=True).headers(
         b"https://b.example", preflight=True
     )
+
+
+@pytest.mark.parametrize("preflight", [True, False])
+def test_a_page_on_localhost_may_use_a_gateway_with_no_keys(preflight):
+    headers = Origins(keys=False).headers(b"http://localhost:3000", preflight=preflight)
+    assert ALLOWED + b": http://localhost:3000\r\n" in headers
+    assert ALLOWED not in Origins(keys=True).headers(b"http://localhost:3000", preflight=False)

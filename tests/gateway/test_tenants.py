@@ -1,13 +1,18 @@
 """API keys, and each tenant's share of memory."""
 
+import threading
 from contextlib import suppress
 
 import pytest
 
 from ringserve.api.errors import ApiError
 from ringserve.errors import RingserveError
+from ringserve.files import SETTLED_LOOKS, keep_reading
 from ringserve.gateway.tenants import ApiKeys, Budget
+from ringserve.proof.local import HANG_S
 from ringserve.protocol.sessions import Share
+from ringserve.web import https
+from tests.certificates import certificate
 
 
 def keys_from(tmp_path, data):
@@ -53,17 +58,71 @@ def test_a_bad_file_is_refused_without_quoting_a_key(tmp_path, data):
     assert "secret" not in str(caught.value)
 
 
+def look(watched, times=SETTLED_LOOKS):
+    for _ in range(times):
+        watched.refresh()
+
+
 def test_a_half_saved_or_missing_file_changes_nothing(tmp_path):
-    keys, path = keys_from(tmp_path, b'a = "old"'), tmp_path / "keys.toml"
-    for damage in (lambda: path.write_text('a = "ne'), lambda: path.write_text(""), path.unlink):
-        damage()
-        keys.refresh()
+    keys, path = keys_from(tmp_path, b'b = "k"\na = "old"'), tmp_path / "keys.toml"
+    for valid_so_far in ("", 'b = "k"\n'):
+        path.write_text(valid_so_far)
+        look(keys, SETTLED_LOOKS - 1)
+        assert keys.tenant(b"Bearer old") == "a"
+    for broken in ('a = "ne', "a = " + "[" * 600, None):
+        path.write_text(broken) if broken else path.unlink()
+        look(keys, 3 * SETTLED_LOOKS)
         assert keys.tenant(b"Bearer old") == "a"
     path.write_text('a = "new"')
-    keys.refresh()
+    look(keys)
     assert keys.tenant(b"Bearer new") == "a"
     with pytest.raises(ApiError):
         keys.tenant(b"Bearer old")
+
+
+@pytest.mark.parametrize("left", ["", '# a = "leaked"\n'])
+def test_removing_the_only_key_revokes_it(tmp_path, left):
+    keys = keys_from(tmp_path, b'a = "leaked"')
+    (tmp_path / "keys.toml").write_text(left)
+    look(keys)
+    with pytest.raises(ApiError):
+        keys.tenant(b"Bearer leaked")
+
+
+def test_no_error_ends_the_rereading_of_a_file():
+    errors, again = [RecursionError()], threading.Event()
+
+    def read():
+        if errors:
+            raise errors.pop()
+        again.set()
+        threading.Event().wait()
+
+    keep_reading(read, 0)
+    assert again.wait(HANG_S)
+
+
+def test_a_certificate_is_taken_once_it_has_settled_and_in_spite_of_a_failed_read(
+    tmp_path, monkeypatch
+):
+    def save():
+        issued = certificate()
+        (tmp_path / "pem").write_text(issued.key + issued.chain)
+
+    def fail():
+        raise RingserveError("too many open files")
+
+    save()
+    current = https._Certificate(tmp_path / "pem", None)
+    old = current.context
+    save()
+    look(current, SETTLED_LOOKS - 1)
+    with monkeypatch.context() as patch:
+        patch.setattr(current, "_read", fail)
+        look(current)
+    assert current.context is old
+    look(current)
+    assert current.context is not old
 
 
 def test_floods_leave_room_for_the_next_tenant():

@@ -1,6 +1,7 @@
 """Dials on ordinary networks: they succeed where a plain client would, or say why not."""
 
 import asyncio
+import resource
 import socket
 from contextlib import ExitStack, contextmanager
 
@@ -10,9 +11,10 @@ import uvloop
 from ringserve import credentials
 from ringserve.cluster import Cluster, Settings
 from ringserve.net import tcp
+from ringserve.proof.local import HANG_S
 from ringserve.protocol import link
 from ringserve.protocol.control import Unreachable
-from ringserve.protocol.handshake import Identity, LinkError
+from ringserve.protocol.handshake import MESSAGES, Identity, LinkError
 
 
 @contextmanager
@@ -82,3 +84,31 @@ def test_trial_dials_report_a_refusal_and_another_host_at_the_address(tmp_path):
             Unreachable("h3", taken, "it is agent h2, not h3"),
             Unreachable("h4", nobody, "127.0.0.1 refused the connection"),
         )
+
+
+@pytest.mark.parametrize("said", [b"", MESSAGES])
+def test_strangers_take_only_a_share_of_the_files_and_keep_no_node_out(tmp_path, monkeypatch, said):
+    async def hang_up(_):
+        pass
+
+    async def run():
+        serving = asyncio.create_task(link.serve(Identity(cluster, "agent", "h2"), there, hang_up))
+        strangers = [await asyncio.open_connection(*there.getsockname()) for _ in range(12)]
+        for _, writer in strangers:
+            writer.write(said)
+        address = link.advertised(there, None)
+        (await link.dial(Identity(cluster, "agent", "h1"), address, "rows")).abort()
+        async with asyncio.timeout(HANG_S):
+            for reader, _ in strangers[:4]:
+                assert await reader.read() == b""
+        for _, writer in strangers:
+            writer.close()
+        serving.cancel()
+
+    monkeypatch.setattr(resource, "getrlimit", lambda _: (64, 64))
+    monkeypatch.setattr(link, "HANDSHAKE_S", 10 * HANG_S)
+    credentials.issue(tmp_path)
+    Settings("c", ("localhost:7400",)).write(tmp_path)
+    cluster = Cluster(tmp_path)
+    with link.bind("127.0.0.1:0") as there:
+        uvloop.run(run())

@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from functools import partial
 
 from msgspec import Struct
+from msgspec.json import encode
 from msgspec.structs import asdict, replace
 
 from ringserve.answer import Options
@@ -26,6 +27,11 @@ from ringserve.rows import TokenIds
 
 MAX_CHARACTERS_A_TOKEN = 32
 """Text with more than this for each token of the context is refused without being tokenized."""
+PIECE = 1 << 16
+LONG_TEXT = 4 * PIECE
+MOST_TOKENS = 1 << 19
+"""Tokenizing takes over 200 bytes a token. So a long text is first counted in pieces, and refused
+if it has more than this, and more than twice the context."""
 
 
 class Prompt(Struct, frozen=True):
@@ -47,6 +53,21 @@ def check_size(ask: Ask, context_tokens: int) -> None:
             raise _too_long(ask, context_tokens, str(ask.size))
     elif ask.size > context_tokens * MAX_CHARACTERS_A_TOKEN:
         raise _too_long(ask, context_tokens, f"{ask.size} characters")
+
+
+def check_count(ask: Ask, tokenizer: Tokenizer, context_tokens: int) -> None:
+    if ask.size <= LONG_TEXT or isinstance(ask.prompt, tuple):
+        return
+    text = ask.prompt or "\n".join(content for _, content in ask.messages)
+    if ask.extras.chat:
+        text = encode(ask.extras.chat).decode()
+    most = max(MOST_TOKENS, 2 * context_tokens)
+    count = 0
+    for at in range(0, len(text), PIECE):
+        with blaming(_field(ask)):
+            count += len(tokenizer.text(text[at : at + PIECE]))
+        if count > most:
+            raise _too_long(ask, context_tokens, f"over {most}")
 
 
 def _too_long(ask: Ask, context_tokens: int, size: str) -> ApiError:
@@ -100,6 +121,7 @@ def tokenize(ask: Ask, tokenizer: Tokenizer) -> TokenIds:
 def prepare(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes) -> Prompt:
     """Tokenize a request and settle its options, or raise `ApiError`."""
     check_size(ask, context_tokens)
+    check_count(ask, tokenizer, context_tokens)
     tokens = tokenize(ask, tokenizer)
     if not len(tokens):
         raise invalid(_field(ask), "has no tokens")

@@ -7,7 +7,7 @@ from msgspec.json import decode, encode
 
 from ringserve.api import request
 from ringserve.api.fields import unsupported
-from ringserve.api.prompt import blaming, tokenize
+from ringserve.api.prompt import blaming, check_count, tokenize
 from ringserve.backends.features import Features
 from ringserve.backends.interface import Tokenizer
 
@@ -35,6 +35,7 @@ class Job(Struct, frozen=True):
             features = _features(tokenizer, "tokens")
             with blaming("tokens"):
                 return encode({"prompt": features.decode(self.source)})
+        check_count(self.source, tokenizer, context_tokens)
         ids = tokenize(self.source, tokenizer).tolist()
         pieces = _features(tokenizer, "return_token_strs").pieces(ids) if self.with_pieces else None
         return encode(

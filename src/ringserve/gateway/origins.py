@@ -1,6 +1,7 @@
 """Which web pages may use the gateway, by CORS.
 
-- A page can read an answer only if the operator has named its origin.
+- A page can read an answer only if the operator has named its origin, or if it is on localhost and
+  there are no API keys.
 - With no API keys, a request from any other site's page is refused outright. A browser sends simple
   requests without asking first, so any page that the operator visits could otherwise use the model.
 """
@@ -28,13 +29,13 @@ class Origins:
 
     def headers(self, origin: bytes | None, *, preflight: bool) -> bytes:
         """Return what to add to the response, or raise if the request must be refused."""
-        vary = b"Vary: Origin\r\n" if self._named else b""
+        vary = b"Vary: Origin\r\n" if self._named or (origin and not self._keys) else b""
         if origin is None:
             return vary
-        if self._any or origin in self._named:
+        if self._any or origin in self._named or (not self._keys and _LOCAL.fullmatch(origin)):
             allowed = ANY.encode() if self._any else origin
             return b"%bAccess-Control-Allow-Origin: %b\r\n%b" % (vary, allowed, _EXPOSED)
-        is_site = origin.startswith((b"http:", b"https:", b"null")) and not _LOCAL.fullmatch(origin)
+        is_site = origin.startswith((b"http:", b"https:", b"null"))
         if preflight or (is_site and not self._keys):
             message = "a web page may use this gateway only if --allow-origin names its origin"
             raise ApiError("origin_not_allowed", message)

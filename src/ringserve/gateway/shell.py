@@ -21,7 +21,7 @@ from ringserve import clock
 from ringserve.backends.interface import Pin, Tokenizer
 from ringserve.backends.registry import backend_named
 from ringserve.errors import RingserveError
-from ringserve.files import keep_reading
+from ringserve.files import LOOK_S, keep_reading
 from ringserve.gateway.balance import CONVERSATIONS
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.core import PAUSE_S, TICK_S, Gateway
@@ -154,7 +154,7 @@ class Shell:
             backlog=4096,
         )
         if settings.access.keys:
-            keep_reading(settings.access.keys.refresh)
+            keep_reading(settings.access.keys.refresh, LOOK_S)
         log.info("listening on %s", settings.address)
         self._start(stay_with_loader(self._identity, "control", self._talk_to_loader))
         self._start(self._keeper.run(self._from_loader))
@@ -225,6 +225,7 @@ class Shell:
                 checked_at = now
                 for connection in list(self._site.connections):
                     connection.check_deadlines(now)
+                self._site.refuse_unparsed(now)
                 self._site.keep_streams_alive(now)
 
     def _act(self) -> None:

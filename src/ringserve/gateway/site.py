@@ -6,9 +6,12 @@
 - A silent stream gets comments, so that no proxy cuts it in a recovery or a long prefill.
 """
 
+import asyncio
 import itertools
 import logging
+import re
 import secrets
+import socket
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -18,6 +21,7 @@ from ipaddress import ip_address
 from urllib.parse import unquote
 
 from msgspec.json import encode
+from msgspec.structs import replace
 
 from ringserve import clock
 from ringserve.api.errors import ApiError
@@ -43,6 +47,12 @@ from ringserve.web.connection import METRICS_TYPE, Connection, Exchange
 MAX_KEY_BYTES = 255
 INLINE_BYTES = 64 << 10
 """A larger body is parsed away from the streams."""
+TURN_S = 0.02
+"""So are all others, once one turn of the event loop has spent this long on new requests."""
+PARSE_S = 30.0
+"""A body that is not parsed by then is refused, so that a stream's status line is still in time."""
+VALUE_BYTES = 128
+"""About what a JSON value takes once it is decoded."""
 FREE_HEAD_BYTES = 1024
 """A small request for a page costs no budget, so probes are answered under any load."""
 LOGPROB_BYTES = 80
@@ -64,6 +74,8 @@ LIVE = b"/live"
 METRICS = b"/metrics"
 POSTS = (CHAT, COMPLETIONS, TOKENIZE, DETOKENIZE)
 PAGES = (MODELS, HEALTH, LIVE, METRICS)
+_NO_SITE = re.compile(rb"([^.:]*|[0-9.]+|\[.*\]|[^:]*\.localhost)(:[0-9]*)?")
+"""A `Host` that is an address, or a name that public DNS cannot give to a web page."""
 
 log = logging.getLogger(__name__)
 
@@ -100,6 +112,9 @@ class Site:
         self._memory = Budget(BUDGET_BYTES)
         self._busy_connections = Budget(max_connections)
         self.parse_pool = ParsePool()
+        self._parsing: dict[Exchange, tuple[Connection, float]] = {}
+        """The requests that the pool has and the core has not, and since when."""
+        self._spent_s = 0.0
         self._kept_alive_at = clock.now()
         self._logged_at: dict[str, float] = {}
 
@@ -132,7 +147,8 @@ class Site:
         preflight = is_preflight(exchange.method, exchange.headers)
         origin = exchange.headers.get(b"origin")
         exchange.response_headers = self._access.origins.headers(origin, preflight=preflight)
-        open_metrics = path == METRICS and (self._access.public_metrics or _is_local(connection))
+        is_public = self._access.public_metrics
+        open_metrics = path == METRICS and (is_public or _is_local(connection, exchange))
         authorization = exchange.headers.get(b"authorization", b"")
         if self._keys is None:
             exchange.tenant = ANYONE
@@ -162,6 +178,7 @@ class Site:
         self._busy_connections.give_back(exchange.tenant, exchange.seated)
         exchange.charged_bytes = 0
         exchange.seated = False
+        self._parsing.pop(exchange, None)
         self.parse_pool.drop(exchange.tenant, exchange)
 
     def handle(self, connection: Connection, exchange: Exchange) -> None:
@@ -178,6 +195,13 @@ class Site:
             client.write_on()
             if client.finished:
                 self._dismiss(client)
+
+    def refuse_unparsed(self, now: float) -> None:
+        for exchange, (connection, since) in list(self._parsing.items()):
+            if now - since > PARSE_S:
+                del self._parsing[exchange]
+                text = "the gateway is too busy to read this request; try again later"
+                self._refuse(connection, ApiError("overloaded", text), exchange.tenant)
 
     def keep_streams_alive(self, now: float) -> None:
         if now - self._kept_alive_at < KEEP_ALIVE_S:
@@ -281,7 +305,7 @@ class Site:
         elif exchange.target in POSTS:
             self._post(connection, exchange)
         elif exchange.target == METRICS:
-            connection.respond(200, METRICS_TYPE, self._metrics(connection, exchange.tenant))
+            connection.respond(200, METRICS_TYPE, self._metrics(connection, exchange))
         elif exchange.target == HEALTH and not self._core.healthy:
             # A balancer's probe is no request, so this counts as no error.
             _send_error(connection, ApiError("no_ring", "no ring can answer now"))
@@ -297,6 +321,8 @@ class Site:
             raise ApiError("unsupported_media_type", "a compressed body is not supported")
         if len(exchange.body) > INLINE_SIZE or exchange.target in (TOKENIZE, DETOKENIZE):
             self.parse_pool.check_room(tenant)
+        self.charge(exchange, VALUE_BYTES * sum(map(exchange.body.count, (b",", b"[", b"{"))))
+        self._parsing[exchange] = connection, (began := clock.now())
         if exchange.target in (TOKENIZE, DETOKENIZE):
             read = partial(parse_job, exchange.body, detokenize=exchange.target == DETOKENIZE)
             self.parse_pool.add(
@@ -305,17 +331,27 @@ class Site:
             return
         share = self._keys.shares.get(tenant, Share()) if self._keys else Share()
         work = partial(_read, next(self._numbers), exchange, share)
-        if len(exchange.body) <= INLINE_BYTES:
-            self._submit(connection, exchange, work())
-        else:
+        if len(exchange.body) > INLINE_BYTES or self._spent_s > TURN_S:
             self.parse_pool.add(tenant, exchange, work, partial(self._submit, connection, exchange))
+            return
+        if not self._spent_s:
+            asyncio.get_running_loop().call_soon(self._end_turn)
+        try:
+            self._submit(connection, exchange, work())
+        finally:
+            self._parsing.pop(exchange, None)
+            self._spent_s += clock.now() - began
+
+    def _end_turn(self) -> None:
+        self._spent_s = 0
 
     def _submit(
         self, connection: Connection, exchange: Exchange, arrival: Arrival | ApiError
     ) -> None:
         tenant = exchange.tenant
-        if connection not in self.connections:
+        if exchange not in self._parsing:
             return
+        waited_s = clock.now() - self._parsing.pop(exchange)[1]
         try:
             if isinstance(arrival, ApiError):
                 raise arrival
@@ -329,20 +365,26 @@ class Site:
         hold = partial(self._charge_up_to, exchange, request_bytes)
         client = Reply(connection, arrival, self._bills, hold)
         self._clients[arrival.client] = self.connections[connection] = client
-        self._core.arrived(clock.now(), arrival)
+        self._core.arrived(clock.now(), replace(arrival, waited_s=waited_s))
         self._act()
 
     def _convert(self, connection: Connection, exchange: Exchange, job: Job | ApiError) -> None:
         """Answer `/tokenize` or `/detokenize`, whose body has been read."""
 
         def done(number: int, result: bytes | ApiError) -> None:
-            if connection not in self.connections:
+            if not self._parsing.pop(exchange, None):
                 return
-            if isinstance(result, ApiError):
-                self._refuse(connection, result, exchange.tenant)
+            try:
+                if isinstance(result, ApiError):
+                    raise result
+                self.charge(exchange, len(result))
+            except ApiError as error:
+                self._refuse(connection, error.with_traceback(None), exchange.tenant)
             else:
                 connection.respond(200, JSON + b"Ringserve-Generation: %d\r\n" % number, result)
 
+        if exchange not in self._parsing:
+            return
         try:
             if isinstance(job, ApiError):
                 raise job
@@ -354,9 +396,9 @@ class Site:
         work = partial(job.answer, tokenizer, generation.context_tokens)
         self.parse_pool.add(exchange.tenant, exchange, work, partial(done, generation.number))
 
-    def _metrics(self, connection: Connection, tenant: str) -> bytes:
-        keys = self._keys
-        sees_all = keys is None or tenant in keys.monitors or _is_local(connection)
+    def _metrics(self, connection: Connection, exchange: Exchange) -> bytes:
+        keys, tenant = self._keys, exchange.tenant
+        sees_all = keys is None or tenant in keys.monitors or _is_local(connection, exchange)
         only = None if sees_all else tenant
         return metrics.render(self._core, len(self.connections), self._memory.used, only)
 
@@ -437,7 +479,15 @@ def _generation(header: bytes) -> int | None:
     return int(number) if number else None
 
 
-def _is_local(connection: Connection) -> bool:
+def _is_local(connection: Connection, exchange: Exchange) -> bool:
+    """Loopback also carries a proxy's clients, and a page that has pointed its own name here."""
+    headers = exchange.headers
+    host = headers.get(b"host", b"").lower()
+    is_ours = (
+        _NO_SITE.fullmatch(host) or host.split(b":")[0] == socket.gethostname().lower().encode()
+    )
+    if not is_ours or b"x-forwarded-for" in headers or b"forwarded" in headers:
+        return False
     peer = connection.transport.get_extra_info("peername")
     # A listener on both families shows an IPv4 peer as a mapped address.
     return bool(peer) and ip_address(peer[0].removeprefix("::ffff:")).is_loopback

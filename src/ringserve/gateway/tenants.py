@@ -1,6 +1,7 @@
 """Who a client is, and how much of the gateway and of each ring it may have.
 
-- A keys file that is broken, perhaps half saved, changes nothing, so an edit locks nobody out.
+- A keys file that is broken or still being saved changes nothing, so an edit locks nobody out. One
+  that is left with no tenant is neither, and revokes every key.
 - The more of the gateway's memory or connections is in use, the less one tenant may hold. So a
   flood is refused while there is still room for other tenants.
 """
@@ -18,6 +19,7 @@ from msgspec import Meta, Struct
 
 from ringserve.api.errors import ApiError
 from ringserve.errors import RingserveError
+from ringserve.files import Watch
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.sessions import Share
 
@@ -49,8 +51,10 @@ class ApiKeys:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._seen: bytes | None = self._read()
-        self._take(self._seen)
+        self._take(data := self._read())
+        if not self.shares:
+            raise RingserveError(f'{path} names no tenant; write tenant = "key"')
+        self._watch = Watch(data, "API keys")
 
     def tenant(self, authorization: bytes) -> str:
         scheme, _, key = authorization.strip().partition(b" ")
@@ -62,17 +66,24 @@ class ApiKeys:
         return tenant
 
     def refresh(self) -> None:
-        """Take up a changed file. This blocks, and may run beside the other methods."""
-        data = None
+        """Call every `files.LOOK_S`. This blocks, and may run beside the other methods."""
+        data, problem = None, None
         try:
             data = self._read()
-            if data != self._seen:
-                self._take(data)
-                log.info("read %d API keys", len(self._tenants))
         except RingserveError as error:
-            if data != self._seen:
-                log.error("keeping the old API keys: %s", error)
-        self._seen = data
+            problem = str(error)
+
+        def take() -> None:
+            if data is None:
+                raise RingserveError(problem)
+            self._take(data)
+            log.log(
+                logging.INFO if self._tenants else logging.WARNING,
+                "read %d API keys",
+                len(self._tenants),
+            )
+
+        self._watch.look(data, take)
 
     def _read(self) -> bytes:
         try:
@@ -85,7 +96,7 @@ class ApiKeys:
             table = tomllib.loads(data.decode("utf-8-sig"))
         except UnicodeDecodeError as error:
             raise RingserveError(f"{self._path} is not UTF-8") from error
-        except tomllib.TOMLDecodeError as error:
+        except (ValueError, RecursionError) as error:
             raise RingserveError(f'{self._path}: {error}; write tenant = "key"') from error
         tenants: dict[bytes, str] = {}
         entries = {tenant: self._entry(tenant, value) for tenant, value in table.items()}
@@ -98,8 +109,6 @@ class ApiKeys:
                 owner = tenants.setdefault(sha256(key.strip().encode()).digest(), tenant)
                 if owner != tenant:
                     raise RingserveError(f"{self._path}: {owner!r} and {tenant!r} share a key")
-        if not table:
-            raise RingserveError(f'{self._path} names no tenant; write tenant = "key"')
         self.monitors = {tenant for tenant, entry in entries.items() if entry.monitor}
         self.shares = {
             tenant: Share(entry.weight, entry.sessions or 0, entry.cache_rows or 0)

@@ -16,17 +16,19 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
+from ringserve import clock
 from ringserve.net import tcp
 from ringserve.net.cipher import SECRET_BYTES
 from ringserve.net.meter import Path
 from ringserve.protocol.handshake import HANDSHAKE_S, ROWS, LinkError, RejectedError
 from ringserve.protocol.link import Link
+from ringserve.protocol.lobby import Lobby
 
 SOCKETS = 4
 MAX_SOCKETS = 16
 TICKET_BYTES = 16
 MAX_JOINING = 256
-"""Connections that have not yet shown a ticket. Later ones are closed."""
+"""Connections that have not yet shown a ticket. The oldest makes room, if it has had its time."""
 KEEPALIVE_S = 2
 """How soon the kernel asks after an idle link, whose other end may have lost power."""
 
@@ -108,14 +110,16 @@ class Door:
     def __init__(self, tasks: asyncio.TaskGroup) -> None:
         self._tasks = tasks
         self._awaited: dict[bytes, asyncio.Future[socket.socket]] = {}
-        self._joining = 0
+        self._lobby = Lobby(MAX_JOINING)
 
     def take(self, sock: socket.socket) -> None:
         """A connection that says it is for rows."""
-        if self._joining >= MAX_JOINING:
+        if self._lobby.is_full:
+            self._lobby.make_room(clock.now())
+        if self._lobby.is_full:
             sock.close()
             return
-        self._joining += 1
+        self._lobby.enter(sock, clock.now())
         self._tasks.create_task(self._ask_for_ticket(sock))
 
     async def _ask_for_ticket(self, sock: socket.socket) -> None:
@@ -123,7 +127,7 @@ class Door:
         with suppress(OSError, LinkError):
             async with asyncio.timeout(HANDSHAKE_S):
                 ticket = await _read_ticket(sock)
-        self._joining -= 1
+        self._lobby.leave(sock)
         awaited = self._awaited.pop(ticket, None)
         if awaited and not awaited.done():
             awaited.set_result(sock)

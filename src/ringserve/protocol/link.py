@@ -44,6 +44,7 @@ from ringserve.protocol.handshake import (
     frame,
     split_address,
 )
+from ringserve.protocol.lobby import Lobby
 from ringserve.protocol.trust import Trust
 
 MAX_MESSAGE_BYTES = 16 << 20
@@ -424,13 +425,14 @@ async def serve(
     ends `serve`. A connection for rows goes to `take_rows` before its TLS handshake.
     """
     loop = asyncio.get_running_loop()
-    handshakes = asyncio.Semaphore(MAX_HANDSHAKES)
+    lobby = Lobby(MAX_HANDSHAKES)
     links: dict[Hello, Link] = {}
 
     async def secure(sock: socket.socket) -> Link | None:
         tcp.tune(sock)
         kind = await loop.sock_recv(sock, 1)
         if kind == MESSAGES:
+            lobby.spoke(sock, clock.now())
             return await _accept(identity, sock, objection, links)
         (take_rows if kind == ROWS else socket.socket.close)(sock)
         return None
@@ -444,7 +446,7 @@ async def serve(
             sock.close()
             return
         finally:
-            handshakes.release()
+            lobby.leave(sock)
         if link:
             links[link.peer] = link
             _watch(identity, link)
@@ -458,13 +460,15 @@ async def serve(
     listener.setblocking(False)
     async with asyncio.TaskGroup() as group:
         while True:
-            await handshakes.acquire()
+            while lobby.is_full:
+                lobby.make_room(clock.now())
+                await asyncio.sleep(FIRST_REDIAL_S if lobby.is_full else 0)
             try:
                 sock, _ = await loop.sock_accept(listener)
             except OSError as error:
                 log.warning("cannot accept a connection: %s", error)
-                handshakes.release()
                 await asyncio.sleep(REDIAL_S)
             else:
+                lobby.enter(sock, clock.now())
                 group.create_task(attend(sock))
     raise AssertionError("the accept loop never ends")

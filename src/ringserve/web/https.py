@@ -5,7 +5,7 @@ import ssl
 from pathlib import Path
 
 from ringserve.errors import RingserveError
-from ringserve.files import keep_reading, stamp
+from ringserve.files import LOOK_S, Watch, keep_reading, stamp
 
 log = logging.getLogger(__name__)
 
@@ -14,7 +14,7 @@ def server_context(certificate: Path, key: Path | None = None) -> ssl.SSLContext
     """Each handshake uses the newest pair of files that was whole. Open connections carry on."""
     current = _Certificate(certificate, key)
     context = current.context
-    keep_reading(current.refresh)
+    keep_reading(current.refresh, LOOK_S)
     context.sni_callback = current.offer  # OpenSSL also calls it for a client that sends no name.
     return context
 
@@ -25,20 +25,23 @@ class _Certificate:
     def __init__(self, certificate: Path, key: Path | None) -> None:
         self._certificate = certificate
         self._key = key
-        self._seen = self._stamps()
+        self._watch = Watch(self._stamps(), "certificate")
         self.context = self._read()
 
     def offer(self, connection: ssl.SSLSocket | ssl.SSLObject, *_: object) -> None:
         connection.context = self.context
 
     def refresh(self) -> None:
-        if self._seen != (found := self._stamps()):
-            try:
-                self.context = self._read()
-                log.info("using the new certificate in %s", self._certificate)
-            except RingserveError as error:
-                log.error("keeping the old certificate: %s", error)
-            self._seen = found
+        found = self._stamps()
+
+        def take() -> None:
+            context = self._read()
+            if self._stamps() != found:
+                raise RingserveError(f"{self._certificate} is still being saved")
+            self.context = context
+            log.info("using the new certificate in %s", self._certificate)
+
+        self._watch.look(found, take)
 
     def _stamps(self) -> object:
         try:

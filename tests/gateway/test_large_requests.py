@@ -1,0 +1,88 @@
+"""Large or many requests take a bounded share of a gateway's time and memory."""
+
+import asyncio
+import json
+from unittest.mock import Mock
+
+import pytest
+import uvloop
+
+from ringserve import clock
+from ringserve.api import prompt, tokenize
+from ringserve.api.errors import ApiError
+from ringserve.backends.stand_in.tokens import StandInTokenizer
+from ringserve.gateway import site
+from ringserve.gateway.answers import ANNOUNCE_S
+from ringserve.web.connection import Connection
+from ringserve.web.output import Flusher
+from tests.gateway.test_slow_clients import Front, serving, until
+from tests.gateway.wire import HELLO, post
+
+LARGE = {**HELLO, "stream": True, "metadata": {"note": "x" * site.INLINE_BYTES}}
+
+
+def send(front, request):
+    """Return the transport. Nothing runs the pool, so what goes there waits."""
+    transport = Mock(**{"is_closing.return_value": False})
+    connection = Connection(front.site, Flusher())
+    connection.connection_made(transport)
+    connection.data_received(request)
+    return transport
+
+
+def test_a_body_that_waits_to_be_parsed_is_refused_before_a_proxy_would_give_up():
+    async def main():
+        front = Front()
+        transport = send(front, post(LARGE))
+        front.site.refuse_unparsed(clock.now())
+        assert not transport.write.called
+        front.site.refuse_unparsed(clock.now() + ANNOUNCE_S - 1)
+        assert transport.write.call_args.args[0].startswith(b"HTTP/1.1 429")
+
+    asyncio.run(main())
+
+
+def test_one_turn_of_the_loop_parses_only_so_much(monkeypatch):
+    monkeypatch.setattr(site, "TURN_S", 0)
+
+    async def main():
+        front = Front()
+        send(front, post())
+        send(front, post())
+        assert len(front.opens) == 1
+        await asyncio.sleep(0)
+        send(front, post())
+        assert len(front.opens) == 2
+
+    asyncio.run(main())
+
+
+def test_a_body_is_charged_for_its_values():
+    async def main():
+        front = Front()
+        send(front, post({**HELLO, "metadata": [{"a": 0}] * 100_000}))
+        assert front.site._memory.used > 100_000 * 200
+
+    asyncio.run(main())
+
+
+def test_a_response_is_charged_until_it_has_left(tmp_path):
+    async def main():
+        async with serving(tmp_path, False) as front:
+            request = post({"prompt": " " * 100_000}).replace(site.CHAT, site.TOKENIZE)
+            with await front.connect(request):
+                await until(lambda: front.site.connections and front.connection.blocked)
+                assert front.site._memory.used > 3 * len(request)
+            await until(lambda: not front.site._memory.used)
+
+    uvloop.run(main())
+
+
+def test_a_text_of_too_many_tokens_is_never_tokenized_whole():
+    tokenizer = Mock(wraps=StandInTokenizer(), features=None)
+    job = tokenize.parse(json.dumps({"prompt": "a " * 600_000}).encode(), detokenize=False)
+    with pytest.raises(ApiError, match="over 524288"):
+        job.answer(tokenizer, 131_072)
+    with pytest.raises(ApiError, match="over 524288"):
+        prompt.prepare(job.source, tokenizer, 131_072, bytes(16))
+    assert max(len(call.args[0]) for call in tokenizer.text.call_args_list) <= prompt.PIECE
