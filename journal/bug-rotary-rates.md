@@ -12,4 +12,7 @@ version chooses the rates, and version 1 stays.
 
 Tests: `test_rotary_angles_agree_with_transformers_far_into_the_context`, and
 `test_a_pin_stored_by_0_4_0_opens_and_answers_as_it_did`. Cost: the fix needs a new load, which hosts of earlier
-releases refuse, and an earlier generation cannot be amended with the new command.
+releases refuse.
+
+An upgrade on real processes then showed that the new command could not amend an earlier generation, because the pins
+differed. An amendment keeps the generation's pin, so it now compares only the bytes: `test_an_amendment_from_a_newer_release_keeps_the_generations_arithmetic`.

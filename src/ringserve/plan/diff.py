@@ -11,8 +11,8 @@ from ringserve.plan.values import PlanError
 
 
 def same_model(one: Pin, other: Pin) -> bool:
-    """Whether the pins differ at most in the date that a chat template takes for today."""
-    return replace(one, date=other.date) == other
+    """Whether the pins are of the same bytes. The day and the release that made them may differ."""
+    return replace(one, date=other.date, arithmetic=other.arithmetic) == other
 
 
 def differences(old: Plan, old_pin: Pin, new: Plan, new_pin: Pin) -> Iterator[str]:
