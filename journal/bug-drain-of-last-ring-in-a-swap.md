@@ -8,6 +8,6 @@ Found by an independent tester, a model: `loader`, `drain-of-last-ring-needs-no-
 
 **Fix.** With none, it counts the rings that are to answer.
 
-**Tests.** The last test in `tests/loader/test_last_ring.py`.
+**Tests.** The test of `--force` in `tests/loader/test_last_ring.py`.
 
 **Cost and misses.** Draining the only ring takes `--force` even if it is broken.

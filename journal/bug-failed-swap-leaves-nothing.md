@@ -15,3 +15,6 @@ nothing else to answer outlasts its deadlines.
 **Tests.** The tests of restorations and failed swaps in `tests/loader/test_last_ring.py`.
 
 **Cost and misses.** A restoration that ends in a stage's or a trial's error is still the last try.
+
+Reading my first fix again showed two more ways, each now with a test. A canary that was saved after the swap
+hid what was owed. And a restoration was refused if one of its hosts had been replaced since.

@@ -11,4 +11,4 @@ made a new generation.
 **Fix.** A spare is also kept if the standby that replaced it is among the ring's hosts. Standbys that are in
 use no longer make two plans differ.
 
-**Tests.** The last test in `tests/loader/test_placement.py`.
+**Tests.** `test_a_load_on_todays_hosts_keeps_the_spare_and_can_be_repeated` in `tests/loader/test_placement.py`.

@@ -138,3 +138,26 @@ def test_draining_the_last_ring_takes_force_even_while_it_does_not_answer(when):
         world["h1"].up = False
         world.run(4)
     assert "would leave no ring" in why(world.ask(op.Drain(hosts=("h1",)), within_s=1))
+
+
+def test_a_failed_swap_is_undone_although_a_canary_was_saved_after_it():
+    world = loaded("a")
+    world["h1"].slow_models.add("b")
+    begin(world, plan("b", EAST, strategy="swap"))
+    assert world.load(plan("c", {"east": "h2"}), share=0.05).held
+    world["h1"].crashing_models.add("b")
+    world["h1"].slow_models.clear()
+    world.run(5)
+    assert serving(world) == {("a", "h1")}
+
+
+def test_a_restoration_goes_to_the_host_that_has_replaced_a_dead_one():
+    world = loaded("a")
+    world["h1"].slow_starts.add("b")
+    begin(world, plan("b", EAST, strategy="swap"))
+    world["h1"].up = False
+    world.run(5)
+    assert world.ask(op.Replace("h1", "h2", wait=False)) == op.Done()
+    world["g1"].mute_models.add("b")
+    world.run(5)
+    assert serving(world) == {("a", "h2")}

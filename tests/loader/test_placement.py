@@ -155,3 +155,30 @@ def test_a_load_on_todays_hosts_keeps_the_spare_and_can_be_repeated():
     assert world.save(kept) == op.Saved(1, joined=True)
     world.load(replace(kept, model="b"))
     assert standbys(world) == [("h2",)]
+
+
+def test_an_amendment_to_another_folder_is_saved_only_if_every_host_has_it():
+    world = World()
+    world.load(plan("a", EAST, standby="h2"))
+    moved = op.Amend(plan("elsewhere", EAST, standby="h2"), PIN)
+    for host in "h1", "h2":
+        world[host].bad_models.add("elsewhere")
+        assert f"host {host}: bad bytes; nothing was changed" in why(world.ask(moved))
+        assert serving(world) == {("a", "h1")}
+        world[host].bad_models.clear()
+    assert world.ask(moved) == op.Saved(1)
+    assert serving(world) == {("elsewhere", "h1")}
+
+
+def test_an_amendment_that_waits_through_a_restart_does_not_undo_a_later_one():
+    world = loaded("a")
+    world["h1"].busy = True
+    waiting = world.begin(op.Amend(plan("a", {"east": "h2"}), PIN, change_id=7))
+    world.run(1)
+    world.ask(op.Amend(plan("a", {"east": "h2", "west": "h3"}), PIN, change_id=8))
+    world.run(1)
+    world.restart()
+    world.run(3)
+    world["h1"].busy = False
+    assert world.answer(waiting) == op.Saved(1)
+    assert serving(world) == {("a", "h2"), ("a", "h3")}

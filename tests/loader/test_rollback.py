@@ -37,8 +37,10 @@ def test_a_head_takes_no_new_request_from_a_gateway_that_missed_the_rollback():
     leader = Leader()
     later = assignment(leader.hosts, RING, sequence=2)
     leader.call("assign", replace(later, rollback=RING.generation + 1))
-    new = Open(RING, 1, bytes(16), "t", bytes(8), Options(1))
-    for request in (new, replace(new, session=2, resumed=True)):
+    new = Open(RING, 1, bytes(16), "t", bytes(8), Options(2))
+    held = replace(new, session=3, resumed=True)
+    for request in (new, replace(new, session=2, resumed=True, generated=1), held):
         leader.call("from_gateway", GATEWAY, request)
-    assert [(each.session, each.reason) for each in leader.take(Ended)] == [(1, "overloaded")]
+    ended = [(each.session, each.reason) for each in leader.take(Ended)]
+    assert ended == [(1, "overloaded"), (3, "overloaded")]
     assert list(leader.head.work.sessions) == [2]

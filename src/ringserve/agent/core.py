@@ -437,9 +437,7 @@ class AgentCore:
             self.out.append(do.ToGateway(gateway, self._refusal(message.ring)))
             return
         match message:
-            case Open(resumed=False) if (
-                self.known and message.ring.generation < self.known.rollback
-            ):
+            case Open(generated=0) if self.known and message.ring.generation < self.known.rollback:
                 refusal = Ended(message.ring, message.session, "overloaded", 1)
                 self.out.append(do.ToGateway(gateway, refusal))
             case Open():

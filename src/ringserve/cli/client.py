@@ -7,6 +7,7 @@ that may have reached a loader is always seen through, since its outcome would b
 import asyncio
 import getpass
 import os
+import secrets
 import socket
 from contextlib import suppress
 from pathlib import Path
@@ -87,6 +88,8 @@ class Client:
 
     async def ask(self, request: OperatorToLoader, answer: type[T]) -> T:
         give_up_at = clock.now() + PATIENCE_S
+        if isinstance(request, Change):
+            request = msgspec.structs.replace(request, change_id=1 + secrets.randbelow(2**63 - 1))
         while True:
             link = await self._connect(give_up_at)
             self._patient |= isinstance(request, Change)

@@ -61,6 +61,10 @@ FromNode = (
 )
 
 
+_UNDOABLE = operator.Amend | operator.Replace | operator.Share | operator.Drain | operator.Undrain
+"""Requests that a later one may undo, and that would undo it in turn if they were made again."""
+
+
 @dataclass(frozen=True)
 class Commit:
     """If the store's term is still `held_term`: set it to `term`, append, and call `committed`."""
@@ -338,10 +342,9 @@ class Loader:
         self._restoring = restoration.advance(review)
         for link, request in self._requests.items():
             try:
-                reply = self._handle(link, request.message, request.begun)
+                reply = self._carry_out(link, request)
             except RingserveError as error:
                 reply = Failure(str(error))
-            request.begun = True
             self._tell(link, request, reply)
         catching_up.advance(review)
         runs.follow_rings(self._journal, self.fleet)
@@ -388,6 +391,20 @@ class Loader:
             if now - max(request.told_at, self._review.now) >= STATUS_S:
                 request.told_at = now
                 self.out.append(Send(link, Progress("the loader is waiting for its store")))
+
+    def _carry_out(self, link: int, request: _Request) -> LoaderToOperator:
+        message = request.message
+        change_id = message.change_id if isinstance(message, _UNDOABLE) else 0
+        begun = request.begun or change_id in self.state.changes
+        if isinstance(message, operator.Amend) and not begun:
+            progress = loads.verify_folder(self._review, message, link)
+            if progress:
+                return progress
+        reply = self._handle(link, message, begun)
+        request.begun = True
+        if change_id and not begun:
+            self._journal.write(records.ChangeBegan(change_id))
+        return reply
 
     def _handle(self, link: int, request: OperatorToLoader, begun: bool) -> LoaderToOperator:
         review = self._review

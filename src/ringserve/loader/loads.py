@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
 from ringserve.errors import RingserveError
-from ringserve.loader import catching_up, placements, records, succession, trials
+from ringserve.loader import catching_up, placements, preflight, records, succession, trials
 from ringserve.loader.merge import LARGEST, MARGIN, placeable
 from ringserve.loader.review import Review, listed, placement_s
 from ringserve.loader.state import UNLOADED, LiveLoad, State
@@ -194,6 +194,25 @@ def _names(plan: Plan) -> tuple[str, ...]:
 def _revise(review: Review, live: LiveLoad, load: Load) -> None:
     names = live.ring_names if load.plan is live.load.plan else _names(load.plan)
     review.journal.revise(load, names)
+
+
+def verify_folder(review: Review, request: operator.Amend, link: int) -> Progress | None:
+    """Running stages read a model's new folder only when they next start, which is too late."""
+    live = review.state.newest
+    pin = request.pin
+    if not live or live.load.plan.model == request.plan.model or not same_model(pin, live.load.pin):
+        return None
+    review.state.guard(request)
+    plan = replace(live.load.plan, model=request.plan.model)
+    findings = preflight.ask(review, link, plan, pin, weights=True)
+    for host in sorted({host for ring in plan.rings for host in ring.standby}):
+        if agent := review.fleet.agents.get(host):
+            findings.add(agent, preflight.ask_standby(review, (link, "standby"), plan, pin, agent))
+    overdue = review.waited("request", link) >= placement_s(plan, pin)
+    if findings.error or (findings.obstacle and overdue):
+        why = findings.error or findings.obstacle
+        raise RingserveError(f"the model cannot move to {plan.model}: {why}; nothing was changed")
+    return Progress(findings.obstacle) if findings.obstacle else None
 
 
 def amend(review: Review, request: operator.Amend, begun: bool) -> Saved | Progress:

@@ -160,6 +160,12 @@ class RestingSet(Struct, frozen=True, tag=True):
     """Those that brought it about."""
 
 
+class ChangeBegan(Struct, frozen=True, tag=True):
+    """An operator's request is made. If it comes again, as after a restart, it only waits."""
+
+    change_id: int
+
+
 class Noted(Struct, frozen=True, tag=True):
     event: Event
 
@@ -167,7 +173,7 @@ class Noted(Struct, frozen=True, tag=True):
 Record = (
     TermBegan | JournalLost | NumbersRaised | LoadSaved | RingsMoved | LoadCompleted | LoadStopped
     | Retired | Silenced | StagesGone | NodeJoined | NodeLeft | Slowed | RestingSet | Noted
-    | MoveBegan | MoveCalledOff | HandedOver | RunsNoted | Vouched | TookOver
+    | MoveBegan | MoveCalledOff | HandedOver | RunsNoted | Vouched | TookOver | ChangeBegan
 )  # fmt: skip
 
 

@@ -9,12 +9,14 @@ another load cut short is what is owed.
 from contextlib import suppress
 from random import Random
 
+from msgspec.structs import replace
+
 from ringserve.errors import RingserveError
 from ringserve.loader import loads, succession
 from ringserve.loader.review import Review
 from ringserve.loader.state import UNLOADED, LiveLoad
 from ringserve.protocol.control import BY_LOADER
-from ringserve.protocol.operator import GetLoad, Save
+from ringserve.protocol.operator import GetLoad, Progress, Save
 
 
 def owed(review: Review, failing: LiveLoad) -> int:
@@ -37,15 +39,16 @@ def owed(review: Review, failing: LiveLoad) -> int:
 def advance(review: Review) -> bool:
     """Save the load that is owed, and say whether that must wait for a later review."""
     state = review.state
-    last = state.load(state.highest_generation)
-    if not last or not last.restores:
+    last = next((each for each in state.kept() if not each.held), None)
+    old = state.load(last.restores) if last else None
+    if not last or not old:
         return False
-    fetched = loads.fetch(review, GetLoad(last.restores))
+    fetched = loads.fetch(review, GetLoad(old.generation))
     if fetched.load is None or fetched.unknown_rings:
         return False
     save = Save(
         Random(last.load.load_id).randrange(1, 2**63),
-        fetched.load.plan,
+        replace(fetched.load.plan, rings=succession.in_service(state, old)),
         fetched.load.pin,
         force=True,
         rolls_back=last.restores,
@@ -53,6 +56,5 @@ def advance(review: Review) -> bool:
         reason=f"rollback to generation {last.restores}: generation {last.generation} failed",
     )
     with suppress(RingserveError):  # Its hosts are gone, so only an operator can place it.
-        loads.save(review, save)
-        return state.highest_generation == last.generation
+        return isinstance(loads.save(review, save), Progress)
     return False

@@ -193,6 +193,8 @@ class State(Struct):
     rested_at: int = 0
     """The entry that last changed which rings rest."""
     events: list[Event] = []
+    changes: list[int] = []
+    """The ids of the latest requests that must not be made twice."""
     runs: dict[int, Run] = {}
 
     @property
@@ -362,6 +364,9 @@ class State(Struct):
                 self.rest_orders |= {(order.kind, order.name): order for order in record.orders}
                 if before != [self.rests(ring) for ring in self.rings()]:
                     self.rested_at = self.sequence
+            case records.ChangeBegan():
+                self.changes.append(record.change_id)
+                del self.changes[:-KEPT_EVENTS]
             case records.Noted():
                 self.events.append(record.event)
                 del self.events[:-KEPT_EVENTS]

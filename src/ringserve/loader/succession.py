@@ -93,7 +93,7 @@ def today(state: State) -> tuple[LiveLoad, Plan] | None:
     newest = standing(state) or state.newest or next(state.kept(), None)
     if newest is None:
         return None
-    rings = {ring.name: ring for ring in _in_service(newest)}
+    rings = {ring.name: ring for ring in in_service(state, newest)}
     for live in state.live.values():
         serving = live.within(RingState.SERVING)
         if serving and live.generation > newest.generation and not live.held:
@@ -105,9 +105,19 @@ def today(state: State) -> tuple[LiveLoad, Plan] | None:
     return newest, replace(newest.load.plan, rings=tuple(rings.values()))
 
 
-def _in_service(load: LiveLoad) -> list[Ring]:
+def in_service(state: State, load: LiveLoad) -> tuple[Ring, ...]:
+    """The rings that the load has, or had last, on the hosts that do their work now."""
     whole = load.completion.plan.rings if load.completion else load.load.plan.rings
     names = {ring.name for ring in whole}
     rings = [ring for ring in load.planned() if ring.served or ring.id.ring in names]
     rings += (r for r in load.within(RingState.SERVING) if r.id.ring not in load.ring_names)
-    return [ring.ring for ring in rings] or list(whole)
+    # A retired ring has missed the moves since. One within this load is another ring's.
+    own = {host for ring in rings for host in ring.hosts}
+    missed = {old: new for old, new in state.replaced.items() if new not in own}
+    placed = (
+        ring.ring.placed_on([missed.get(host, host) for host in ring.ring.stage_hosts])
+        if ring.state == RingState.RETIRED
+        else ring.ring
+        for ring in rings
+    )
+    return tuple(placed) or whole

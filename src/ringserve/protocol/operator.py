@@ -27,6 +27,8 @@ class Change(Struct, frozen=True, tag=True, kw_only=True):
     reason: str = ""
     if_generation: int | None = None
     """Refuse unless this is the newest live generation. 0 means that none is live."""
+    change_id: int = 0
+    """Random, and the same when the request is sent again, so that it is not made twice."""
 
 
 class Save(Change, frozen=True):
