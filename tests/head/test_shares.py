@@ -117,3 +117,11 @@ def test_an_answer_that_waits_for_the_old_heads_room_shows_progress_and_gets_its
     assert len(paused.progress) > 40 and not holder.ended
     move.run(60)
     assert paused.finished and holder.ended == "lost"
+
+
+def test_a_prompt_that_has_had_one_turn_is_not_passed_for_ever_by_new_tenants():
+    ring = Pipeline(2, step_s=0.01, row_s=2e-4)
+    for number in range(1500):
+        ring.after(number / 30, lambda name=f"t{number}": ring.ask(300, 1, tenant=name))
+    ring.run(50)
+    assert max(ring.now - request.arrived for request in ring.running) < 25

@@ -33,6 +33,8 @@ class _Queue:
 
     virtual_time: float
     """The rows that it has had, divided by its weight."""
+    weight: float
+    """Its tenant's, when it was made."""
     sessions: list[Session] = field(default_factory=list)
     rows: int = 0
     deferred_rows: int = 0
@@ -61,6 +63,10 @@ class Waiting:
         """None of them is empty."""
         self._turns: list[_Queue] = []
         """The same, by virtual time."""
+        self._weights = 0.0
+        self._virtual_time = 0.0
+        """What each queue would have had if all were served at once. New ones start there, since at
+        the front an endless supply of them would pass one that has had a turn."""
 
     def __len__(self) -> int:
         return len(self._rows)
@@ -99,8 +105,10 @@ class Waiting:
             self.replaying[session.tenant] = None
         if session.tenant not in self._queues:
             # Neither a tenant's past nor its absence earns it anything.
-            start = self._turns[0].virtual_time if self._turns else 0
-            self._queues[session.tenant] = _Queue(start)
+            ends = [each.virtual_time for each in self._turns[:1] + self._turns[-1:]] or [0, 0]
+            self._virtual_time = min(max(self._virtual_time, ends[0]), ends[1])
+            self._queues[session.tenant] = _Queue(self._virtual_time, session.tenant.share.weight)
+            self._weights += session.tenant.share.weight
             bisect.insort(self._turns, self._queues[session.tenant], key=_VIRTUAL_TIME)
         bisect.insort(self._queues[session.tenant].sessions, session, key=_order)
         self._rows[session] = 0
@@ -128,6 +136,7 @@ class Waiting:
         queue = self._queues[session.tenant]
         self._turns.remove(queue)
         queue.virtual_time += rows / session.tenant.share.weight
+        self._virtual_time += rows / self._weights
         bisect.insort(self._turns, queue, key=_VIRTUAL_TIME)
         if session.unsent_rows:
             self.recount(session)
@@ -152,6 +161,7 @@ class Waiting:
         if not queue.sessions:
             del self._queues[session.tenant]
             self._turns.remove(queue)
+            self._weights = self._weights - queue.weight if self._turns else 0
 
     def _count(self, session: Session, rows: int) -> None:
         more = rows - self._rows[session]
