@@ -171,12 +171,33 @@ def test_steady_progress_is_no_stall():
     rig = Rig(load(1, a=SERVING))
     client, forgotten = rig.ask(), rig.ask()
     opened = rig.opens[0]
-    for _ in range(10):
-        rig.wait(LIMITS.stall_s / 2)
-        rig.hear(Progress(opened.ring, [opened.session]))
-    assert (client.code, forgotten.code) == (None, "stalled")
+    for index in range(10):
+        for _ in range(3):
+            rig.wait(LIMITS.stall_s / 2)
+            rig.hear(Progress(opened.ring, [opened.session]))
+        assert (client.code, forgotten.code) == (None, "stalled")
+        rig.give(opened, index)
     rig.wait(LIMITS.stall_s + 1)
     assert client.code == "stalled"
+
+
+@pytest.mark.parametrize("tokens", [0, 2])
+def test_no_progress_excuses_more_than_the_longest_silence(tokens):
+    rig = Rig(load(1, a=SERVING))
+    client, opened = begun(rig, tokens)
+    for _ in range(179):
+        rig.wait(1)
+        rig.hear(Progress(opened.ring, [opened.session]))
+    assert client.code is None
+    rig.wait(2)
+    assert client.code == "stalled"
+
+
+def test_a_head_s_reason_for_a_refusal_reaches_the_client():
+    rig = Rig(load(1, a=SERVING))
+    client = rig.ask()
+    rig.hear(Ended(rig.opens[0].ring, rig.opens[0].session, "overloaded", 2, "too long to read"))
+    assert client.code == "overloaded" and "too long to read" in str(client.error)
 
 
 def recover(rig, witness, seconds):

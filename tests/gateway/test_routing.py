@@ -305,12 +305,17 @@ def test_few_requests_wait_for_the_end_of_a_long_drain_and_more_once_it_is_near(
         assert codes == {None, "overloaded"} and len(rig.core.answers.waiting) == waiting
 
 
-def test_a_request_that_was_let_wait_for_a_swap_outlasts_any_drain():
+def test_a_request_that_was_let_wait_for_a_swap_outlasts_a_drain_up_to_the_longest_silence():
     rig = Rig(load(1, a=SERVING))
     rig.report(1, "a", tokens_left=9000, lap_s=0.1)
     rig.assign(load(1, a=DRAINING, drain_s=None), load(2, a=WAITING, drain_s=None))
+    early = rig.ask(max_tokens=None)
+    rig.wait(179)
+    assert early.code is None
+    rig.wait(2)
+    assert early.code == "no_ring"
     client = rig.ask(max_tokens=None)
-    rig.wait(900)
+    rig.wait(155)
     rig.assign(load(2, a=PLACING), retired=[1])
     rig.wait(20)
     rig.assign(load(2, a=SERVING), retired=[1])

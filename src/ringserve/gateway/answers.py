@@ -10,6 +10,7 @@
   has given a token, the request returns to its cache there.
 - A request is stalled only if neither its head nor a recovery shows progress. A recovery has a
   limit of its own, so a stage that crashes at every start cannot hold a stream for ever.
+- Whatever the rings say, no request goes without a token for longer than the longest silence.
 - A request that may still start over does not stall with its ring while another load is on its way.
 """
 
@@ -203,7 +204,9 @@ class Answers:
         else:
             request.avoid[message.ring] = now + max(1, message.retry_after_s)
             text = "every ring that could take this request is too busy; try again later"
-            refusal = ApiError("overloaded", text, retry_after_s=message.retry_after_s)
+            refusal = ApiError(
+                "overloaded", message.why or text, retry_after_s=message.retry_after_s
+            )
             request.refusals += 1
             is_late = now - request.offered_at >= ring.generation.limits.queue_s
             if is_late or request.refusals >= MAX_REFUSALS:
@@ -279,14 +282,18 @@ class Answers:
         """End the requests that have waited too long."""
         limits = self._rings.limits
         swapping = self._rings.drain_left_s > 0
+        longest_s = max(map(_longest_silence_s, self._rings.generations.values()), default=math.inf)
         for request in list(self.requests.values()):
             draft = request.draft
             if swapping and draft is None and request.fixed is None and not request.tokenizing:
-                request.progress_at = now  # The drain brings its ring nearer, however long it is.
+                request.progress_at = now  # The drain brings its ring nearer.
             if now - request.arrived_at > ANNOUNCE_S and not (draft and draft.flowing):
                 self._announce(request)
             idle_s = now - max(request.token_at, request.progress_at)
-            if draft is None and request.tokenizing:
+            if now - request.token_at > longest_s and not (draft and draft.finish):
+                error = ApiError("stalled", f"no ring gave a token for {longest_s:.0f} s")
+                self.fail(request, error if draft else self._no_ring(request))
+            elif draft is None and request.tokenizing:
                 if idle_s > limits.stall_s:
                     text = "the gateway is too busy to tokenize this prompt; try again later"
                     self.fail(request, ApiError("overloaded", text))
@@ -591,6 +598,12 @@ class Answers:
         if self.waiting.pop(client, None) and request.wanted is not None:
             self.emptied = True
         self._questions.pop(request.question, None)
+
+
+def _longest_silence_s(generation: Generation) -> float:
+    """The time that a ring has to come up, and then that within which it gives a token."""
+    load = generation.load
+    return load.plan.reload.place_s + 2 * load.pin.load_s + generation.limits.silence_s
 
 
 def _patience_s(now: float, generation: Generation) -> float:
