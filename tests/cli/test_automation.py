@@ -119,3 +119,11 @@ def test_check_needs_no_operators_credential(cluster):
     cluster.run("credentials", "export", cluster.root / "host", "--role", "agent")
     done = cluster.run("check", cluster.plan(EAST), "--cluster", cluster.root / "host")
     assert "Not compared with the running plan" in done.stdout
+
+
+def test_slow_takes_a_reason_and_a_condition_like_every_change(cluster):
+    cluster.up(cluster.plan(EAST))
+    slow = "slow", "--ring", "east", "--stage", 0, "--factor", 2, "--reason", "a rehearsal"
+    assert "nothing was changed" in failure(cluster, *slow, "--if-generation", 7)[1]["error"]
+    cluster.run(*slow)
+    assert cluster.json("history")["events"][-1]["reason"] == "a rehearsal"

@@ -2,8 +2,8 @@
 
 import argparse
 
-from ringserve.cli import options
-from ringserve.cli.client import Client, whoami
+from ringserve.cli import changes, options
+from ringserve.cli.client import Client
 from ringserve.cli.terminal import show_result
 from ringserve.protocol.operator import Done, Slow
 
@@ -14,12 +14,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--stage", type=options.whole_number(0, 2**31), required=True, help="its index, from 0"
     )
     parser.add_argument("--factor", type=float, required=True, help="1 undoes a slowdown")
-    options.add_cluster(parser)
-    options.add_json(parser)
+    changes.add_change(parser)
 
 
 def run(args: argparse.Namespace) -> None:
-    request = Slow(args.ring, args.stage, args.factor, whoami())
+    request = Slow(args.ring, args.stage, args.factor, **changes.signature(args))
     note = Client(args.cluster).call(request, Done).note
     speed = "at its own speed" if args.factor == 1 else f"{args.factor:g} times slower"
     show_result(

@@ -4,6 +4,9 @@ Each review runs an open request's handler again until it answers, and the opera
 request after a crash. So a handler first looks whether its change has been made already.
 """
 
+import zlib
+
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
@@ -19,6 +22,8 @@ from ringserve.protocol.control import Completion, Load, RingState
 from ringserve.protocol.operator import Change, Event, Progress, Saved, Unloaded
 
 MAX_LIVE_LOADS = 16
+MAX_PLANS_BYTES = 14 << 20
+"""A gateway's assignment has every live plan, and its seal too. A message has at most 16 MiB."""
 UNLOAD_WAIT_S = 4.0
 CLOCK_LEAD_S = 2.0
 LATECOMERS_S = 8.0
@@ -49,7 +54,7 @@ def save(review: Review, request: operator.Save) -> Saved | Progress:
         _join(review, request, newest)
         return Saved(newest.generation, joined=True)
     state.guard(request)
-    _check_room(state, plan, request.share)
+    _check_room(state, plan, request.pin, request.share)
     names = _names(request.plan)
     unheard = [name for role, name in state.nodes() if (role, name) not in review.fleet.heard]
     if unheard and review.now - review.started_at < LATECOMERS_S:
@@ -117,7 +122,7 @@ def check_save(state: State, plan: Plan, pin: Pin) -> None:
     """Raise what a plain `Save` of the plan would, and change nothing."""
     request = operator.Save(0, plan, pin)
     if not state.newest or not _repeats(state, request, plan, state.newest):
-        _check_room(state, plan, None)
+        _check_room(state, plan, pin, None)
     elif state.newest.held:
         raise _held_already(state.newest)
 
@@ -126,7 +131,7 @@ def _held_already(live: LiveLoad) -> RingserveError:
     return RingserveError(f"this plan is held as generation {live.generation}; promote or abort it")
 
 
-def _check_room(state: State, plan: Plan, share: float | None) -> None:
+def _check_room(state: State, plan: Plan, pin: Pin, share: float | None) -> None:
     """Refuse a new load that could not run beside the live ones."""
     if _checked(share) is not None:
         if plan.reload.strategy == "swap":
@@ -137,6 +142,16 @@ def _check_room(state: State, plan: Plan, share: float | None) -> None:
             raise RingserveError("a held load shares a model's requests, so it must keep its name")
     if len(state.live) >= MAX_LIVE_LOADS:
         raise RingserveError(f"{MAX_LIVE_LOADS} generations are live already; unload one first")
+    loads = [(live.load.plan, live.load.pin, live.completion) for live in state.live.values()]
+    # The new plan is sent twice once it is complete, but the older ones have gone by then.
+    for assigned in [*loads, (plan, pin)], [(plan, pin, plan)]:
+        plain = msgpack.encode(assigned)
+        large = 2 * len(plain) > MAX_PLANS_BYTES
+        if large and len(plain) + len(zlib.compress(plain, 1)) > MAX_PLANS_BYTES:
+            raise RingserveError(
+                f"with the live ones, the plans would take over {MAX_PLANS_BYTES >> 20} MiB in a "
+                "message; wait for a drain to end, or unload a generation"
+            )
 
 
 def _number(review: Review, at_least: int, *, all_heard: bool) -> int:

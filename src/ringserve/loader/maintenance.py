@@ -163,6 +163,8 @@ def accept_gap(review: Review, request: operator.AcceptGap) -> Done:
 def slow(review: Review, request: operator.Slow, begun: bool) -> Done | Progress:
     state = review.state
     slot = (request.ring, request.stage)
+    if not begun:
+        state.guard(request)
     if not 1 <= request.factor <= MAX_SLOWDOWN:
         raise RingserveError(f"a factor must be from 1 to {MAX_SLOWDOWN}")
     found = [(ring, host) for ring in state.rings() if (host := slot_host(ring, *slot))]
@@ -177,7 +179,7 @@ def slow(review: Review, request: operator.Slow, begun: bool) -> Done | Progress
     if not begun and state.slowdowns.get(slot) != (slowed if request.factor != 1 else None):
         review.journal.write(slowed)
         detail = f"ring {request.ring} stage {request.stage} by {request.factor:g}"
-        note(review, operator.Change(by=request.by), "slow", None, detail)
+        note(review, request, "slow", None, detail)
     agents = [review.fleet.agents[host] for host in hosts if host in review.fleet.agents]
     if not all(agent.has(state.sequence) for agent in agents):
         return Progress("")

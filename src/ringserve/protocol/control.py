@@ -123,7 +123,7 @@ class RestOrder(Struct, frozen=True):
 
 class Seal(Struct, frozen=True):
     body: bytes
-    """An assignment in MessagePack, as the loader made it."""
+    """An assignment in MessagePack, as the loader made it. A large one is packed with zlib."""
     signature: bytes
 
 

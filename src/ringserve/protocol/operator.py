@@ -153,13 +153,12 @@ class AcceptGap(Change, frozen=True):
     text: str
 
 
-class Slow(Struct, frozen=True, tag=True):
+class Slow(Change, frozen=True):
     """Set a device slot's slowdown: `Done`."""
 
     ring: str
     stage: int
     factor: float
-    by: str = ""
 
 
 class Done(Struct, frozen=True, tag=True):

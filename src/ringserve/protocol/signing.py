@@ -10,6 +10,7 @@ lost. A host's credential must not be enough to invent such news, so the loader 
 Signed news is true for ever, and merges in any order, so replaying it gains nothing.
 """
 
+import zlib
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -25,7 +26,8 @@ from ringserve.protocol.fence import Move, Notice, Refused, RingId
 SEAL = b"ringserve assignment\0"
 NOTICE = b"ringserve tombstone\0"
 NOTICES_CACHED = 4096
-_SEALED = msgspec.msgpack.Decoder(Assignment)
+_SEALED = msgspec.msgpack.Decoder(Assignment | bytes)
+PLAIN_SEAL_BYTES = 1 << 20
 
 
 @dataclass(frozen=True, eq=False)
@@ -41,6 +43,8 @@ class Signer:
     def sign(self, assignment: Assignment) -> Assignment:
         # The bytes travel too, since another release would not encode the same ones again.
         body = msgspec.msgpack.encode(assignment, order="deterministic")
+        if len(body) > PLAIN_SEAL_BYTES:  # Or the largest plans would not fit a message twice.
+            body = msgspec.msgpack.encode(zlib.compress(body, 1))
         tombstones = assignment.tombstones
         notices = [_notice(self, first, last, None) for first, last in tombstones.generations]
         notices += (_notice(self, at, at, ring) for at, ring in sorted(tombstones.rings))
@@ -56,7 +60,9 @@ class Signer:
         # Safeguard: a seal is checked
         if not seal or not _signed(signers, seal.signature, SEAL + seal.body):
             return None
-        sealed = _SEALED.decode(seal.body)
+        sealed: Assignment | bytes = _SEALED.decode(seal.body)
+        if isinstance(sealed, bytes):
+            sealed = msgspec.msgpack.decode(zlib.decompress(sealed), type=Assignment)
         tombstones = sealed.tombstones
         for notice in known.notices:
             if not tombstones.includes(notice):
