@@ -25,6 +25,7 @@ from tests.gateway.wire import (
 )
 
 ENDLESS = {**HELLO, "max_tokens": 30_000, "stream": True}
+BRIEF = {"stall_s": 2, "queue_s": 1}
 
 
 @pytest.fixture(scope="module")
@@ -210,3 +211,24 @@ def test_a_named_origin_s_page_can_ask_stream_and_read_errors(start, tmp_path):
     for response in (preflight, answer, refusal):
         assert response.headers["Access-Control-Allow-Origin"] == "https://app.example"
     assert httpx.options(path, headers={"Origin": "https://b.example"} | asks).status_code == 403
+
+
+@pytest.mark.xfail(strict=True, reason="only the gateway checks API keys, so it is believed")
+def test_a_gateway_s_credential_cannot_ask_as_a_tenant_whose_key_it_lacks(start, tmp_path):
+    (keys := tmp_path / "keys.toml").write_text('another-tenant = "made-up"')
+    _, url = start("--api-keys", keys)
+    with connect(url) as sock:
+        sock.sendall(post(headers=b"Authorization: Bearer made-up\r\n"))
+        assert receive(sock).status != 200
+
+
+@pytest.mark.xfail(strict=True, reason="a paused process can write nothing to its clients")
+def test_a_paused_gateway_s_stream_ends_in_the_stated_time(cluster):
+    cluster.up(cluster.plan(ring("east", "h1", 12), stand_in={"batch_ms": 20}, limits=BRIEF))
+    with connect(cluster.gateways[0]) as sock:
+        sock.sendall(post(ENDLESS))
+        response = receive(sock)
+        with cluster.paused("gw1"), suppress(TimeoutError):
+            sock.settimeout(2 * BRIEF["stall_s"])
+            response.read()
+        assert response.isclosed()

@@ -112,3 +112,24 @@ def test_strangers_take_only_a_share_of_the_files_and_keep_no_node_out(tmp_path,
     cluster = Cluster(tmp_path)
     with link.bind("127.0.0.1:0") as there:
         uvloop.run(run())
+
+
+@pytest.mark.xfail(strict=True, reason="machines that share a credential cannot be told apart")
+def test_a_credential_with_no_name_cannot_be_two_nodes(tmp_path):
+    async def hear(peer):
+        names.append(peer.peer.name)
+
+    async def run():
+        serving = asyncio.create_task(link.serve(Identity(cluster, "agent", "h2"), there, hear))
+        for name in ("h1", "h3"):
+            await link.try_dials(Identity(cluster, "agent", name), {"h2": address})
+        serving.cancel()
+
+    names = []
+    credentials.issue(tmp_path)
+    Settings("c", ("localhost:7400",)).write(tmp_path)
+    cluster = Cluster(tmp_path)
+    with link.bind("127.0.0.1:0") as there:
+        address = link.advertised(there, None)
+        uvloop.run(run())
+    assert names != ["h1", "h3"]

@@ -110,7 +110,8 @@ class Ask(Struct, frozen=True):
         prompt = tenant, self.messages, self.prompt
         ending = self.max_tokens, self.min_tokens, self.ignore_eos, self.stop
         sampling = self.seed, self.temperature, self.top_p
-        return digest(msgspec.msgpack.encode((prompt, ending, sampling)) + self.extras_hash)
+        rest = self.extras_hash + self.cache_salt
+        return digest(msgspec.msgpack.encode((prompt, ending, sampling)) + rest)
 
 
 class _StreamOptions(Struct):
