@@ -437,3 +437,11 @@ def test_a_format_is_as_its_standard_has_it(name, right, wrong):
 )
 def test_every_valid_answer_can_be_written(schema, text):
     assert takes(compiled(schema), text)
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_a_bound_that_no_float_holds_is_not_rounded_outwards(sign):
+    low, high = sorted([sign * (2**54 + 1), sign * (2**54 + 99)])
+    matcher = compiled({"type": "number", "minimum": low, "maximum": high})
+    assert takes(matcher, str(low + 50))
+    assert not takes(matcher, str(low - 1)) and not takes(matcher, str(high + 1))

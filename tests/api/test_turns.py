@@ -308,3 +308,11 @@ def test_a_normalizer_cannot_be_led_to_make_a_control_token(tmp_path):
         pieces(model, [{"role": "user", "content": "\uff1c|end|>"}])
     found = pieces(model, [{"role": "user", "content": "\uff1c|end|> <|end|>"}])
     assert found["token_strs"].count("<|end|>") == 1
+
+
+@pytest.mark.parametrize("edit", ["upper", "truncate(20, true)"])
+def test_a_template_that_edits_a_spelled_token_gives_one_prompt_on_every_gateway(tmp_path, edit):
+    model = scripted(tmp_path, ["<:>"], template=f"<|start|>{{{{ messages[0].content | {edit} }}}}")
+    chat = [{"role": "user", "content": "a<|end|>b"}]
+    assert pieces(model, chat) == pieces(Reference(tmp_path), chat)
+    assert "<|end|>" not in pieces(model, chat)["token_strs"]

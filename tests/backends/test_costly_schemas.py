@@ -5,6 +5,7 @@ import json
 import os
 import resource
 import signal
+import threading
 import time
 from random import Random
 
@@ -120,7 +121,8 @@ def test_large_and_deep_schemas_are_answered_or_refused_within_the_caps(model, m
 def test_a_grammar_that_overflows_the_last_stages_stack_fails_only_its_session(folder, monkeypatch):
     monkeypatch.setattr(grammar, "check", lambda _: None)
     monkeypatch.setattr(grammar, "COMPILE_WAIT_S", 600)
-    monkeypatch.setattr(grammar, "COMPILING", grammar.COMPILING._replace(stack_bytes=8 << 20))
+    for name in ("QUICK", "COMPILING"):
+        monkeypatch.setattr(grammar, name, getattr(grammar, name)._replace(stack_bytes=8 << 20))
     backend = backend_for(folder)
     pin = backend.pin(folder, {})
     whole = backend.load(folder, pin, range(3), blocks=2, device="", settings={})
@@ -133,6 +135,40 @@ def test_a_grammar_that_overflows_the_last_stages_stack_fails_only_its_session(f
     table["flags"] = SAMPLE | HAS_SAMPLER
     [[failed, fine]] = whole.run([(table, np.zeros((2, pin.row_bytes), np.uint8))])
     assert (failed[1:], fine[1]) == ((prompts.TOO_COSTLY.encode(), Finish.FAILED), b"a")
+
+
+def test_costly_grammars_wait_only_for_each_other_and_only_while_they_are_wanted(monkeypatch):
+    release, begun, compile_now = threading.Event(), threading.Semaphore(0), grammar._compile
+
+    def compile_slowly(origin, limits, text):
+        if "b" in text:
+            if limits == grammar.QUICK:
+                raise confined.EndedError
+            begun.release()
+            release.wait(60)
+        return compile_now(origin, limits, text)
+
+    def masks(text):
+        grammars.start(text)
+        return grammars.masks(text, [])
+
+    monkeypatch.setattr(grammar, "_compile", compile_slowly)
+    monkeypatch.setattr(grammar, "KEPT_GRAMMARS", 2)
+    monkeypatch.setattr(grammar, "CLAIM_S", 3600)
+    grammars = grammar.Grammars([b"a", b"b"])
+    costly = [f'start: "{"b" * length}"' for length in range(1, 12)]
+    for text in costly:
+        while text not in grammars._costly:
+            assert masks(text) is None
+    while masks('start: "a"') is None:
+        pass
+    assert all(begun.acquire(timeout=60) for _ in range(grammar.COSTLY_LANES))
+    grammars._claimed_until |= dict.fromkeys(costly[:-1], 0)
+    grammars.start('start: "aa"')
+    release.set()
+    while masks(costly[-1]) is None:
+        pass
+    assert begun.acquire(False) and not begun.acquire(False)
 
 
 def kill(process):

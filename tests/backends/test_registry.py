@@ -4,14 +4,18 @@ import sys
 from random import Random
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
+from ringserve.api.prompt import prepare
+from ringserve.api.request import Ask
 from ringserve.backends import registry
 from ringserve.backends.conformance import Conformance, ConformanceError
 from ringserve.backends.folder import WEIGHTS, open_tensors
-from ringserve.backends.interface import Layout
+from ringserve.backends.interface import Backend, Layout
 from ringserve.backends.registry import resolve_model
 from ringserve.backends.stand_in import backend, layers, write_model
+from ringserve.stage import weights
 
 PLUG_IN = """
 from msgspec.structs import replace
@@ -110,3 +114,33 @@ def test_a_plug_in_gets_defaults_for_what_it_leaves_out():
     tokenizer = backend.tokenizer(None, None)
     assert (tokenizer.has_chat, tokenizer.features) == (True, None)
     assert backend.layout(None, None, range(1)) == Layout((), 0, 0)
+
+
+@pytest.mark.parametrize("base", [object, Backend])
+def test_a_plug_in_needs_only_load_and_its_slice_only_run(base):
+    class OnlyLoad(base):
+        def load(self, folder, pin, layers, **how):
+            return SimpleNamespace(run=list)
+
+    backend, what = registry._with_defaults(OnlyLoad)(), (None, None, range(1))
+    assert (backend.layout(*what), backend.read_weights(*what)) == (Layout((), 0, 0), ())
+    opened = backend.open_slice(*what, weights={}, cache=[], blocks=1, device="", settings={})
+    opened.attach(b"")
+    opened.wait(0.0, 1, 1.0)
+    assert opened.run is list
+
+
+def test_a_plug_ins_tokenizer_needs_no_random_seed_and_may_give_any_integers():
+    class Bare:
+        def tokenizer(self, folder, pin):
+            return SimpleNamespace(text=lambda _: np.array([5, 6], np.int64))
+
+    tokenizer = registry._with_defaults(Bare)().tokenizer(None, None)
+    prompt = prepare(Ask(prompt="Hi"), tokenizer, 100, bytes(16))
+    assert np.frombuffer(prompt.tokens.tobytes(), np.uint32).tolist() == [5, 6]
+    assert prompt.drawn_seed is None
+
+
+def test_a_plug_ins_weights_keep_their_values_in_either_byte_order():
+    packed = b"".join(weights.pack(Layout((), 0, 0), [("w", np.array([1.5, 2], ">f4"))]))
+    assert weights.unpack(memoryview(packed))[1]["w"].tolist() == [1.5, 2]

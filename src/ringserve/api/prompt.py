@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
 
+import numpy as np
 from msgspec import Struct
 from msgspec.json import encode
 from msgspec.structs import asdict, replace
@@ -99,6 +100,13 @@ def blaming(field: str) -> Iterator[None]:
 
 
 def tokenize(ask: Ask, tokenizer: Tokenizer) -> TokenIds:
+    ids = _ids(ask, tokenizer)
+    with blaming(_field(ask)):
+        # Heads read the bytes of these, and a plug-in may give any kind of integer.
+        return np.asarray(ids, np.uint32)
+
+
+def _ids(ask: Ask, tokenizer: Tokenizer) -> TokenIds:
     extras = ask.extras
     features = tokenizer.features
     if features is None and extras is not PLAIN and (param := _beyond_plain(extras)):

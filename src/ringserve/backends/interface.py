@@ -95,7 +95,7 @@ class Charges(Struct, frozen=True):
 
 
 class Tokenizer(Protocol):
-    random_seed: bool
+    random_seed: bool = False
     """Whether a request with no seed gets one of its own, instead of 0."""
     has_chat: bool = True
     """False for a model that takes only plain completions."""

@@ -4,7 +4,7 @@ import functools
 import importlib
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from ringserve.backends.folder import CONFIG, read_config
 from ringserve.backends.hub import NEEDS_EXTRA, download, is_name
@@ -13,6 +13,8 @@ from ringserve.footprint import Footprint
 
 ENTRY_POINTS = "ringserve.backends"
 """Other packages register a `Backend` class here, under each `model_type` that it serves."""
+
+T = TypeVar("T")
 
 _BUILT_IN = {
     "stand-in": "ringserve.backends.stand_in.backend:StandIn",
@@ -88,15 +90,34 @@ class _OwnMemory:
 
 
 def _with_defaults(plug_in: type[Backend]) -> type[Backend]:
+    def lacks(name: str) -> bool:
+        """A class that declares the protocol inherits its empty methods."""
+        return getattr(plug_in, name, None) in (None, getattr(Backend, name, None))
+
+    adapted = (
+        ("memory_bytes", "layout", "read_weights", "open_slice") if lacks("open_slice") else ()
+    )
+    methods = {name: getattr(_OwnMemory, name) for name in adapted if lacks(name)}
+    open_given = methods.get("open_slice") or plug_in.open_slice
+
     def tokenizer(self: Backend, folder: Path, pin: Pin) -> Tokenizer:
         made = plug_in.tokenizer(self, folder, pin)
-        for name in ("has_chat", "features"):
-            if not hasattr(made, name):
-                setattr(made, name, getattr(Tokenizer, name))
-        return made
+        names = "random_seed", "has_chat", "features"
+        return _completed(made, {name: getattr(Tokenizer, name) for name in names})
 
-    bases = (plug_in, Backend) if hasattr(plug_in, "open_slice") else (plug_in, _OwnMemory, Backend)
-    return type(plug_in.__name__, bases, {"tokenizer": tokenizer})
+    def open_slice(self: Backend, *what: Any, **how: Any) -> Slice:
+        made = open_given(self, *what, **how)
+        return _completed(made, dict.fromkeys(("attach", "wait"), lambda *_: None))
+
+    methods |= {"tokenizer": tokenizer, "open_slice": open_slice}
+    return type(plug_in.__name__, (plug_in, Backend), methods)
+
+
+def _completed(made: T, defaults: dict[str, Any]) -> T:
+    for name, default in defaults.items():
+        if not hasattr(made, name):
+            setattr(made, name, default)
+    return made
 
 
 def _plugged_in(name: str) -> str:

@@ -44,6 +44,8 @@ def _pieces(layout: Layout, arrays: Iterable[tuple[str, Array]]) -> Iterator[byt
     for name, array in arrays:
         index.arrays.append((name, array.dtype.name, array.shape, offset))
         padding = bytes(-array.nbytes % _ALIGNMENT)
+        if not array.dtype.isnative:  # The type's name does not say its byte order.
+            array = array.astype(array.dtype.name)
         yield array.ravel().view(np.uint8).data
         yield padding
         offset += array.nbytes + len(padding)

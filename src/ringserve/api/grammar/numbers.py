@@ -96,14 +96,28 @@ def _decimals(rules: Rules, span: Span, kind: str = "number") -> str | None:
         return None
     schema: dict[str, object] = {"type": kind}
     if span.low.is_finite():
-        schema["exclusiveMinimum" if span.low_open else "minimum"] = float(max(span.low, -largest))
+        schema["exclusiveMinimum" if span.low_open else "minimum"] = _inward(
+            max(span.low, -largest), 1
+        )
     if span.high.is_finite():
-        schema["exclusiveMaximum" if span.high_open else "maximum"] = float(min(span.high, largest))
+        schema["exclusiveMaximum" if span.high_open else "maximum"] = _inward(
+            min(span.high, largest), -1
+        )
     if span.step:
         schema["multipleOf"] = float(span.step)
     return rules.rule(
         "%json " + json.dumps(schema | {"x-guidance": {"whitespace_flexible": False}})
     )
+
+
+def _inward(bound: Decimal, side: int) -> float:
+    """llguidance takes a bound as a float, and the nearest may lie outside it."""
+    near = float(bound)
+    while (
+        min((Decimal(near) - bound) * side, (_exact(near) - bound) * side) < 0 and abs(near) > 2**53
+    ):
+        near = math.nextafter(near, side * math.inf)
+    return near
 
 
 def _with_exponents(rules: Rules, span: Span) -> list[str]:

@@ -4,6 +4,8 @@
   a schema's crash, time and memory can end only the answer that asked for it.
 - A stage does not wait for the compiler, so that a large schema holds up no other stream. Until
   it is done the session gets no token, and the head runs its last row again.
+- A grammar that does not compile quickly starts again in lanes of its own, if its session is still
+  there. So costly ones wait only for each other.
 """
 
 import time
@@ -20,13 +22,16 @@ from ringserve.backends.prompts import TOO_COSTLY, on_schema
 from ringserve.confined import EndedError, Limits, Origin, Process
 
 KEPT_GRAMMARS = 64
-COMPILERS = 8
+KEPT_COSTLY = 4
+QUICK_LANES = 8
+COSTLY_LANES = 2
 CLAIM_S = 5.0
 """How long a grammar is kept for a session that has asked for it, and not got it yet."""
 COMPILE_WAIT_S = 0.015
 """The longest that a step waits for the grammars that came with it, or for a resumed answer's."""
 COMPILING = Limits(seconds=30, memory_bytes=1 << 30, stack_bytes=32 << 20)
 """Well above a gateway's, so that what it has let in also compiles with the model's tokens."""
+QUICK = COMPILING._replace(seconds=1, memory_bytes=128 << 20)
 MASKING = COMPILING._replace(seconds=2)
 
 
@@ -74,7 +79,9 @@ class Grammars:
 
     def __init__(self, texts: list[bytes]) -> None:
         self._origin = Origin(matcher.take_tokens, texts)
-        self._threads = ThreadPoolExecutor(COMPILERS, "grammar")
+        self._quick_lanes = ThreadPoolExecutor(QUICK_LANES, "grammar")
+        self._costly_lanes = ThreadPoolExecutor(COSTLY_LANES, "grammar")
+        self._costly: set[str] = set()
         self._compiled: OrderedDict[str, Future[Process]] = OrderedDict()
         self._new: list[Future[Process]] = []
         self._claimed_until: dict[str, float] = {}
@@ -83,10 +90,10 @@ class Grammars:
         """Begin to compile a grammar, unless it is known or too many are still waiting."""
         now = time.monotonic()
         if grammar not in self._compiled:
-            if len(self._compiled) >= KEPT_GRAMMARS and not self._evict(now):
+            self._evict(now)
+            if len(self._compiled) - len(self._costly) >= KEPT_GRAMMARS:
                 return
-            self._compiled[grammar] = self._threads.submit(_compile, self._origin, grammar)
-            self._new.append(self._compiled[grammar])
+            self._submit(self._quick_lanes, QUICK, grammar)
         self._compiled.move_to_end(grammar)
         self._claimed_until[grammar] = now + CLAIM_S
 
@@ -97,6 +104,11 @@ class Grammars:
         job = self._compiled.get(grammar)
         if not (job and job.done()):
             return None
+        if isinstance(job.exception(), EndedError) and grammar not in self._costly:
+            self._evict(time.monotonic(), spared=grammar)
+            self._costly.add(grammar)
+            self._submit(self._costly_lanes, COMPILING, grammar)
+            return self.masks(grammar, answer)
         self._claimed_until[grammar] = 0
         try:
             return Masks(job.result().fork(MASKING), answer)
@@ -108,15 +120,24 @@ class Grammars:
                 raise GrammarError(TOO_COSTLY) from None
             return None  # Its process was killed while idle, so it is compiled again.
 
-    def _evict(self, now: float) -> bool:
-        for text, job in self._compiled.items():
-            if job.done() and self._claimed_until[text] < now:
+    def _submit(self, lanes: ThreadPoolExecutor, limits: Limits, grammar: str) -> None:
+        self._compiled[grammar] = lanes.submit(_compile, self._origin, limits, grammar)
+        self._new.append(self._compiled[grammar])
+
+    def _evict(self, now: float, spared: str = "") -> None:
+        """Of those that no session waits for, drop the queued ones, and the oldest to make room."""
+        for text, job in list(self._compiled.items()):
+            if text in self._costly:
+                full = len(self._costly) > KEPT_COSTLY
+            else:
+                full = len(self._compiled) - len(self._costly) >= KEPT_GRAMMARS
+            unclaimed = self._claimed_until[text] < now and text != spared
+            if unclaimed and (job.cancel() or (full and job.done())):
                 self._forget(text)
-                return True
-        return False
 
     def _forget(self, grammar: str) -> None:
         del self._compiled[grammar], self._claimed_until[grammar]
+        self._costly.discard(grammar)
 
 
 def allowed_tokens(bits: bytes, size: int) -> npt.NDArray[np.bool_]:
@@ -124,7 +145,7 @@ def allowed_tokens(bits: bytes, size: int) -> npt.NDArray[np.bool_]:
     return np.unpackbits(packed, count=size, bitorder="little").view(np.bool_)
 
 
-def _compile(origin: Origin, grammar: str) -> Process:
-    process = origin.fork(COMPILING)
+def _compile(origin: Origin, limits: Limits, grammar: str) -> Process:
+    process = origin.fork(limits)
     process.call(matcher.take_grammar, grammar)
     return process

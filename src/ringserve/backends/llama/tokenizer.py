@@ -39,6 +39,9 @@ from ringserve.backends.prompts import LONE_SURROGATE, checked_ids
 from ringserve.rows import TokenIds
 
 _TAG = r"<[^<>\s]{1,64}>|\[[^][\s]{1,64}\]"
+_HIDDEN = "77310482915063728194650372819465"
+"""Stands for a spelling while the template runs, which may sort or cut it. So it is no secret: to
+spell it gains a request only plain text."""
 _BLUNT = "\ue000"
 """A character that is in no control token."""
 
@@ -78,7 +81,7 @@ class LlamaTokenizer:
         self._sign = re.compile("|".join(map(re.escape, signs)) or "(?!)")
         """Matches a character of each control token."""
         self._secret = secrets.token_hex(16)
-        self._hidden = re.compile(f"{self._secret}h([0-9]+)h")
+        self._hidden = re.compile(f"{_HIDDEN}[hH]([0-9]{{1,9}})[hH]")
         self._silent_markers = any(
             a.special and a.content in MARKERS for a in vocabulary.added.values()
         )
@@ -115,12 +118,12 @@ class LlamaTokenizer:
         chat = replace(chat, messages=messages, tools=tools, variables=variables)
         text = self.template.render(chat)
         self._refuse_forgery(self.template, chat, text)
-        if self._secret not in text:
+        if _HIDDEN not in text:
             self._refuse_look_alikes(text)
             return self.text(text, chat.add_special_tokens)
         # Give the template's control tokens their secret names, and the request its spellings back.
         text = self._spelling.sub(lambda match: self._secret_name(match[0]), text)
-        text = self._hidden.sub(lambda match: self.vocabulary.added[int(match[1])].content, text)
+        text = self._hidden.sub(self._shown, text)
         renamed, real_ids = self._renamed
         ids = _encode(renamed, text, chat.add_special_tokens)
         return self.ids([real_ids.get(token, token) for token in ids])
@@ -160,9 +163,13 @@ class LlamaTokenizer:
             if found[0] in self._refused:
                 problem = f"the chat spells {found[0]}, which this generation cannot keep as text"
                 raise PromptError(f"{problem} until its plan is loaded again")
-            return f"{self._secret}h{self._control[found[0]]}h"
+            return f"{_HIDDEN}h{self._control[found[0]]}h"
 
         return _with_texts(value, functools.partial(self._spelling.sub, hidden))
+
+    def _shown(self, hidden: re.Match[str]) -> str:
+        token = self.vocabulary.added.get(int(hidden[1]))
+        return token.content if token and token.content in self._control else hidden[0]
 
     def _refuse_forgery(self, template: ChatTemplate, chat: Chat, text: str) -> None:
         """Render the chat again from texts that no edit can turn into a control token."""
