@@ -1,8 +1,14 @@
 """Whatever a running ring has taken gets a token within the longest silence, or is refused."""
 
+from random import Random
+
 import pytest
 
+from ringserve.backends.reference import Reference
+from ringserve.backends.stand_in.weights import write_model
+from ringserve.head.room import Room
 from tests.head.ring import Pipeline
+from tests.head.test_answers import play
 from tests.head.test_sharing import FIXED, small
 
 SILENCE_S = 120
@@ -66,3 +72,30 @@ def test_many_answers_that_outgrow_the_cache_all_have_their_turns():
     ring.run_dry()
     assert all(request.finished for request in requests)
     assert 60 < max(request.longest_gap for request in requests) < SILENCE_S
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_taking_turns_changes_no_answer(seed, tmp_path, monkeypatch):
+    monkeypatch.setattr(Room, "would_overflow", lambda *_: False)  # So that it must preempt.
+    monkeypatch.setattr(Room, "will_fit", lambda *_: True)
+    write_model(tmp_path, 3, seed=1)
+    limits = {"cache_rows": 400, "queue_s": 0.1, "stall_s": 0.5}
+    ring = Pipeline(3, row_s=4e-4, folder=tmp_path, checks=True, **limits)
+    begun = [request for request in play(ring, Random(seed), dict) if request.tokens]
+    reference = Reference(tmp_path)
+    for request in begun:
+        expected = [token for token, _, _ in reference.generate(request.prompt, request.options)]
+        assert request.tokens == expected[: len(request.tokens) if request.ended else None]
+        assert request.ended in ("", "cancelled")
+    assert ring.head.report(True, 0).preempted
+
+
+@pytest.mark.xfail(strict=True, reason="admission does not bound the rows that must be read again")
+def test_a_slow_ring_takes_no_answers_whose_turns_would_outlast_the_gateways_patience():
+    ring = Pipeline(1, step_s=0.1, row_s=0.02, cache_rows=8000)
+    ring.offer(1, 20, 5, 7000, 5)
+    ring.run(30)
+    requests = [ring.ask(5, 7000) for _ in range(4)]
+    ring.run(3000)
+    silences = (ring.now - each.times[-1] for each in requests if each in ring.running)
+    assert max(*silences, *(each.longest_gap for each in requests)) < 180
