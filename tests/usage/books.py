@@ -85,12 +85,12 @@ class Books:
         )
         self.report(node, through=self.now, closed=closed)
 
-    def lose_ledger(self):
+    def lose_ledger(self, **journal):
         self.share()
         with self.db.transaction():
             for table in TABLES:
                 self.db.execute(f"DROP TABLE usage_{table}")
-        self.ledger.open(self.now, has_a_past=True)
+        self.ledger.open(self.now, has_a_past=True, **journal)
         self.share()
         self.resend()
 
@@ -111,6 +111,17 @@ class Books:
     def ask(self, by="stage", **fields):
         work = Search(self.db, Query(tuple(by.split()), **fields), Collected(self.now, {1: 0}))
         return [line for lines in work.steps() for line in lines], work.answer()
+
+    def export(self, by, **fields):
+        """The lines and gaps of all pages."""
+        lines, gaps, export, after = [], [], None, None
+        while after or not export:
+            query = Query(tuple(by.split()), after=after, **fields)
+            work = Search(self.db, query, None if after else Collected(self.now, {1: 0}), export)
+            lines += (line for some in work.steps() for line in some)
+            gaps += work.answer().gaps
+            export, after = work.export, work.answer().more
+        return lines, gaps
 
     def rows(self, **fields):
         return sum(line["rows"] for line in self.ask(by="generation", **fields)[0])

@@ -127,10 +127,6 @@ TestPeriods.settings = settings(max_examples=150, stateful_step_count=40, deadli
 class PeriodsWithLostLogs(Periods):
     """A new ledger may get only the start of a log. A period is then the same, or has a gap."""
 
-    def __init__(self):
-        super().__init__()
-        self.is_lacking = False
-
     @rule(node=NODES, host=st.sampled_from(["h1", "h3", "h4"]), accept=st.booleans())
     def report_after_a_cut(self, node, host, accept):
         self.lose_a_host_from_its_ring(host)
@@ -151,13 +147,6 @@ class PeriodsWithLostLogs(Periods):
         self.books.send_only(node, entries)
         self.books.silent = {node}
         self.books.checkpoint()
-        self.is_lacking = True
-
-    @rule()
-    def accept_every_gap(self):
-        if self.is_lacking and self.books.gaps():
-            self.final.clear()  # What is written off now may have been in an earlier report.
-        super().accept_every_gap()
 
     @invariant()
     def is_final(self):

@@ -15,7 +15,7 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import Closed
 from ringserve.rows import tenant_id
 from ringserve.sql import Database, StoreError
-from ringserve.usage import booking, ledger, search
+from ringserve.usage import booking, forgotten, ledger, search
 from ringserve.usage.booking import Arrival
 from ringserve.usage.log import DAY_S, Disk
 from ringserve.usage.record_reader import FIRST, RecordReader
@@ -112,6 +112,9 @@ def test_a_hole_in_a_log_is_a_gap_for_its_own_times(books, loss):
 
 
 def test_a_loss_that_goes_on_is_accepted_only_so_far(books):
+    books.report("h6", replace(part("solo", 0), dropped=True))
+    books.checkpoint(1)
+    books.ledger.accept(books.only_gap().id, books.now)
     books.now += 5
     books.report("h6", replace(part("solo", 0), dropped=True))
     books.checkpoint(5)
@@ -235,15 +238,20 @@ def test_a_period_that_has_not_ended_is_not_complete(books):
 
 
 def test_the_journal_drops_ended_runs_and_a_lost_ledger_knows_it(books, monkeypatch):
-    monkeypatch.setattr(ledger, "MAX_ENDED_RUNS", 2)
+    monkeypatch.setattr(forgotten, "MAX_ENDED_RUNS", 2)
     for _ in range(5):
         books.now += 10
         books.restart("g", closing=True)
         books.checkpoint()
-    assert len(books.journal) == len(books.runs) + 3 and not books.gaps()
+    assert sum(run.role != "mark" for run in books.journal.values()) == len(books.runs) + 3
+    assert not books.gaps()
+    books.silent.add("g")
     books.lose_ledger()
     books.checkpoint(1)
     assert "stopped long ago" in books.gaps()
+    books.restart("g", closing=True)
+    books.checkpoint(1)
+    assert not books.gaps(), "every log is there"
 
 
 def test_lines_by_several_keys_and_by_day(books):
@@ -468,7 +476,7 @@ def test_a_late_log_that_is_lost_with_the_ledger_is_a_gap_where_it_was_booked(
 
 
 def test_accepting_the_loss_of_dropped_runs_does_not_cover_those_dropped_later(books, monkeypatch):
-    monkeypatch.setattr(ledger, "MAX_ENDED_RUNS", 2)
+    monkeypatch.setattr(forgotten, "MAX_ENDED_RUNS", 2)
     for _ in range(2):
         for _ in range(5):
             books.now += 10
@@ -476,6 +484,7 @@ def test_accepting_the_loss_of_dropped_runs_does_not_cover_those_dropped_later(b
             books.checkpoint()
         assert not books.gaps()
         books.now += 1
+        books.silent.add("g")
         books.lose_ledger()
         books.checkpoint(1)
         assert "stopped long ago" in books.gaps()

@@ -7,7 +7,7 @@ import os
 import shutil
 import threading
 import time
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, closing
 
 import psutil
 import pytest
@@ -20,9 +20,9 @@ from ringserve.cluster import Cluster, Settings
 from ringserve.loader.state import State
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind, serve
-from ringserve.protocol.usage import Query, Run
+from ringserve.protocol.usage import Accept, Entry, Query, Run
 from ringserve.sql import Database
-from ringserve.usage import log, service, streams
+from ringserve.usage import log, record, returns, service, streams
 from ringserve.usage import reporter as reporting
 from ringserve.usage.record import Record
 from ringserve.usage.reporter import Reporter
@@ -48,7 +48,9 @@ class Journal:
         return True
 
     def note_runs(self, news, dropped):
-        self.state.runs |= {run.number: run for run in news}
+        self.state.runs |= {
+            run.number: run.merge(self.state.runs.get(run.number, run)) for run in news
+        }
 
 
 class World:
@@ -73,7 +75,7 @@ class World:
 
     @asynccontextmanager
     async def loader(self, has_a_past=False):
-        self.journal.state.lost = has_a_past
+        self.journal.state.highest_generation = int(has_a_past)
         ledger = service.LedgerService(Database(self.folder / "store", "ledger"), self.journal)
         links = serve(Identity(self.cluster, "loader", "l"), self.listener, ledger.converse)
         async with self.running(ledger.run(), links):
@@ -84,7 +86,9 @@ class World:
     async def agent(self, state="h6", role="agent", name="h6"):
         """Leaving this is a crash."""
         identity = Identity(self.cluster, role, name)
-        self.journal.note_runs([Run(identity.incarnation, role, name, time.time())], ())
+        self.journal.note_runs(
+            [Run(identity.incarnation, role, name, self.journal.runs_known_at)], ()
+        )
         reporter = Reporter(identity, self.folder / state, self.disk)
         reporter.assigned(assignment(rings=("solo",)))
         async with self.running(reporter.run()):
@@ -490,3 +494,152 @@ def test_a_second_process_on_one_folder_closes_nothing_of_the_first(story):
             assert await world.usage() == (12, "")
 
     story(tell)
+
+
+@pytest.mark.parametrize("ahead_s", [3, 6 * 3600])
+def test_after_a_loader_with_a_fast_clock_a_silent_node_has_not_answered(
+    story, monkeypatch, ahead_s
+):
+    async def tell(world):
+        world.journal._ahead_s += ahead_s
+        async with world.agent() as reporter, world.loader():
+            await run_stage(reporter, [(1, 0, 0, 5)])
+            assert await world.usage() == (5, "")
+        world.journal._ahead_s -= ahead_s
+        monkeypatch.setattr(service, "COLLECT_S", 0.1)
+        async with world.loader():
+            assert await world.usage() == (5, "host h6 did not report")
+
+    story(tell)
+
+
+def test_after_a_loader_with_a_fast_clock_periods_are_in_doubt_until_that_is_accepted(story):
+    async def tell(world):
+        operator = Identity(world.cluster, "operator", "o")
+        world.journal._ahead_s += 6 * 3600
+        async with world.agent() as reporter:
+            async with world.loader():
+                await world.usage()
+            world.journal._ahead_s -= 6 * 3600
+            async with world.loader() as ledger:
+                assert await world.usage() == (0, "")
+                assert "clock went back" in (await world.usage(until=time.time()))[1]
+                (gap,) = (await ask(operator, Query(every_gap=True)))[1].gaps
+                assert f"--accept {gap.id}" in str(ledger.problems())
+                await ask(operator, Accept(gap.id))
+                since = time.time()
+                await run_stage(reporter, [(1, 0, 0, 5)])
+                lines, answer = await ask(operator, Query(since=since, until=time.time()))
+                assert lines[0]["rows"] == 5 and all(gap.accepted for gap in answer.gaps)
+                assert not ledger.problems() and reporter._scribe._through < since + 3600
+
+    story(tell)
+
+
+def test_a_successor_that_started_too_early_bills_what_its_predecessor_leaves(story, tmp_path):
+    async def tell(world):
+        world.disk = log.Disk(memory=tmp_path)
+        async with AsyncExitStack() as first:
+            old = await first.enter_async_context(world.gateway())
+            old.running = lambda: [running]
+            running = replace(answered(1), result="unknown", completion_tokens=1)
+            old.passed(7, running, is_last=False)
+            async with world.gateway():
+                old.streams.count(7, 120)
+                await first.aclose()
+                async with world.loader():
+                    assert await world.usage("completion_tokens", by=("tenant",)) == (120, "")
+
+    story(tell)
+
+
+def no_descriptor(*_, **__):
+    raise OSError(errno.EMFILE, "Too many open files")
+
+
+@pytest.mark.parametrize(
+    "place", [(log.Path, "open"), (record.Mapping, "remap"), (log, "_lock")], ids=lambda p: p[1]
+)
+def test_files_that_cannot_be_opened_for_a_while_are_named_and_not_lost(story, monkeypatch, place):
+    async def tell(world):
+        async with world.agent() as reporter:
+            reporter.close(await run_stage(reporter, [(1, 0, 0, 5)]))
+            await reporter._round()
+        async with world.agent() as reporter:
+            await run_stage(reporter, [(2, 0, 0, 7)])
+        real = getattr(*place)
+        spared = lambda *words: not (failing and str(words[0]).startswith(("<", folder)))  # noqa: E731
+        failing, folder = True, f"{world.folder}/h6"
+        monkeypatch.setattr(
+            *place, lambda *a, **k: (real if spared(*a) else no_descriptor)(*a, **k)
+        )
+        async with world.loader() as ledger, world.agent():
+            await until(lambda: "Too many open files" in str(ledger.problems()))
+            failing = False
+            await until(lambda: not ledger.problems())
+            assert await world.usage() == (12, "")
+
+    story(tell)
+
+
+def test_a_log_that_cannot_be_read_for_a_moment_is_not_skipped(story, monkeypatch):
+    async def tell(world):
+        async with world.agent() as reporter:
+            reporter.close(await run_stage(reporter, [(1, 0, 0, 5)]))
+            await reporter._round()
+            with monkeypatch.context() as patch:
+                patch.setattr(os, "pread", no_descriptor)
+                report = await reporter._writer.call(reporter._scribe.report)
+                assert (report.end, reporter._scribe.trouble.kind) == (0, "failing")
+            async with world.loader():
+                assert await world.usage() == (5, "")
+
+    story(tell)
+
+
+def test_a_record_that_cannot_be_mapped_again_holds_up_its_checkpoint(story, monkeypatch):
+    async def tell(world):
+        async with world.loader(), world.agent() as reporter:
+            async with reporter._in_round:
+                batches = [[(n * 1000 + s + 1, s, 0, 1) for s in range(1000)] for n in range(5)]
+                await run_stage(reporter, *batches)
+                patch = monkeypatch.context()
+                patch.__enter__().setattr(record.Mapping, "remap", no_descriptor)
+            await reporter._round()
+            patch.__exit__(None, None, None)
+            assert await world.usage() == (5000, "")
+
+    story(tell)
+
+
+@pytest.mark.parametrize("fault", ["its agent is killed", "no descriptor is free at first"])
+def test_the_second_record_of_the_last_stage_is_whole(story, tmp_path, monkeypatch, fault):
+    def come_back(reporter, start, end):
+        reporter.returned(ring_id("solo"), RINGS["solo"], [batch((1, 0, start, end)).tobytes()])
+
+    async def tell(world):
+        world.disk = log.Disk(memory=tmp_path)
+        async with world.agent() as reporter, reporter._in_round:
+            with monkeypatch.context() as patch:
+                if fault == "no descriptor is free at first":
+                    patch.setattr(record.Mapping, "remap", no_descriptor)
+                come_back(reporter, 0, 5)
+            come_back(reporter, 5, 8)
+        reporter._returns.clear()
+        async with world.loader(), world.agent():
+            assert await world.usage() == (8, "")
+            await until(lambda: not list(tmp_path.glob(f"{returns.PREFIX}-*")))
+
+    story(tell)
+
+
+@pytest.mark.parametrize("clock_is", ["right", "stepped"])
+def test_a_node_that_restarts_often_trims_its_log_but_not_by_a_stepped_clock(tmp_path, clock_is):
+    now = time.time()
+    with closing(log.Log(tmp_path, "h", 1, log.Disk())) as first:
+        first.append(Entry(now))
+    (segment,) = tmp_path.glob("*/*.segment")
+    with closing(log.Log(tmp_path, "h", 2, log.Disk())) as second:
+        second._segments[0].written_at = long_ago = now - 40 * log.DAY_S
+        second.rotate({1: first.end}, now if clock_is == "right" else long_ago)
+    assert segment.exists() == (clock_is == "stepped")

@@ -105,7 +105,7 @@ def _accept(args: argparse.Namespace, identity: Identity) -> None:
     """The history is written first, so that no gap is ever accepted without a record."""
     if len(args.reason) > changes.MAX_REASON_CHARACTERS:
         raise RingserveError(f"--reason takes {changes.MAX_REASON_CHARACTERS} characters at most")
-    _, answer = asyncio.run(ask(identity, Query(("generation",))))
+    _, answer = asyncio.run(ask(identity, Query(("generation",), every_gap=True)))
     known = {gap.id: gap for gap in answer.gaps}
     names = list(dict.fromkeys(args.accept.replace(",", " ").split())) or [args.accept]
     for name in names:

@@ -1,7 +1,8 @@
 """The journal's list of runs, on which the completeness of usage rests.
 
 - A run is journaled when it joins, so before its first assignment.
-- An agent's run is idle while no ring can give it rows. Nothing is missing from such a time.
+- An agent's run is idle while no ring can give it rows. Nothing is missing from such a time. One
+  that is out of touch gets no assignment, and so stays idle.
 - Gateways remember every run, and agents the gateways' and their own, for a journal that is lost.
 """
 
@@ -47,15 +48,14 @@ def follow_rings(journal: Journal, fleet: Fleet) -> None:
     changed = []
     for run in agents:
         was_busy = run.idle_since == NEVER
-        is_busy = run.name in rings
+        is_busy = run.name in rings and (was_busy or run.name in fleet.agents)
         if not is_busy or current[run.name] != run.number:
             is_busy = was_busy and not _all_caught_up(state, fleet, rings.get(run.name, []))
         if is_busy != was_busy:
             now = journal.unix_time
             revised_at = max(now, run.revised_at + 0.001)
-            changed.append(
-                replace(run, idle_since=NEVER if is_busy else now, revised_at=revised_at)
-            )
+            idle_since, rest = (NEVER, (run.idle_since, now)) if is_busy else (now, run.rest)
+            changed.append(replace(run, idle_since=idle_since, revised_at=revised_at, rest=rest))
     note(journal, changed)
 
 

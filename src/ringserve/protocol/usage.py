@@ -27,6 +27,8 @@ RANGE = np.dtype(
 )
 FEWEST_KEPT = 1000
 """The least that an operator may ask the ledger to `Keep`."""
+SKEW_S = 5.0
+"""A checkpoint that is further ahead of the loader's clock than this was made on another clock."""
 
 Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Count = Annotated[int, Meta(ge=0, lt=2**32)]
@@ -81,6 +83,10 @@ class Run(Struct, frozen=True, array_like=True):
     ended_at: Time = NEVER
     """When it is known to have been dead."""
     cuts: tuple[Cut, ...] = ()
+    rest: tuple[Time, Time] = (0, 0)
+    """Its last time with no ring, before it was given one again."""
+    digest: Number = 0
+    """Of the runs that a made-up one stands for."""
 
     def merge(self, other: "Run") -> "Run":
         """Copies merge in any order, any number of times."""
@@ -110,6 +116,8 @@ class Delivery(Struct, frozen=True, array_like=True):
     cached_tokens: Count = 0
     completion_tokens: Count = 0
     completion_id: str = ""
+    first_sent: Time = 0
+    """Only in a resend: its request was first answered at this time, or later."""
 
 
 class Delivered(Struct, frozen=True, tag=True):
@@ -167,6 +175,8 @@ class Entry(Struct, frozen=True, omit_defaults=True):
     """The earlier run on this disk that had not logged these facts when it was killed."""
     follows_a_loss: bool = False
     """The node has had no room for some deliveries."""
+    rewinds: bool = False
+    """The loader's clock has gone back, and this checkpoint replaces the later ones."""
 
 
 class Offer(Struct, frozen=True, tag=True):
@@ -203,6 +213,8 @@ class Collect(Struct, frozen=True, tag=True):
     through: float
     now: float
     """The loader's Unix time. A node uses no other."""
+    went_back: bool = False
+    """An earlier loader's clock was ahead of it."""
 
 
 class Trouble(Struct, frozen=True, tag=True):
@@ -227,6 +239,8 @@ class Query(Struct, frozen=True, tag=True):
     """Unix times, on the loader's clock."""
     after: Cursor | None = None
     """`Answer.more` of the page before."""
+    every_gap: bool = False
+    """Also list the gaps that only some periods have, for an operator to accept."""
 
 
 class Keep(Struct, frozen=True, tag=True):

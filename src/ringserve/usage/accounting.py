@@ -9,6 +9,9 @@ a tie to the one that began first. Every other run of it is a repeat.
 Of all the sendings of a request, it is billed the most tokens that a client was sent, the least
 cached count and the best result.
 
+A resend whose first sending is no longer known may repeat what was counted. It counts for nothing
+until an earlier sending turns up.
+
 A request's count at any time is a function of the facts dated before then, whatever their order and
 however often they came. A period has the count at its end less the count at its start. So only a
 fact that is dated before a period's end can change it.
@@ -21,7 +24,7 @@ from typing import get_args
 
 from msgspec import Struct
 
-from ringserve.protocol.usage import Result
+from ringserve.protocol.usage import NEVER, Result
 
 ROWS = "rows"
 REPEATED = "repeated_rows"
@@ -68,6 +71,14 @@ class Attempt(Struct, array_like=True, gc=False):
         return stretches
 
 
+class Orphan(Struct, array_like=True, gc=False):
+    began: float
+    """When the earliest known resend arrived."""
+    since: float
+    until: float = NEVER
+    """The dates of its first fact, and of the first of an earlier sending."""
+
+
 class Request(Struct, array_like=True, gc=False):
     """What is known of one request in one generation."""
 
@@ -80,6 +91,7 @@ class Request(Struct, array_like=True, gc=False):
     """None follows from another."""
     completion_id: str = ""
     has_shed: bool = False
+    orphan: Orphan | None = None
 
     def attempt(self, session: int) -> Attempt | None:
         for attempt in self.attempts:
@@ -119,6 +131,8 @@ class Request(Struct, array_like=True, gc=False):
 
     def count_into(self, counts: Counts, before: float, sign: int) -> None:
         """Add what it had counted for by then, or with a `sign` of -1, take that back."""
+        if self.orphan and self.orphan.since < before <= self.orphan.until:
+            return
         if len(self.attempts) == 1:  # Nearly all do, and a report waits for each running one.
             only = self.attempts[0]
             start = only.start

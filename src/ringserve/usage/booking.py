@@ -5,6 +5,7 @@
   are in the log, so a ledger that reads the logs again gives every fact the same date.
 - A request's details are read back and its old count taken back, so a repeat changes nothing.
 - Without its details a repeat cannot be told from news, so such a fact makes a gap and no count.
+  So does a resend whose first sending may have gone with its details, or with an earlier ledger.
 """
 
 import math
@@ -12,6 +13,7 @@ import zlib
 from collections import defaultdict
 from dataclasses import dataclass
 from itertools import starmap
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -22,6 +24,7 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import (
     NEVER,
     RANGE,
+    SKEW_S,
     Booked,
     Closed,
     Delivery,
@@ -33,20 +36,22 @@ from ringserve.protocol.usage import (
 from ringserve.rows import tenant_id
 from ringserve.sql import Database
 from ringserve.usage import older
-from ringserve.usage.accounting import RANKED, Claim, Counts, Request
-from ringserve.usage.gaps import NO_OUTCOMES
+from ringserve.usage.accounting import RANKED, Claim, Counts, Orphan, Request
+from ringserve.usage.gaps import NO_OUTCOMES, last_restart
 from ringserve.usage.log import LENGTH
 from ringserve.usage.runs import Account, read_accounts, write_accounts
 from ringserve.usage.tables import (
     HOUR_S,
     LARGEST,
     LONG_S,
+    STAMP,
     add_gap,
     decode_request,
     encode,
     find_ring,
     put_ring,
     read_repeats,
+    stamp,
 )
 
 AHEAD_S = 60
@@ -87,6 +92,21 @@ class _News(msgspec.Struct, gc=False):
     """As `Request.learn` takes them."""
     claims: list[Claim] = []
     completion_id: str = ""
+    prompt_claims: list[Claim] = []
+    """Those of runs that were in touch when details last expired, and so held theirs back."""
+    running_at: float = 0
+    """When it was last known to be under way."""
+    resends: list[tuple[float, float, float]] = []
+    """When each arrived, its date, and its `first_sent`."""
+
+
+class _Dating(NamedTuple):
+    """Of one entry's facts."""
+
+    earliest: float
+    now: float
+    logged_at: float
+    is_prompt: bool
 
 
 class Booking:
@@ -96,14 +116,15 @@ class Booking:
         self._db = db
         self._horizon = horizon or -math.inf
         ((self._closed,),) = db.execute("SELECT closed FROM usage_ledger")
+        self._forgot_at = last_restart(db)
         self._accounts: dict[int, Account] = {}
         self._parts: defaultdict[RingId, list[tuple[Part, float, float]]] = defaultdict(list)
         """With the earliest and the latest date that each part's facts may have."""
         self._rings: list[tuple[int, str]] = []
         """Generation and name."""
         self._deliveries: list[Delivery] = []
-        self._bounds: list[tuple[float, float]] = []
-        """The earliest and the latest date of each delivery."""
+        self._datings: list[_Dating] = []
+        """Of each delivery."""
         self._news: dict[Key, _News] = {}
         self._unwitnessed: set[Key] = set()
         self._tenants: dict[str, tuple[int, float]] = {}
@@ -128,14 +149,17 @@ class Booking:
         return Booked({report.run: account.position})
 
     def _account(self, arrival: Arrival, number: int) -> Account:
-        """The journal may have lost or dropped a run, and then its beginning is not known."""
+        """The journal may have lost or dropped a run, or never have been reached by it."""
         if number not in self._accounts:
             stored = read_accounts(self._db, [number]).get(number)
-            self._accounts[number] = stored or Account(Run(number, arrival.role, arrival.node, 0))
+            self._accounts[number] = stored or Account(
+                Run(number, arrival.role, arrival.node, NEVER)
+            )
         return self._accounts[number]
 
     def _note_hole(self, account: Account, until: float) -> None:
         cause = f"{account.node} no longer has a part of its log that the ledger lacks"
+        account.note_work()
         since = max(account.earliest_date(account.position, until), self._closed)
         add_gap(self._db, account.run.name, cause, None, since, max(since, until))
 
@@ -152,15 +176,24 @@ class Booking:
         now = arrival.at
         if has_hole or entry.follows_a_loss:
             self._note_hole(account, min(entry.at or now, now))
-        earliest = account.earliest_date(position, now)
+        author = account
         if entry.left_by and not (earlier := self._account(arrival, entry.left_by)).whole:
-            earliest = earlier.take_left(now)
+            author = earlier
+        has_facts = bool(entry.deliveries or entry.parts)
+        if entry.at or entry.through or (has_facts and author is account):
+            account.note_work()
+        earliest = account.earliest_date(position, now)
+        if author is not account:
+            author.note_work()
+            earliest = author.take_left(now)
         # Safeguard: nothing is booked into a closed period
         earliest = max(0 if is_old and not account.run.cuts else earliest, self._closed)
         for ring_id, ring in entry.rings:
             put_ring(self._db, ring_id, ring)
         self._deliveries += entry.deliveries
-        self._bounds += [(earliest, now)] * len(entry.deliveries)
+        is_prompt = author.booked_through > self._horizon
+        dating = _Dating(earliest, now, min(entry.at, now), is_prompt)
+        self._datings += [dating] * len(entry.deliveries)
         for part in entry.parts:
             self._parts[part.ring].append((part, earliest, now))
             generation = part.ring.generation
@@ -172,7 +205,9 @@ class Booking:
                 cause = f"{account.node} had no room to record some sessions"
                 until = max(earliest, min(entry.at or now, now))
                 add_gap(self._db, account.run.name, cause, generation, earliest, until)
-        account.through = max(account.through, min(entry.through, now))
+        if entry.through <= now + SKEW_S:  # Another clock's says nothing of the present.
+            through = min(entry.through, now)
+            account.through = through if entry.rewinds else max(account.through, through)
         account.whole = False  # A second process on its folder may have taken it for dead.
         for closed in entry.closed:
             self._close(arrival, closed, min(entry.at or now, now))
@@ -195,7 +230,8 @@ class Booking:
         if account.whole or closed.dead:
             account.run = replace(account.run, ended_at=min(account.run.ended_at, at))
 
-    def _take_delivery(self, delivery: Delivery, earliest: float, now: float) -> None:
+    def _take_delivery(self, delivery: Delivery, dating: _Dating) -> None:
+        earliest, now, logged_at, is_prompt = dating
         began = delivery.began if 0 < delivery.began < now + AHEAD_S else now
         at = began if began > earliest else earliest
         tenant, named_at = self._tenants.get(delivery.tenant) or (tenant_id(delivery.tenant), NEVER)
@@ -203,7 +239,13 @@ class Booking:
             self._tenants[delivery.tenant] = tenant, at
         news = self._about((delivery.request, delivery.generation), tenant, began, at)
         tokens = delivery.prompt_tokens, delivery.cached_tokens, delivery.completion_tokens
-        news.claims.append((at, _RANKS[delivery.result], *tokens))
+        news.claims.append(claim := (at, _RANKS[delivery.result], *tokens))
+        if is_prompt:
+            news.prompt_claims.append(claim)
+        if delivery.result == "unknown" and logged_at > at + LONG_S:
+            news.running_at = max(news.running_at, logged_at)
+        if delivery.first_sent:
+            news.resends.append((began, at, delivery.first_sent))
         news.completion_id = delivery.completion_id
 
     def _about(self, key: Key, tenant: int, began: float, at: float) -> _News:
@@ -258,7 +300,7 @@ class Booking:
         count = len(self._deliveries)
         for batch in _batches(ids):
             for index in batch[batch < count].tolist():
-                self._take_delivery(self._deliveries[index], *self._bounds[index])
+                self._take_delivery(self._deliveries[index], self._datings[index])
             self._take_ranges(ranges.take(batch[batch >= count] - count))
             self._write_requests()
         self._write_totals()
@@ -313,10 +355,11 @@ class Booking:
             if amount
         ]
         self._db.execute_many(
-            "INSERT INTO usage_totals AS t VALUES (?, ?, ?, ?, ?, ?, ?) "
+            "INSERT INTO usage_totals AS t VALUES (?, ?, ?, ?, ?, ?, ?, ?) "
             "ON CONFLICT (hour, generation, tenant, ring, layer, measure) "
-            "DO UPDATE SET amount = t.amount + excluded.amount",
-            changes,
+            "DO UPDATE SET amount = t.amount + excluded.amount, "
+            f"stamp = COALESCE(t.stamp, {STAMP}) + excluded.amount",
+            [(*change, stamp(*change)) for change in changes],
         )
         self._db.execute_many(
             "DELETE FROM usage_totals WHERE hour = ? AND generation = ? AND tenant = ? "
@@ -327,19 +370,22 @@ class Booking:
     def _drop_aged(self, key: Key, request: Request, news: _News) -> bool:
         """Keep only what can be told from a repeat. Return whether anything is left."""
         before = len(news.ranges) + len(news.claims)
-        news.ranges = [r for r in news.ranges if r[3] > self._horizon or request.attempt(r[0])]
+        # Details that have been here since an attempt began have all that was booked of it.
+        kept_since = min(self._horizon, request.first - AHEAD_S)
+        news.ranges = [r for r in news.ranges if r[3] > kept_since or request.attempt(r[0])]
         if request.first == NEVER:
-            news.claims = []
+            news.claims = news.prompt_claims
         if len(news.ranges) + len(news.claims) < before:
             cause = "a node reported requests after their details had expired"
             add_gap(self._db, "", cause, key[1], news.first, news.latest)
         return bool(news.ranges or news.claims)
 
     def _apply(self, key: Key, request: Request, news: _News) -> None:
-        if news.latest > request.latest:
-            request.latest = news.latest
+        request.latest = max(request.latest, news.latest, news.running_at)
         # Safeguard: a request's earlier count is taken back
         self._count(request, key[1], news.first, -1)
+        if news.resends or request.orphan:
+            self._follow_resends(key, request, news)
         if news.first < request.first:
             request.first = news.first
         for each in news.ranges:
@@ -354,6 +400,27 @@ class Booking:
                 "(request, generation, session) DO UPDATE SET attempt = excluded.attempt",
                 [(*key, each.session.to_bytes(8), encode(each)) for each in request.shed_repeats()],
             )
+
+    def _follow_resends(self, key: Key, request: Request, news: _News) -> None:
+        """Call it before the request takes the news."""
+        orphan = request.orphan
+        if orphan is None:
+            began, at, first_sent = min(news.resends)
+            may_be_gone = first_sent <= max(self._horizon + LONG_S, self._forgot_at)
+            known_since = min([request.first, *(each.began for each in request.attempts)])
+            if not may_be_gone or known_since < began:
+                return
+            orphan = Orphan(began, at)
+        orphan.began = min([orphan.began, *(began for began, _, _ in news.resends)])
+        if news.began < orphan.began:
+            orphan.until = min(orphan.until, news.first)
+        sql = "DELETE FROM usage_orphans WHERE request = ? AND generation = ? AND since = ?"
+        self._db.execute(sql, (*key, orphan.since))
+        request.orphan = orphan if orphan.since < orphan.until else None
+        if request.orphan:
+            times = orphan.since, min(orphan.until, request.latest)
+            row = *key, int(orphan.since // (24 * HOUR_S)), *times
+            self._db.execute("INSERT INTO usage_orphans VALUES (?, ?, ?, ?, ?)", row)
 
     def _count(self, request: Request, generation: int, since: float, sign: int) -> None:
         """Only the hours from the first new date on can change."""

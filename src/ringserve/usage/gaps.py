@@ -1,6 +1,7 @@
 """Says what a period may lack, and closes one that lacks nothing. Use it inside a `transaction`.
 
-A gap is a run that is behind (see `runs`), or a loss that no later log can mend.
+A gap is a run that is behind (see `runs`), a loss that no later log can mend, or a doubt about the
+dates on either side of a period's end.
 """
 
 import math
@@ -8,13 +9,16 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from ringserve.protocol.usage import Gap
+from ringserve.protocol.usage import NEVER, Gap
 from ringserve.sql import Database
 from ringserve.usage.runs import Account, make_gap, read_accounts, write_accounts
 
 NEW_LEDGER = "the ledger was lost, and the logs have not shown that they reach back to its start"
 NO_OUTCOMES = "tokens and results were lost with the gateways' memory, before nodes kept logs"
 RESTORED = "the ledger is a restored backup, and not every gateway has reported since"
+CLOCK = "the loader's clock went back, so usage of this time may be dated in another period"
+UNPROVEN = "the ledger was lost, and cannot show that it gives what was exported of this time"
+ORPHANS = "requests were resent whose first sending the ledger no longer has, and are not counted"
 
 
 def last_restart(db: Database) -> float:
@@ -25,7 +29,7 @@ def last_restart(db: Database) -> float:
 
 def behind(db: Database, now: float) -> list[tuple[Account, Gap]]:
     forgot_at = last_restart(db)
-    accounts = read_accounts(db).values()
+    accounts = [each for each in read_accounts(db).values() if each.run.since < NEVER]
     newest = {each.node: each for each in sorted(accounts, key=lambda each: each.run.since)}
     found = (
         (each, each.gap(now, forgot_at, is_replaced=newest[each.node] is not each))
@@ -39,11 +43,36 @@ def touching(db: Database, generation: int | None, since: float, until: float) -
     found = [gap for _, gap in behind(db, until)]
     for account in read_accounts(db).values():
         found += {cut.accepted for cut in account.run.cuts if cut.accepted}
-    found += _lasting(db, generation, until)
+    found += _lasting(db, generation, since, until)
     # What happens to a gap after the period must not show in its report.
     touched = (gap for gap in found if gap.until >= since and gap.since < until)
     ordered = sorted(touched, key=lambda gap: (gap.cause, gap.since, gap.id))
     return [replace(gap, until=min(gap.until, until)) for gap in ordered]
+
+
+def doubts(db: Database) -> list[Gap]:
+    """They say nothing of a total. Each is accepted once, for all of its time."""
+    sql = "SELECT day, since, until FROM usage_gaps WHERE cause = ? ORDER BY day"
+    found = [make_gap(row, CLOCK, *row[1:]) for row in db.execute(sql, (CLOCK,))]
+    ((unproven,),) = db.execute("SELECT unproven FROM usage_ledger")
+    if until := min(unproven, forgot_at := last_restart(db)):
+        found.append(make_gap((UNPROVEN, forgot_at), UNPROVEN, 0, until))
+    accepted = {name for (name,) in db.execute("SELECT gap FROM usage_accepted")}
+    return [replace(gap, accepted=gap.id in accepted) for gap in found]
+
+
+def doubts_about(db: Database, since: float | None, until: float | None) -> list[Gap]:
+    def is_about(gap: Gap) -> bool:
+        ends = (since, until) if gap.cause == CLOCK else (until,)
+        return any(end is not None and gap.since < end <= gap.until for end in ends)
+
+    return [
+        replace(gap, until=min(gap.until, until or NEVER)) for gap in filter(is_about, doubts(db))
+    ]
+
+
+def note_unproven(db: Database, until: float) -> None:
+    db.execute("UPDATE usage_ledger SET unproven = ? WHERE unproven < ?", (until, until))
 
 
 def close(db: Database, until: float) -> None:
@@ -62,17 +91,25 @@ def accept(db: Database, name: str, now: float) -> None:
             account.cut_here(last_restart(db), replace(gap, accepted=True))
             write_accounts(db, [account])
             return
+    if any(gap.id == name and gap.cause == CLOCK for gap in doubts(db)):
+        # The operator vouches for the present clock, so what was closed ahead of it never was.
+        db.execute("UPDATE usage_ledger SET closed = ? WHERE closed > ?", (now, now))
     db.execute(
         "INSERT INTO usage_accepted VALUES (?, ?) ON CONFLICT (gap) DO UPDATE SET at = excluded.at",
         (name, now),
     )
 
 
-def _lasting(db: Database, generation: int | None, end: float) -> Iterator[Gap]:
+def _lasting(db: Database, generation: int | None, start: float, end: float) -> Iterator[Gap]:
     accepted = dict(db.execute("SELECT gap, at FROM usage_accepted"))
-    for host, cause, day, oldest, newest, since, until in db.execute(
-        "SELECT * FROM usage_gaps ORDER BY until, host, cause, oldest"
-    ):
+    losses = db.execute("SELECT * FROM usage_gaps WHERE cause != ?", (CLOCK,))
+    orphans = db.execute(
+        "SELECT day, generation, generation, MIN(since), MAX(until) FROM usage_orphans "
+        "WHERE until >= ? AND since < ? GROUP BY day, generation",
+        (start, end),
+    )
+    losses += (("", ORPHANS, *row) for row in orphans)
+    for host, cause, day, oldest, newest, since, until in losses:
         is_mended = cause in (NEW_LEDGER, RESTORED) and _knows_the_runs(db, until)
         if not is_mended and (generation is None or oldest <= generation <= newest):
             gap = make_gap((host, cause, day, oldest), cause, since, until)

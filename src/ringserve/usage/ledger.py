@@ -5,13 +5,13 @@ replaced while it was paused, cannot make a count wrong.
 """
 
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 from ringserve.protocol.usage import NEVER, Booked, Gap, Run
 from ringserve.sql import Database
-from ringserve.usage import gaps, tables
+from ringserve.usage import exports, forgotten, gaps, rewind, tables
 from ringserve.usage.booking import Arrival, Booking
-from ringserve.usage.runs import FORGOTTEN, Account, read_accounts, write_accounts
+from ringserve.usage.runs import FORGOTTEN, UNWITNESSED, Account, read_accounts, write_accounts
 from ringserve.usage.tables import HOUR_S, LONG_S, add_gap, transaction
 
 RETENTION_S = 7 * 24 * HOUR_S
@@ -21,37 +21,57 @@ MIN_RETENTION_S = 2 * LONG_S
 """No details go sooner, so that prompt reports count."""
 CATCH_UP_S = 24 * HOUR_S
 """A new or restored ledger lets no details age for this long, so that late hosts' logs count."""
+AWAITED_S = 35 * 24 * HOUR_S
+"""No details go that a silent run may have news of, for as long as its log is kept."""
 EXPIRE_AT_ONCE = 2000
 MARK = tables.LARGEST
-"""The number of a made-up run, by which the journal and the gateways remember a time."""
-MAX_ENDED_RUNS = 500
-"""In the journal, where they tell a ledger that is lost whose logs it needs."""
+"""The number of a made-up run, by which the journal and the gateways remember two times."""
 
 
 class Ledger:
     def __init__(self, db: Database) -> None:
         self._db = db
 
-    def open(self, now: float, *, has_a_past: bool) -> None:
-        """Notice a ledger that was lost or restored, even if no node is there to show it."""
+    def open(self, now: float, *, has_a_past: bool, journal_at: float = NEVER) -> None:
+        """Notice a ledger that was lost or restored, even if no node is there to show it.
+
+        `journal_at` is the latest time that the journal knows of by itself, or 0 if it was lost.
+        """
         db = self._db
         with db.transaction():
             if has_a_past and not db.has_table("usage_ledger"):
                 tables.create(db)
                 # Safeguard: a ledger that is missing is noticed
                 add_gap(db, "", gaps.NEW_LEDGER, None, 0, now)
-            if db.path and db.has_table("backup"):
+                if not journal_at:
+                    write_accounts(db, [_unwitnessed(0, now)])
+            if db.path and db.has_table("backup") and db.has_table("usage_ledger"):
                 ((taken_at,),) = db.execute("SELECT MIN(taken_at) FROM backup")
+                tables.upgrade(db)
                 # Safeguard: a restored ledger is noticed
                 add_gap(db, "", gaps.RESTORED, None, taken_at - HOUR_S, now)
+                if journal_at <= taken_at:
+                    write_accounts(db, [_unwitnessed(taken_at, now)])
                 db.execute("DROP TABLE backup")
+
+    def follow_clock(self, now: Callable[[], float]) -> tuple[float, list[Gap]]:
+        """Return the latest time that a run is booked through, and the times that come twice.
+
+        The clock is read under the lock, or a loader that was paused would take it for set back.
+        """
+        with transaction(self._db):
+            latest = rewind.follow(self._db, now())
+            return latest, [gap for gap in gaps.doubts(self._db) if gap.cause == gaps.CLOCK]
 
     def share_runs(self, journaled: Mapping[int, Run], now: float) -> tuple[list[Run], list[int]]:
         """Merge the journal's runs. Return those that it should note, and those it may drop."""
         db = self._db
-        journaled = dict(journaled)
+        marks = {number: run for number, run in journaled.items() if run.role == "mark"}
+        journaled = {number: run for number, run in journaled.items() if number not in marks}
         with transaction(db):
-            mark = self._compare_marks(journaled.pop(MARK, None), now)
+            mark = marks.pop(MARK, None)
+            digests, old_digests = exports.share(db, marks)
+            digests += self._compare_marks(mark, now)
             accounts = read_accounts(db) | read_accounts(db, {FORGOTTEN, *journaled})
             changed = []
             for number, run in journaled.items():
@@ -60,24 +80,30 @@ class Ledger:
                     account = accounts.setdefault(number, Account(run))
                     account.run = account.run.merge(run)
                     changed.append(account)
+            write_accounts(db, changed + _witness(accounts.values()))
             forgot_at = gaps.last_restart(db)
             ended = {n for n, a in accounts.items() if a.whole or a.is_written_off(forgot_at)}
             ended.discard(FORGOTTEN)
-            dropped = sorted(ended & journaled.keys(), key=lambda number: journaled[number].since)
-            if dropped := dropped[:-MAX_ENDED_RUNS]:
-                changed.append(_forget(accounts, dropped, now, forgot_at))
-            write_accounts(db, changed)
-        wanted = (each.run for n, each in accounts.items() if n in journaled or n not in ended)
-        return [run for run in wanted if run != journaled.get(run.number)] + mark, dropped
+            wanted = {n for n, a in accounts.items() if n not in ended and a.run.since < NEVER}
+            wanted |= journaled.keys()
+            dropped = forgotten.drop(db, accounts, wanted, ended, now)
+        runs = (each.run for n, each in accounts.items() if n in wanted or n == FORGOTTEN)
+        news = [run for run in runs if run != journaled.get(run.number)]
+        return news + digests, dropped + old_digests
 
     def _compare_marks(self, mark: Run | None, now: float) -> list[Run]:
         """The journal keeps how far periods are closed, which gives away a ledger's old copy."""
-        ((closed,),) = self._db.execute("SELECT closed FROM usage_ledger")
         marked = mark.revised_at if mark else 0
+        # An older release kept no digests, and its mark has an `idle_since` of `NEVER`.
+        known_unproven = min(mark.idle_since, marked) if mark else 0
+        gaps.note_unproven(self._db, known_unproven)
+        ((closed, unproven),) = self._db.execute("SELECT closed, unproven FROM usage_ledger")
         # Safeguard: an old copy of the ledger is noticed
-        if marked > max(closed, gaps.last_restart(self._db)):
+        if now >= marked > max(closed, gaps.last_restart(self._db)):
             add_gap(self._db, "", gaps.RESTORED, None, closed, now)
-        return [Run(MARK, "mark", "", 0, revised_at=closed)] if closed > marked else []
+        if closed <= marked and min(unproven, marked) <= known_unproven:
+            return []
+        return [Run(MARK, "mark", "", 0, unproven, max(closed, marked))]
 
     def positions(self, runs: Sequence[int]) -> Booked:
         with transaction(self._db):
@@ -108,6 +134,9 @@ class Ledger:
     def _expires_before(self, now: float) -> float:
         db = self._db
         catching_up = gaps.last_restart(db) > now - CATCH_UP_S
+        silent = (a for a, gap in gaps.behind(db, now) if gap.cause == a.silence)
+        heard = max(min((each.booked_through for each in silent), default=now), now - AWAITED_S)
+        latest = heard - MIN_RETENTION_S
         before = 0 if catching_up else now - RETENTION_S
         ((count,),) = db.execute("SELECT requests FROM usage_ledger")
         own = db.execute("SELECT requests FROM usage_limits")
@@ -115,10 +144,10 @@ class Ledger:
             for (last,) in db.execute(
                 "SELECT began FROM usage_requests WHERE COALESCE(latest, began) < ? "
                 "ORDER BY began LIMIT 1 OFFSET ?",
-                (now - MIN_RETENTION_S, min(excess, EXPIRE_AT_ONCE) - 1),
+                (latest, min(excess, EXPIRE_AT_ONCE) - 1),
             ) or [(now,)]:
-                before = max(before, min(math.nextafter(last, now), now - MIN_RETENTION_S))
-        return before
+                before = max(before, math.nextafter(last, now))
+        return min(before, latest)
 
     def expire(self, now: float) -> bool:
         """Delete some of the details that are past the retention. Return whether more are."""
@@ -140,19 +169,18 @@ class Ledger:
         return len(oldest) == EXPIRE_AT_ONCE
 
 
-def _forget(
-    accounts: dict[int, Account], dropped: list[int], now: float, forgot_at: float
-) -> Account:
-    """Only this ledger knows that they are booked. To any other, their whole time is a gap."""
-    gone = [accounts[number] for number in dropped]
-    until = max(each.through if each.run.ended_at == NEVER else each.run.ended_at for each in gone)
-    run = Run(FORGOTTEN, "", "", min(each.run.since for each in gone), until, now)
-    account = accounts.setdefault(FORGOTTEN, Account(run, through=until))
-    is_booked = not account.gap(now, forgot_at)
-    # Safeguard: accepting the loss of dropped runs covers none that is dropped later
-    account.earliest_date(account.position, now)
-    until = max(until, account.run.idle_since)
-    account.run = account.run.merge(Run(FORGOTTEN, "", "", run.since, until, now))
-    if is_booked:
-        account.through = until
-    return account
+def _unwitnessed(since: float, now: float) -> Account:
+    return Account(Run(int(now * 1000), UNWITNESSED, "", since, now))
+
+
+def _witness(accounts: Collection[Account]) -> list[Account]:
+    """A node's memory lists the runs only as far as the node itself was there to hear of them."""
+    changed = []
+    for loss in (each for each in accounts if each.run.role == UNWITNESSED):
+        lost_at = loss.run.idle_since
+        older = (each for each in accounts if each.run.name and each.run.since < lost_at)
+        through = min(max((each.through for each in older), default=0), lost_at)
+        if through > loss.through:
+            loss.through = through
+            changed.append(loss)
+    return changed

@@ -8,6 +8,7 @@
   memory, and past `MAX_HELD_BYTES` they leave a hole, which the ledger names.
 - The next run closes the earlier ones. It calls one whole only if it shares its page cache, and
   finds the file `intact`, which a run removes while its disk refuses anything.
+- Only a file that is not there is lost. After any other error, reading is tried again.
 - Entries stay after they are booked, so that a ledger which is lost can read them again.
 
 Every method may block. Only `sync` may run beside another.
@@ -45,6 +46,9 @@ REPORT_BYTES = 512 << 10
 MAX_HELD_BYTES = 16 << 20
 RUN_FOLDER = re.compile(r"\d{10}-\d+(\.\w+)?")
 """Its place in order, its run, and until it is closed, the page cache that it was written in."""
+SEGMENT_NAME = "[0-9]" * 20 + ".segment"
+HARMLESS = {"reserve", "room", "inherit", "leftovers", "map", "read"}
+"""What may fail, and be tried again, with nothing lost."""
 LENGTH = struct.Struct("<I")
 FORMAT_1_STATE = struct.Struct("<40x?36s")
 """Whether the agent synced its records as it stopped, and its `page_cache_id`."""
@@ -95,8 +99,10 @@ class Log:
         self._segments: list[_Segment] = []
         self._file: int | None = None
         self._lock: int | None = None
-        self.has_rival = False
-        """An earlier run on this folder is still alive."""
+        self._folder = folder
+        self._host = host
+        self._unread: list[Path] | None = None
+        """The other runs' folders. They are listed only once none of those runs is alive."""
         self._opened_at = 0.0
         self._reserved = 0
         self._held = bytearray()
@@ -113,61 +119,84 @@ class Log:
         """The length of each earlier run's log, oldest first."""
         self.unclosed: dict[Path, Closed] = {}
         self._page_cache = self._anchor = "unknown"
+        serial = 1
         with suppress(OSError):
             folder.mkdir(0o700, parents=True, exist_ok=True)
             self._kept_bytes = min(self._kept_bytes, shutil.disk_usage(folder).total / 4)
-            # Safeguard: a power loss is noticed
-            self._page_cache = disk.page_cache_id(folder).hex()[:16]
-            # Safeguard: a copied folder is noticed
-            self._anchor = f"{_anchor_ns(folder):x}"
+            serial += max((int(path.name[:10]) for path in _runs_in(folder)), default=0)
+            self._identify()
         self._segment_bytes = min(disk.segment_bytes, int(self._kept_bytes // 8) + 1)
-        with suppress(OSError, struct.error):  # See `older`.
-            state = folder.with_name("state")
-            synced, page_cache = FORMAT_1_STATE.unpack(state.read_bytes())
-            whole = synced or page_cache == disk.page_cache_id(folder)
-            self.unclosed[state] = Closed(tenant_id(host), 1, whole, dead=True)
-        earlier = sorted(path for path in folder.glob("*") if RUN_FOLDER.fullmatch(path.name))
-        for path in earlier:
-            with suppress(OSError):  # That run then stays open, and the ledger says so.
-                self._inherit(path)
-        if self.has_rival:  # Their records cannot be told from its own.
-            self.unclosed.clear()
-        serial = int(earlier[-1].name.partition("-")[0]) + 1 if earlier else 1
         self._own = folder / f"{serial:010d}-{run}.{self._page_cache}{self._anchor}_2"
         self._unsynced += self._own, folder, folder.parent, folder.parent.parent
+        self.look_back()
         self._begin_segment()
 
+    def _identify(self) -> None:
+        # Safeguard: a power loss is noticed
+        self._page_cache = self._disk.page_cache_id(self._folder).hex()[:16]
+        # Safeguard: a copied folder is noticed
+        self._anchor = f"{_anchor_ns(self._folder):x}"
+
+    @property
+    def knows_the_dead(self) -> bool:
+        """Whether `unclosed` has every run that has left anything."""
+        return self._unread is not None and not any(path.suffix for path in self._unread)
+
+    def look_back(self) -> None:
+        """Take over the other runs' logs. Call it again and again, since that may have to wait."""
+        with self.trying("inherit"):
+            if self._unread is None:
+                others = [path for path in _runs_in(self._folder) if path != self._own]
+                if any(_is_alive(path) for path in others if path.suffix):
+                    return  # Its records cannot be told from theirs, and it reports their logs.
+                self._identify()
+                with suppress(FileNotFoundError, struct.error):  # See `older`.
+                    state = self._folder.with_name("state")
+                    synced, page_cache = FORMAT_1_STATE.unpack(state.read_bytes())
+                    whole = synced or page_cache == self._disk.page_cache_id(self._folder)
+                    self.unclosed[state] = Closed(tenant_id(self._host), 1, whole, dead=True)
+                self._unread = others
+            errors = []
+            for path in list(self._unread):
+                try:
+                    with suppress(FileNotFoundError):
+                        self._inherit(path)
+                    self._unread.remove(path)
+                except OSError as error:
+                    errors.append(error)
+            if errors:
+                raise errors[0]
+
     def _inherit(self, path: Path) -> None:
-        try:
-            os.close(_lock(path))
-        except BlockingIOError:
-            self.has_rival = True
-            return
+        """It changes nothing here unless it succeeds."""
         run = int(path.stem.partition("-")[2])
         end = 0
-        files = sorted(path.glob("[0-9]" * 20 + ".segment"))
-        for file in files:
+        segments = []
+        for file in sorted(each for each in path.iterdir() if each.match(SEGMENT_NAME)):
             found = file.stat()
             start = int(file.stem)
-            end = start + found.st_size
-            self._segments.append(_Segment(run, start, end, file, found.st_mtime))
-        if files:
-            last = self._segments[-1]
+            segments.append(_Segment(run, start, start + found.st_size, file, found.st_mtime))
+        if segments:
+            last = segments[-1]
             last.end = end = last.start + _split(last.path.read_bytes())[1]
-        self.ends[run] = end
         if path.suffix:
-            if files:
-                os.truncate(last.path, end - last.start)  # Its reserve is now this run's.
-            self._unsynced += [each.path for each in self._segments[-2:]]
+            if segments:
+                with suppress(OSError):
+                    os.truncate(last.path, end - last.start)  # Its reserve is now this run's.
             stamp, is_format_2, _ = path.suffix[1:].partition("_2")
             # Safeguard: a run whose disk refused something is not whole
             is_intact = not is_format_2 or (path / "intact").exists()
             whole = stamp == self._page_cache + self._anchor and is_intact
             self.unclosed[path] = Closed(run, end, whole, dead=stamp[16:] == self._anchor)
+            self._unsynced += [each.path for each in segments[-2:]]
+        self.ends[run] = end
+        own = sum(each.run == self._run for each in self._segments)
+        at = len(self._segments) - own
+        self._segments[at:at] = segments
 
     def note_streams(self, error: OSError | None, *, in_use: bool) -> None:
         """Tell the next run whether to expect a file of streams, and whether that lacks any."""
-        with self._trying("streams"):
+        with self.trying("streams"):
             if in_use != self._has_streams:
                 marker = self._own / "streams"
                 marker.touch() if in_use else marker.unlink()
@@ -191,13 +220,14 @@ class Log:
         self.unclosed.clear()
 
     @contextmanager
-    def _trying(self, what: str) -> Iterator[None]:
+    def trying(self, what: str) -> Iterator[None]:
+        """Keep the block's `OSError` in `errors`, in place of raising it."""
         try:
             yield
             self.errors.pop(what, None)
         except OSError as error:
             self.errors[what] = error.with_traceback(None)
-        is_intact = self._file is not None and not self.errors.keys() - {"reserve", "room"}
+        is_intact = self._file is not None and not self.errors.keys() - HARMLESS
         if is_intact != self._is_marked_intact:
             with suppress(OSError):
                 marker = self._own / "intact"
@@ -222,11 +252,11 @@ class Log:
         if self._file is None or segment is None or segment.end < self.synced:
             return
         if self._reserved < self.end - segment.start + self._segment_bytes:
-            with self._trying("reserve"):
+            with self.trying("reserve"):
                 size = self.end - segment.start + self._segment_bytes * 5 // 4
                 os.posix_fallocate(self._file, 0, size)
                 self._reserved = size
-        with self._trying("write"):
+        with self.trying("write"):
             unwritten = self._held[segment.end - self.synced :]
             _write_all(self._file, unwritten, segment.end - segment.start)
             segment.end = self.end
@@ -253,7 +283,7 @@ class Log:
 
     def note_synced(self, result: int | OSError) -> None:
         if result:
-            with self._trying("sync"):
+            with self.trying("sync"):
                 if isinstance(result, OSError):
                     # Safeguard: a failed sync is not forgotten
                     self._segments[-1].end = min(self._segments[-1].end, self.synced)
@@ -263,16 +293,18 @@ class Log:
         if self.errors:
             self._write()
 
-    def rotate(self, booked: dict[int, int]) -> bool:
-        """Begin a segment and delete old ones, if it is time to. Return whether it was."""
-        with self._trying("room"):
+    def rotate(self, booked: dict[int, int], now: float) -> bool:
+        """Delete old segments, and begin one if it is time to. Return whether it was."""
+        if self.ends:  # A node may be restarted more often than it begins a segment.
+            self._trim(booked, now)
+        with self.trying("room"):
             if shutil.disk_usage(self._own.parent).free < self._segment_bytes // 4:
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         if self._file is not None and (last := self._segments[-1]).end >= self.synced:
             is_young = time.time() < self._opened_at + DAY_S
             if self.synced - last.start < (self._segment_bytes if is_young else 1):
                 return False
-        self._trim(booked)
+        self._trim(booked, now)
         return self._begin_segment()
 
     def _begin_segment(self) -> bool:
@@ -280,7 +312,7 @@ class Log:
         start = self.synced
         path = self._own / f"{start:020d}.segment"
         previous = self._file
-        with self._trying("write" if previous is None else "reserve"):
+        with self.trying("write" if previous is None else "reserve"):
             self._own.mkdir(0o700, parents=True, exist_ok=True)
             self._lock = self._lock or _lock(self._own)
             file = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
@@ -305,13 +337,15 @@ class Log:
         self._write()
         return self._file != previous
 
-    def _trim(self, booked: dict[int, int]) -> None:
+    def _trim(self, booked: dict[int, int], now: float) -> None:
+        """An age counts only if the loader's clock, `now`, roughly agrees with this machine's."""
+        expires = min(time.time(), now + DAY_S) - self._kept_s
         size = sum(each.end - each.start for each in self._segments)
         while len(self._segments) > 1:
             oldest = self._segments[0]
             # Safeguard: age deletes no entry that is not booked
             is_booked = booked.get(oldest.run, 0) >= oldest.end
-            expired = is_booked and oldest.written_at < time.time() - self._kept_s
+            expired = is_booked and oldest.written_at < expires
             if size <= self._kept_bytes and not expired:
                 return
             size -= oldest.end - oldest.start
@@ -319,7 +353,7 @@ class Log:
             with suppress(OSError):
                 oldest.path.unlink()
                 if self._segments[0].run != oldest.run:
-                    del self.ends[oldest.run]
+                    self.ends.pop(oldest.run, None)
                     oldest.path.parent.rmdir()
 
     def owed(self, booked: dict[int, int]) -> list[int]:
@@ -328,13 +362,13 @@ class Log:
         return [run for run, end in ends.items() if booked.get(run, 0) < end]
 
     def read(self, run: int, after: int) -> Report:
-        """The next entries that are still there."""
+        """The next entries that are still there. It raises `OSError` if they cannot be read."""
         on_disk = self.ends.get(run, self.synced)
         for segment in self._segments:
             start = max(after, segment.start)
             size = min(REPORT_BYTES, min(segment.end, on_disk) - start)
             if segment.run == run and size > 0:
-                with suppress(OSError), segment.path.open("rb") as file:
+                with suppress(FileNotFoundError), segment.path.open("rb") as file:
                     entries, size = _split(os.pread(file.fileno(), size, start - segment.start))
                     if entries:
                         return Report(run, after, start, start + size, entries)
@@ -347,6 +381,18 @@ class Log:
         for descriptor in filter(None, (self._file, self._lock)):
             os.close(descriptor)
         self._file = self._lock = None
+
+
+def _runs_in(folder: Path) -> list[Path]:
+    return sorted(path for path in folder.iterdir() if RUN_FOLDER.fullmatch(path.name))
+
+
+def _is_alive(folder: Path) -> bool:
+    try:
+        os.close(_lock(folder))
+    except BlockingIOError:
+        return True
+    return False
 
 
 def _lock(folder: Path) -> int:

@@ -6,7 +6,20 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from ringserve.protocol.usage import NEVER, Closed, Delivery, Entry, Part, Result, Rings, Run
+from ringserve.protocol.usage import (
+    NEVER,
+    Closed,
+    Count,
+    Delivery,
+    Entry,
+    Number,
+    Part,
+    RequestId,
+    Result,
+    Rings,
+    Run,
+    Time,
+)
 from ringserve.rows import tenant_id
 from ringserve.sql import Database
 from ringserve.usage.accounting import RANKED, Attempt, Request
@@ -16,9 +29,18 @@ GONE_S = 600
 """A run that had been silent for this long at the upgrade is taken to have ended."""
 
 
-class _Outcome(Delivery, frozen=True, array_like=True):
+class _Outcome(msgspec.Struct, frozen=True, array_like=True):
     """A gateway's or a head's account. Its tokens had been made, but not always sent."""
 
+    request: RequestId
+    generation: Number
+    tenant: str
+    began: Time
+    result: Result
+    prompt_tokens: Count = 0
+    cached_tokens: Count = 0
+    completion_tokens: Count = 0
+    completion_id: str = ""
     streamed: bool = False
     exchange: int = 0
     attempts: int = 1

@@ -7,7 +7,6 @@
 
 import asyncio
 import logging
-import os
 from collections import deque
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -16,7 +15,6 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
-import numpy as np
 
 from ringserve import clock
 from ringserve.plan.schema import Ring
@@ -25,12 +23,10 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link, stay_with_loader
 from ringserve.protocol.usage import Collect, Delivery, LedgerToNode, Offer, Trouble
-from ringserve.rows import ENTRY
-from ringserve.stage.linux import memory_file
-from ringserve.usage import record
 from ringserve.usage.log import Disk
 from ringserve.usage.record_reader import Label
-from ringserve.usage.scribe import IN_MEMORY, Scribe
+from ringserve.usage.returns import Returns
+from ringserve.usage.scribe import Scribe
 from ringserve.usage.streams import Streams, path_of
 from ringserve.worker import Worker
 
@@ -60,7 +56,8 @@ class Reporter:
         """Apart, so that a delivery is written without waiting for a sync."""
         self._waiting: deque[tuple[Delivery, int | None]] = deque()
         self._has_lost = self._noted_streams = False
-        self._returns: dict[RingId, tuple[Path, record.Record]] = {}
+        self._returns: dict[RingId, Returns] = {}
+        self._memory = disk.memory
         self._ahead_s: float | None = None
         """By how much the loader's Unix time is ahead of `clock.now`."""
         self._asked = 0.0
@@ -92,18 +89,17 @@ class Reporter:
         """Keep a second record of batches that have left the ring's last stage, in memory."""
         ring_id = ring_id.unplaced
         if ring_id not in self._returns:
-            descriptor = memory_file("ringserve-returned")
             label = Label(ring_id, ring.stages[-1].last_layer)
-            os.write(descriptor, record.empty(msgspec.msgpack.encode(label)))
-            path = IN_MEMORY / str(descriptor)
-            self._returns[ring_id] = path, record.Record(path)
-            self._writer.begin(partial(self._scribe.watch, self._now(), path))
-        for table in tables:
-            self._returns[ring_id][1].add(np.frombuffer(table, ENTRY))
+            run = self._identity.incarnation
+            self._returns[ring_id] = Returns(self._memory, run, label, self._watch)
+        self._returns[ring_id].add(tables)
+
+    def _watch(self, path: Path) -> None:
+        self._writer.begin(partial(self._scribe.watch, self._now(), path))
 
     def ring_closed(self, ring_id: RingId) -> None:
-        if returns := self._returns.pop(ring_id, None):
-            self.close(returns[0])
+        if (returns := self._returns.pop(ring_id, None)) and returns.path:
+            self.close(returns.path)
 
     def passed(self, client: int, delivery: Delivery, *, is_last: bool) -> None:
         """Take a gateway's word at a request's first token or end, before its client hears."""
@@ -198,6 +194,7 @@ class Reporter:
                     replies.put_nowait(message.positions)
                     continue
                 self._ahead_s = message.now - clock.now()
+                self._scribe.clock_went_back = message.went_back
                 if message.through > self._asked:
                     self._asked = message.through
                     self._hurry.set()

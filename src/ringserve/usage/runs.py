@@ -18,10 +18,13 @@ from ringserve.sql import Database
 
 FORGOTTEN = 0
 """The number of a made-up run, which stands for all that the journal has dropped."""
+UNWITNESSED = "journal"
+"""The role of a made-up run, which stands for any that only a lost journal knew of."""
 
 
 class Account(msgspec.Struct, array_like=True):
     run: Run
+    """If the journal lacks it, its `since` is `NEVER` until its log shows work, and then 0."""
     position: int = 0
     """How much of its log is booked."""
     through: float = 0
@@ -30,6 +33,17 @@ class Account(msgspec.Struct, array_like=True):
     """It has ended, and all that it did is booked."""
     left: int = 0
     """How many entries that later runs logged for it are booked. They continue its own log."""
+    has_worked: bool = False
+    """Its log has a time or a fact, so a loader has known it."""
+
+    def note_work(self) -> None:
+        self.has_worked = True
+        if self.run.since == NEVER:
+            self.run = replace(self.run, since=0)
+
+    @property
+    def booked_through(self) -> float:
+        return max(self.run.since, self.through)
 
     def cut(self, forgot_at: float) -> Cut | None:
         """The one that stands here, in a ledger that last lost its own data at `forgot_at`."""
@@ -47,6 +61,11 @@ class Account(msgspec.Struct, array_like=True):
     @property
     def node(self) -> str:
         return f"{'host' if self.run.role == 'agent' else 'gateway'} {self.run.name}"
+
+    @property
+    def silence(self) -> str:
+        """The cause of its gap while it may be alive."""
+        return f"{self.node} did not report"
 
     def cut_here(self, forgot_at: float, accepted: Gap | None = None) -> None:
         cut = Cut(self.position, NEVER, accepted, self._cut_number(forgot_at), self.left)
@@ -82,10 +101,15 @@ class Account(msgspec.Struct, array_like=True):
     def gap(self, now: float, forgot_at: float, *, is_replaced: bool = False) -> Gap | None:
         """What may be missing up to `now`."""
         run = self.run
-        since = max(run.since, self.through)
+        since = self.booked_through
         is_dead = since <= run.ended_at < NEVER  # One that has reported since was not.
         # Safeguard: a gap ends where its host left the ring
         until = min(now, run.idle_since, run.ended_at if is_dead else NEVER)
+        rest_began, rest_ended = run.rest
+        if since >= rest_began:
+            since = max(since, rest_ended)
+        elif now <= rest_ended:
+            until = min(until, rest_began)
         if self.whole or self.is_written_off(forgot_at) or until <= since:
             return None
         # A cut here would move what an earlier report may have shown, so the gap goes on.
@@ -94,10 +118,12 @@ class Account(msgspec.Struct, array_like=True):
             until = now
         if run.number == FORGOTTEN:
             cause = "the ledger was lost, with the usage of nodes that stopped long ago"
+        elif run.role == UNWITNESSED:
+            cause = "the journal was lost, and no node that ran all the while can say who else did"
         elif is_dead or is_replaced:
             cause = f"{self.node} lost power or its disk, or could not write its log"
         else:
-            cause = f"{self.node} did not report"
+            cause = self.silence
         key = run.number, self.position
         later = self.left, self._cut_number(forgot_at)
         return make_gap(key + later if any(later) else key, cause, since, until)
@@ -116,6 +142,10 @@ def read_accounts(db: Database, numbers: Iterable[int] | None = None) -> dict[in
     sql = "SELECT run, state FROM usage_accounts WHERE "
     rows = db.execute(sql + "settled = 0") if numbers is None else db.among(sql + "run", numbers)
     return {number: _decode(state) for number, state in sorted(rows)}
+
+
+def all_accounts(db: Database) -> list[Account]:
+    return [_decode(state) for (state,) in db.execute("SELECT state FROM usage_accounts")]
 
 
 def write_accounts(db: Database, accounts: Collection[Account]) -> None:

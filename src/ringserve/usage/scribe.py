@@ -12,9 +12,9 @@ A round is `checkpoint`, `log.sync` and `confirm`. Every method may block on the
 import errno
 import logging
 import math
-import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Literal
 
@@ -24,8 +24,8 @@ from msgspec.structs import replace
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.usage import Closed, Delivery, Entry, Report, Trouble
-from ringserve.usage import record, streams
+from ringserve.protocol.usage import SKEW_S, Closed, Delivery, Entry, Report, Trouble
+from ringserve.usage import record, returns, streams
 from ringserve.usage.log import Disk, Log
 from ringserve.usage.record_reader import Label, Ranges, RecordReader
 from ringserve.usage.spares import Spares
@@ -39,7 +39,6 @@ IDLE_S = 10
 """How often a run with no work makes a checkpoint."""
 AT_ONCE = 2000
 """Deliveries in one entry."""
-IN_MEMORY = Path("/proc/self/fd")
 
 log = logging.getLogger(__name__)
 
@@ -50,6 +49,8 @@ class Scribe:
         """How much of each run's log the ledger has."""
         self.collected = 0.0
         """The newest `Collect` whose answer is in the log."""
+        self.clock_went_back = False
+        """The loader has said so."""
         self._run = run
         self._folder = state_dir / "usage"
         self.log = Log(self._folder / "log", name, run, disk)
@@ -60,7 +61,10 @@ class Scribe:
         self._open: set[Path] = set()
         self._inherited: set[Path] = set()
         """An earlier agent's records."""
-        self._closing = list(self.log.unclosed.values())
+        self._has_inherited = False
+        self._untaken: list[Callable[[], None]] = []
+        """Each opens a file that it could not open before."""
+        self._closing: list[Closed] = []
         self._closing_end = math.inf
         self._rings: dict[RingId, Ring] = {}
         self._unconfirmed: list[Ranges] = []
@@ -68,33 +72,61 @@ class Scribe:
         self._ended: list[RecordReader] = []
         self._through = 0.0
         self._has_stopped = False
+        self._look_back()
         with suppress(OSError):  # The node must come up on a full disk, to say so.
-            if not self.log.has_rival:
-                self._inherit()
-                self._spares.find()
             if role == "agent":
                 self._spares.refill(0)
-            else:
-                streams.remove_abandoned(disk.memory)
+            streams.remove_abandoned(disk.memory)
+
+    def _look_back(self) -> None:
+        """Take what dead runs have left. What has to wait is tried again in each round."""
+        self.log.look_back()
+        with self.log.trying("leftovers"):
+            if self.log.knows_the_dead and not self._has_inherited:
+                self._inherit()
+            errors = []
+            for take in list(self._untaken):
+                try:
+                    take()
+                    self._untaken.remove(take)
+                except OSError as error:
+                    errors.append(error)
+            if errors:
+                raise errors[0]
 
     def _inherit(self) -> None:
-        for path in sorted(self._folder.glob("*.record")):
-            try:
-                self._records[path] = RecordReader(path)
-                self._inherited.add(path)
-            except (OSError, ValueError, TypeError, msgspec.DecodeError) as error:
-                log.warning("the usage record %s is damaged: %s", path, error)
+        unclosed = self.log.unclosed
+        paths = sorted(path for path in self._folder.iterdir() if path.suffix == ".record")
+        for closed in unclosed.values():
+            paths += returns.left_by(self._memory, closed.run)
+        self._spares.find()
+        self._inherited = set(paths) - self._records.keys()
+        self._untaken += (partial(self._take_record, path) for path in sorted(self._inherited))
+        self._untaken += (partial(self._take_streams, *each) for each in unclosed.items())
+        self._closing = list(unclosed.values())
+        self._has_inherited = True
+
+    def _take_record(self, path: Path) -> None:
+        try:
+            self._records[path] = RecordReader(path)
+        except (FileNotFoundError, ValueError, TypeError, msgspec.DecodeError) as error:
+            log.warning("the usage record %s is damaged: %s", path, error)
+            if path.suffix == ".record":  # Any other is only a second record.
                 # Safeguard: a damaged record is a loss
                 self._closing = [replace(each, whole=False) for each in self._closing]
-                path.unlink()
-        for folder, closed in self.log.unclosed.items():
-            path = streams.path_of(self._memory, closed.run)
-            try:
-                if path.exists() or (folder / "streams").exists():
-                    # Safeguard: the streams of a killed gateway are billed
-                    self.deliver(0, list(streams.left_in(path)), left_by=closed.run)
-            except (OSError, TypeError, msgspec.DecodeError):
-                self._closing = [replace(each, whole=False) for each in self._closing]
+                for folder in filter(Path.is_dir, self.log.unclosed):  # For a later run to see.
+                    (folder / "intact").unlink(missing_ok=True)
+            path.unlink(missing_ok=True)
+            self._inherited.discard(path)
+
+    def _take_streams(self, folder: Path, closed: Closed) -> None:
+        path = streams.path_of(self._memory, closed.run)
+        try:
+            if path.exists() or (folder / "streams").exists():
+                # Safeguard: the streams of a killed gateway are billed
+                self.deliver(0, list(streams.left_in(path)), left_by=closed.run)
+        except (FileNotFoundError, ValueError, TypeError, msgspec.DecodeError):
+            self._closing = [replace(each, whole=False) for each in self._closing]
 
     @property
     def trouble(self) -> Trouble:
@@ -126,16 +158,25 @@ class Scribe:
         path = self._folder / f"{label.ring.generation}-{self._run:x}-{self._made}.record"
         self._spares.move_one(record.draft_of(path))
         record.create(path, msgspec.msgpack.encode(label))
-        self.watch(now, path)
+        try:
+            reader = RecordReader(path)
+        except OSError:
+            self._spares.take_unused(path)
+            raise
+        self._begin_work(now, path)
+        self._records[path] = reader
         self._spares.refill(len(self._open))
         return path
 
     def watch(self, now: float, path: Path) -> None:
-        """Take a record. One that is `IN_MEMORY` has its descriptor closed at its end."""
-        if not self._records and now > self._through:
+        """Take a second record, at the next checkpoint."""
+        self._begin_work(now, path)
+        self._untaken.append(partial(self._take_record, path))
+
+    def _begin_work(self, now: float, path: Path) -> None:
+        if not (self._records or self._open) and now > self._through:
             self._through = now
             self._append(Entry(now, through=now))
-        self._records[path] = RecordReader(path)
         self._open.add(path)
 
     def close_record(self, path: Path) -> None:
@@ -148,8 +189,9 @@ class Scribe:
     def _release(self, path: Path, *, is_used: bool) -> None:
         self._records.pop(path).close()
         self._inherited.discard(path)
-        if path.parent == IN_MEMORY:
-            os.close(int(path.name))
+        if path.suffix != ".record":
+            with suppress(OSError):
+                path.unlink()
         else:
             (self._spares.take_used if is_used else self._spares.take_unused)(path)
 
@@ -169,9 +211,17 @@ class Scribe:
         self, now: float, asked: float, running: Sequence[Delivery], *, last: bool = False
     ) -> None:
         """`now` is 0 until a loader has told the time. `running` is a gateway's, as of now."""
-        if self.log.rotate(self.booked) and self._rings:
+        self._look_back()
+        if self.log.rotate(self.booked, now) and self._rings:
             self._append(Entry(now, rings=tuple(self._rings.items())))
+        if self.clock_went_back and self._through > now + SKEW_S:
+            self._through, self.collected = now - 2 * STEP_S, 0
+            self._append(Entry(now, through=self._through, rewinds=True))
         if not self._is_confirmed():
+            return
+        with self.log.trying("map"):
+            windows = {reader: reader.windows() for reader in self._records.values()}
+        if "map" in self.log.errors:
             return
         everything = last or asked > self.collected
         through = (now - STEP_S - self._run % SPREAD_S) // STEP_S * STEP_S
@@ -185,21 +235,21 @@ class Scribe:
             left_by = (
                 self._closing[0].run if self._closing and reader.path in self._inherited else 0
             )
-            for window in reader.windows():
+            for window in windows[reader]:
                 if taken := reader.unlogged(window, math.inf if reader in self._ended else before):
                     self._append(Entry(now, parts=taken.parts, left_by=left_by))
                     self._unconfirmed.append(taken)
         self.deliver(now, [each for each in running if each.began < before])
         closed = []
         # Safeguard: a run is closed only when its stages have ended
-        if self._inherited <= {reader.path for reader in self._ended}:
+        if self._inherited <= {reader.path for reader in self._ended} and not self._untaken:
             closed, self._closing = self._closing, []
-        if last and not self._open and not self._closing:
+        if last and not (self._open or self._closing or self._untaken):
             closed.append(Closed(self._run, self.log.end, whole=True))
         if closed or everything or through > self._through:
             self._through = max(self._through, through)
             self._append(Entry(now, through=self._through, closed=tuple(closed)))
-        if not self._closing:
+        if self._has_inherited and not self._closing:
             self._closing_end = min(self._closing_end, self.log.end)
         self._unconfirmed_end = self.log.end
         self._has_stopped |= last
@@ -248,7 +298,17 @@ class Scribe:
 
     def report(self) -> Report:
         """The next stretch that the ledger lacks. It is empty if there is none."""
-        run = next(iter(self.log.owed(self.booked)), self._run)
-        report = self.log.read(run, self.booked.get(run, 0))
-        more = bool(self.log.owed({**self.booked, run: report.end}))
+        position = self.booked.get(self._run, 0)
+        report = Report(self._run, position, position, position, [])
+        errors = []
+        with self.log.trying("read"):
+            for run in self.log.owed(self.booked):
+                try:
+                    report = self.log.read(run, self.booked.get(run, 0))
+                    break
+                except OSError as error:
+                    errors.append(error)
+            if errors:
+                raise errors[0]
+        more = bool(self.log.owed({**self.booked, report.run: report.end}))
         return replace(report, collected=0 if more else self.collected, more=more)

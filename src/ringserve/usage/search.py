@@ -16,6 +16,7 @@ from ringserve.rows import tenant_id
 from ringserve.sql import Database
 from ringserve.usage import gaps
 from ringserve.usage.accounting import (
+    RANKED,
     REPEATED,
     RESULTS,
     ROWS,
@@ -24,10 +25,12 @@ from ringserve.usage.accounting import (
     Request,
     by_stage,
 )
+from ringserve.usage.exports import Export
 from ringserve.usage.runs import make_gap
 from ringserve.usage.tables import (
     HOUR_S,
     LONG_S,
+    STAMP,
     decode_request,
     decode_ring,
     read_repeats,
@@ -54,8 +57,13 @@ class Collected:
 
 
 class Search:
-    def __init__(self, db: Database, query: Query, collected: Collected | None) -> None:
-        """A later page of requests has no `collected`, and looks for no gaps."""
+    def __init__(
+        self, db: Database, query: Query, collected: Collected | None, export: Export | None = None
+    ) -> None:
+        """A later page of requests has the first one's `export`, and looks for no gaps."""
+        if collected and query.until is not None:
+            export = Export(query, query.until, collected.through)
+        self.export = export
         self._db = db
         self._query = query
         self._collected = collected
@@ -77,20 +85,27 @@ class Search:
                 self._widen(horizon)
             if self._collected:
                 self._judge(self._collected)
-        expired = make_gap("expired", "the requests' details have expired", 0, horizon)
         if query.request is not None:
-            if not self._read_one(query.request) and horizon:
-                self._gaps.append(expired)
+            details_since = FOR_EVER if self._read_one(query.request) else 0
         elif is_by_request:
             self._more = self._read_page(query.after, self._since, self._until)
-            if horizon and self._since <= horizon:
-                self._gaps.append(expired)
+            details_since = self._since
         else:
             yield from self._read_range()
-        with transaction(self._db):
+            ragged = [self._since] * (self._since % HOUR_S > 0)
+            ragged += [_hour(self._until)] * (self._until % HOUR_S > 0)
+            details_since = min(ragged, default=FOR_EVER)
+        with transaction(self._db) as horizon:  # Details may have expired while they were read.
+            if horizon and details_since <= horizon:
+                cause = "the requests' details have expired"
+                self._gaps.append(make_gap("expired", cause, 0, horizon))
             sql = "SELECT tenant, name FROM usage_tenants WHERE since < ?"
             self._names = dict(self._db.execute(sql, (self._until,)))
             lines = self._lines()
+        if self.export:
+            self.export.add(lines, self.answer())
+        if not self._more:
+            self._conclude()
         for at in range(0, len(lines), PAGE):
             yield lines[at : at + PAGE]
 
@@ -98,6 +113,18 @@ class Search:
         since = None if self._query.since is None else self._since
         until = None if self._query.until is None else self._until
         return Answer(self._gaps, since, until, self._more)
+
+    def _conclude(self) -> None:
+        db, query = self._db, self._query
+        with transaction(db):
+            if query.every_gap:
+                self._gaps += gaps.doubts(db)
+            elif self.export:
+                self._gaps = self.export.conclude(
+                    db, gaps.doubts_about(db, query.since, query.until)
+                )
+            else:
+                self._gaps += gaps.doubts_about(db, query.since, query.until)
 
     def _widen(self, horizon: float) -> None:
         if _hour(self._until) <= horizon:
@@ -124,7 +151,8 @@ class Search:
         if number and number not in collected.saved_at and not self._db.execute(known, (number,)):
             cause = f"neither the journal nor the ledger knows generation {number}"
             self._gaps.append(make_gap(cause, cause, 0, until))
-        if all(gap.accepted for gap in self._gaps):
+        # No gap touches an empty period, so that shows nothing about the time before it.
+        if since < until and all(gap.accepted for gap in self._gaps):
             # Safeguard: a complete report closes its period
             gaps.close(self._db, until)
 
@@ -155,12 +183,14 @@ class Search:
         tenant = "tenant" if "tenant" in by else "0"
         place = "ring, layer" if "stage" in by else "CAST('' AS TEXT), 0"
         with transaction(self._db):
-            for *group, ring, layer, measure, amount in self._db.execute(
-                f"SELECT {day}, {tenant}, generation, {place}, measure, SUM(amount) "
-                "FROM usage_totals WHERE hour >= ? AND hour < ? "
+            for *group, ring, layer, measure, amount, damaged in self._db.execute(
+                f"SELECT {day}, {tenant}, generation, {place}, measure, SUM(amount), "
+                f"MAX(ABS(stamp - ({STAMP}))) FROM usage_totals AS t WHERE hour >= ? AND hour < ? "
                 f"{''.join(f'AND {name} = ? ' for name in wanted)} GROUP BY 1, 2, 3, 4, 5, 6",
                 (hour, stop, *wanted.values()),
             ):
+                if damaged or measure not in (ROWS, REPEATED, *TOKENS, *RANKED):
+                    raise ValueError(f"a total of {measure} does not match its stamp")
                 self._sums[self._group(*group)][ring, layer, measure] += int(amount)
             following = self._db.execute(
                 "SELECT MIN(hour) FROM usage_totals WHERE hour >= ? AND hour < ?", (stop, end)

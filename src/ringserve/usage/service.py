@@ -16,6 +16,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
+from weakref import WeakKeyDictionary
 
 import msgspec
 
@@ -29,6 +30,7 @@ from ringserve.protocol.operator import Problem
 from ringserve.sql import Database, StoreError
 from ringserve.usage.backup import send_backup
 from ringserve.usage.booking import Arrival
+from ringserve.usage.exports import Export
 from ringserve.usage.ledger import Ledger
 from ringserve.usage.search import Collected, Search
 from ringserve.worker import Worker
@@ -79,6 +81,8 @@ class LedgerService:
         self._db = database
         self._loader = loader
         self._has_a_past = loader.state.lost or loader.state.highest_generation > 0
+        times = (max(run.since, run.revised_at) for run in loader.state.runs.values())
+        self._journal_at = 0 if loader.state.lost else max(times, default=wire.NEVER)
         self._ledger = Ledger(database)
         self._worker = Worker(database.close)
         self._opened = self._stopped = False
@@ -87,10 +91,16 @@ class LedgerService:
         self._nodes: dict[int, _Node] = {}
         """By run."""
         self._waiting: list[tuple[Arrival, asyncio.Future[wire.Booked]]] = []
+        self._exports: WeakKeyDictionary[Link, Export] = WeakKeyDictionary()
+        """Of the reports that have further pages."""
         self._work = asyncio.Event()
         self._hurry = asyncio.Event()
         self._share_at = 0.0
         self._shared: dict[int, wire.Run] = {}
+        self._latest = 0.0
+        """No run is booked through a later time."""
+        self._rewinds: list[wire.Gap] = []
+        """The times that come twice, since a loader's clock went back."""
         self.problem = ""
         """Why nothing can be booked at present."""
 
@@ -102,6 +112,14 @@ class LedgerService:
                 "before; if the clock is right now, restart the loader"
             )
             problems.append(Problem("clock_stepped", text))
+        for gap in self._rewinds:
+            if not gap.accepted and self._now() < gap.until:
+                text = (
+                    f"the loader's clock is {gap.until - gap.since:.0f} s behind an earlier one's, "
+                    "so no period of usage is complete; if it is right now, run `ringserve usage "
+                    f"--accept {gap.id}`, and otherwise set it and restart the loader"
+                )
+                problems.append(Problem("clock_stepped", text))
         for node in self._nodes.values():
             if node.trouble and node.trouble.kind:
                 role, name = node.name
@@ -115,6 +133,10 @@ class LedgerService:
 
     def _now(self) -> float:
         return self._loader.unix_time(clock.now())
+
+    def _collect_through(self, through: float) -> wire.Collect:
+        now = self._now()
+        return wire.Collect(through, now, any(now < gap.until for gap in self._rewinds))
 
     async def run(self) -> None:
         beating = asyncio.create_task(self._show_life())
@@ -155,7 +177,7 @@ class LedgerService:
         while True:
             await asyncio.sleep(2 * TICK_S)
             for node in self._nodes.values():
-                node.link.send(wire.Collect(node.asked, self._now()))
+                node.link.send(self._collect_through(node.asked))
 
     async def converse(self, link: Link) -> None:
         if link.peer.role == "operator":
@@ -174,7 +196,7 @@ class LedgerService:
         if earlier := self._nodes.pop(run, None):
             earlier.link.abort()
         self._nodes[run] = node
-        link.send(wire.Collect(0, self._now()))
+        link.send(self._collect_through(0))
         try:
             while True:
                 await self._hear(node, await link.receive(FROM_NODE, QUIET_S, MAX_MESSAGE_BYTES))
@@ -205,7 +227,7 @@ class LedgerService:
                 self._hurry.set()
             booked = await future
             if booked.positions[message.run] >= message.end:
-                node.collected = max(node.collected, message.collected)
+                node.collected = max(node.collected, min(message.collected, node.asked))
         node.link.send(booked)
         node.busy_until = clock.now() + COLLECT_S
 
@@ -216,7 +238,8 @@ class LedgerService:
 
     def _open_and(self, work: Callable[[], T]) -> T:
         if not self._opened:
-            self._ledger.open(self._loader.unix_time(self._began_at), has_a_past=self._has_a_past)
+            began_at = self._loader.unix_time(self._began_at)
+            self._ledger.open(began_at, has_a_past=self._has_a_past, journal_at=self._journal_at)
             self._opened = True
         return work()
 
@@ -224,6 +247,8 @@ class LedgerService:
         journaled = dict(self._loader.state.runs)
         share = partial(self._ledger.share_runs, journaled, self._now())
         self._loader.note_runs(*await self._call(share))
+        follow = partial(self._ledger.follow_clock, self._now)
+        self._latest, self._rewinds = await self._call(follow)
         self._shared = journaled
         self._share_at = clock.now() + TICK_S
 
@@ -252,7 +277,8 @@ class LedgerService:
                 link.send(wire.Lines([]))
             answer = work.result()
             if isinstance(message, wire.Query | wire.Accept):
-                await self._share_runs()  # So that cuts outlive the ledger.
+                await self._share_runs()  # So that cuts and digests outlive the ledger.
+                await self._await_journal(self._now())
             link.send(answer or wire.Answer())
         except LinkError:
             raise
@@ -275,21 +301,29 @@ class LedgerService:
                 return self._search(link, message)
 
     async def _search(self, link: Link, query: wire.Query) -> wire.Answer:
-        search = Search(self._db, query, None if query.after else await self._collect(query.until))
+        collected = None if query.after else await self._collect(query.until)
+        search = Search(self._db, query, collected, self._exports.pop(link, None))
         steps = search.steps()
         while (lines := await self._call(lambda: next(steps, None))) is not None:
             if lines:
                 link.send(wire.Lines(lines))
+        if search.export and search.answer().more:
+            self._exports[link] = search.export
         return search.answer()
+
+    async def _await_journal(self, through: float) -> None:
+        if not await _wait_for(lambda: self._loader.runs_known_at >= through):
+            raise StoreError("the loader is waiting for the nodes, or for its journal")
 
     async def _collect(self, until: float | None) -> Collected:
         """Have every node report all that it has, unless the period is booked already."""
         loader = self._loader
         if until is not None and 0 < until - self._now() < COLLECT_S:  # The operator's clock.
             await asyncio.sleep(until - self._now() + 0.001)
-        if not await _wait_for(lambda: loader.runs_known_at):
-            raise StoreError("the loader is waiting for the nodes, or for its journal")
+        await self._await_journal(1)
         await self._share_runs()
+        # After a loader with a slightly faster clock, a silent run would seem to have answered.
+        await asyncio.sleep(self._latest - self._now() + 0.001)
         through = self._now()
         end = min(through, until or through)
         behind = await self._call(partial(self._ledger.behind, end))
@@ -299,8 +333,7 @@ class LedgerService:
             runs = (each.run for each in ([a for a, _ in behind] if is_fresh else expected))
             await self._ask_all(through, {(run.role, run.name) for run in runs if run.name})
         # A loader that has been replaced commits nothing, and so cannot miss a newer run.
-        if not await _wait_for(lambda: loader.runs_known_at >= through):
-            raise StoreError("the loader is waiting for the nodes, or for its journal")
+        await self._await_journal(through)
         await self._share_runs()
         state = loader.state
         saved_at = {number: each.row.saved_at for number, each in state.past.items()}
@@ -319,7 +352,7 @@ class LedgerService:
                 owing = True
                 if node.asked < through:
                     node.asked = through
-                    node.link.send(wire.Collect(through, self._now()))
+                    node.link.send(self._collect_through(through))
                 if not self.problem:
                     give_up_at = max(give_up_at, node.busy_until)
             if not (missing or owing) or clock.now() >= min(give_up_at, began + CATCH_UP_S):

@@ -26,6 +26,7 @@ class Spares:
 
     def find(self) -> None:
         """Take over an earlier agent's."""
+        self._paths = []
         for path in [*self._folder.glob("*.spare"), *self._folder.glob("*.draft")]:
             found = path.lstat()  # A copy of the folder may have holes.
             if path.suffix == ".spare" and found.st_blocks * 512 >= found.st_size == SPARE_BYTES:

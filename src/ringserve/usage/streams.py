@@ -5,6 +5,7 @@
 - The file is in memory, so no disk can hold a token up. It exists only while a slot is in use.
 """
 
+import fcntl
 import mmap
 import os
 import time
@@ -17,6 +18,7 @@ import msgspec
 from msgspec.structs import replace
 
 from ringserve.protocol.usage import Delivery
+from ringserve.usage import returns
 
 SLOTS = 65_536
 SLOT_BYTES = 1024
@@ -105,7 +107,7 @@ class Streams:
 def left_in(path: Path) -> Iterator[Delivery]:
     """The requests of a run that was killed. One that was still streaming has failed."""
     if path.stat().st_uid != os.geteuid():
-        raise PermissionError(f"{path} is another user's")
+        raise ValueError(f"{path} is another user's")
     data = path.read_bytes()
     counts = memoryview(data[:COUNTS_BYTES]).cast("I")
     for slot, at in enumerate(range(COUNTS_BYTES, len(data), SLOT_BYTES)):
@@ -117,8 +119,11 @@ def left_in(path: Path) -> Iterator[Delivery]:
 
 
 def remove_abandoned(memory: Path) -> None:
-    """Those of gateways that never came back. Should one still come, it names a gap."""
-    for path in memory.glob("ringserve-streams-*"):
+    """Those of nodes that never came back. Should a gateway still come, it names a gap."""
+    for path in *memory.glob("ringserve-streams-*"), *memory.glob(f"{returns.PREFIX}-*"):
         with suppress(OSError):
-            if path.stat().st_mtime < time.time() - ABANDONED_S:
-                path.unlink()
+            found = path.lstat()
+            if found.st_uid == os.geteuid() and found.st_mtime < time.time() - ABANDONED_S:
+                with path.open("rb") as file:  # A write to a mapping may leave its time as it was.
+                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    path.unlink()

@@ -12,13 +12,18 @@ from ringserve.sql import Database, StoreError
 from ringserve.usage import older
 from ringserve.usage.accounting import Attempt, Request
 
-VERSION = 3
+VERSION = 4
+DETAILS_VERSION = 3
 HOUR_S = 3600
 LONG_S = 300
 """A request whose facts span more than this is also filed under its last date."""
 CACHE_KIB = 64 << 10
 LARGEST = 2**63 - 1
 TIME = "DOUBLE PRECISION"
+STAMP = "t.amount + t.hour + t.generation % 999983 + t.tenant % 999983 + t.layer"
+"""A total's `stamp`, which shows a flipped bit. One that an older release wrote last has none."""
+DAYS = 10**6
+"""A gap's `day` has this added for each earlier gap of its kind on that day."""
 
 TABLES = {
     # One row. Details of requests that were dated up to `horizon` may be gone.
@@ -42,6 +47,11 @@ TABLES = {
         PRIMARY KEY (request, generation, session)""",
     # The operator's limit, if there is one.
     "limits": "requests BIGINT",
+    # See `exports`. `at` is when it was made.
+    "exports": f"digest BIGINT PRIMARY KEY, query TEXT, until {TIME}, at {TIME}",
+    # Resends whose first sending the ledger lacks, with the dates that count nothing of them.
+    "orphans": f"""request BYTEA, generation BIGINT, day BIGINT, since {TIME}, until {TIME},
+        PRIMARY KEY (request, generation, since)""",
 }
 ADDED_COLUMNS = (
     # The end of the latest period that was reported complete.
@@ -53,11 +63,15 @@ ADDED_COLUMNS = (
     f"usage_tenants ADD COLUMN since {TIME} DEFAULT 0",
 )
 
-_MARK = bytes([VERSION])
+_MARK = bytes([DETAILS_VERSION])
 """Details of older formats begin otherwise. There are too many to convert all at once."""
 _encode = msgspec.msgpack.Encoder().encode
 _decode_request = msgspec.msgpack.Decoder(Request).decode
 decode_ring = msgspec.msgpack.Decoder(Ring).decode
+
+
+def stamp(hour: int, generation: int, tenant: int, _: str, layer: int, __: str, amount: int) -> int:
+    return amount + hour + generation % 999983 + tenant % 999983 + layer
 
 
 def encode(details: Request | Attempt) -> bytes:
@@ -65,7 +79,7 @@ def encode(details: Request | Attempt) -> bytes:
 
 
 def decode_request(data: bytes) -> Request:
-    return _decode_request(data[1:]) if data[0] == VERSION else older.request(data)
+    return _decode_request(data[1:]) if data[0] == DETAILS_VERSION else older.request(data)
 
 
 def read_repeats(
@@ -79,7 +93,7 @@ def read_repeats(
         rows = db.among(f"{sql} AND session", (each.to_bytes(8) for each in sessions), key)
     present = {attempt.session for attempt in request.attempts}
     for (data,) in rows:
-        if data[0] == VERSION:
+        if data[0] == DETAILS_VERSION:
             attempt = msgspec.msgpack.decode(data[1:], type=Attempt)
         else:
             attempt = older.repeat(data, request.first)
@@ -90,29 +104,49 @@ def read_repeats(
 @contextmanager
 def transaction(db: Database) -> Iterator[float]:
     """A transaction that excludes any other loader's. Gives the horizon."""
-    with db.transaction():
+    with _naming_damage(), db.transaction():
         if not db.has_table("usage_ledger"):
             create(db)
         if db.path:
             db.execute(f"PRAGMA cache_size = -{CACHE_KIB}")
-        lock = "" if db.path else " FOR UPDATE"
-        ((version, horizon),) = db.execute("SELECT version, horizon FROM usage_ledger" + lock)
-        if version > VERSION:
-            raise StoreError(f"the ledger has format {version}, which needs a newer ringserve")
-        if version < VERSION:
-            create(db, version)
-        yield horizon
+        yield upgrade(db)
+
+
+def upgrade(db: Database) -> float:
+    """Lock the ledger, bring it to the present format, and return its horizon."""
+    lock = "" if db.path else " FOR UPDATE"
+    ((version, horizon),) = db.execute("SELECT version, horizon FROM usage_ledger" + lock)
+    if version > VERSION:
+        raise StoreError(f"the ledger has format {version}, which needs a newer ringserve")
+    if version < VERSION:
+        create(db, version)
+    return float(horizon)
+
+
+@contextmanager
+def _naming_damage() -> Iterator[None]:
+    try:
+        yield
+    except (msgspec.DecodeError, ArithmeticError, LookupError, TypeError, ValueError) as error:
+        raise StoreError(
+            f"the ledger has a damaged row ({error!r}); restore a backup of it, or remove it, "
+            "and it catches up from the nodes' logs"
+        ) from error
 
 
 def create(db: Database, found_version: int = 0) -> None:
     for name, columns in TABLES.items():
         if not db.has_table(f"usage_{name}"):
             db.execute(f"CREATE TABLE usage_{name} ({columns})")
-    for column in ADDED_COLUMNS:
+    for column in ADDED_COLUMNS if found_version < 3 else ():
         db.execute(f"ALTER TABLE {column}")
+    # A period that ends by this time may have been exported, though no digest of it is kept.
+    db.execute(f"ALTER TABLE usage_ledger ADD COLUMN unproven {TIME} DEFAULT 0")
+    db.execute("ALTER TABLE usage_totals ADD COLUMN stamp BIGINT")
     if found_version:
-        older.migrate(db, found_version)
-        db.execute("UPDATE usage_ledger SET version = ?", (VERSION,))
+        if found_version < 3:
+            older.migrate(db, found_version)
+        db.execute("UPDATE usage_ledger SET version = ?, unproven = closed", (VERSION,))
     else:
         db.execute("CREATE INDEX usage_requests_began ON usage_requests (began)")
         db.execute(
@@ -149,11 +183,19 @@ def put_ring(db: Database, ring_id: RingId, ring: Ring) -> None:
 def add_gap(
     db: Database, host: str, cause: str, generation: int | None, since: float, until: float
 ) -> None:
+    """Widen the day's gap of this kind, but not over a time that has been closed since."""
     generations = (0, LARGEST) if generation is None else (generation, generation)
+    day = int(until // (24 * HOUR_S))
+    for last, is_passed in db.execute(
+        "SELECT day, until < closed FROM usage_gaps, usage_ledger WHERE host = ? AND cause = ? "
+        f"AND oldest = ? AND day % {DAYS} = ? ORDER BY day DESC LIMIT 1",
+        (host, cause, generations[0], day),
+    ):
+        day = last + DAYS * is_passed
     db.execute(
         """INSERT INTO usage_gaps AS g VALUES (?, ?, ?, ?, ?, ?, ?)
         ON CONFLICT (host, cause, day, oldest) DO UPDATE SET
         since = CASE WHEN g.since < excluded.since THEN g.since ELSE excluded.since END,
         until = CASE WHEN g.until > excluded.until THEN g.until ELSE excluded.until END""",
-        (host, cause, int(until // (24 * HOUR_S)), *generations, since, until),
+        (host, cause, day, *generations, since, until),
     )

@@ -28,7 +28,7 @@ from ringserve.proof.simulator.loader import Loader, Store
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import EPOCH_S, Process
 from ringserve.protocol.control import Assignment
-from ringserve.protocol.usage import Delivery, Gap, Grouping, Line, Query
+from ringserve.protocol.usage import NEVER, Delivery, Gap, Grouping, Line, Query
 from ringserve.rows import Table
 from ringserve.sql import Database
 from ringserve.usage.booking import Arrival
@@ -98,8 +98,6 @@ class Books:
     _copy: bytes = b""
     _has_booked: bool = False
     _forgot: bool = False
-    _wrote_off_booked: bool = False
-    """A gap was accepted for a log that an earlier ledger may have read."""
     _sent: dict[tuple[int, int], Delivery] = field(default_factory=dict)
     """By gateway's run and client."""
 
@@ -207,9 +205,6 @@ class Books:
             self._world.reached["ledger lost"] += 1
             self._db = InMemory(self._random.choice([b"", self._copy]))
             self._has_booked, self._forgot = False, True
-            if self._wrote_off_booked:
-                self._world.reached["limit: a backup has what a later ledger wrote off"] += 1
-                self._final.clear()
             for run in self._runs.values():
                 run.is_stale = True
         elif self._has_booked and self._random.random() < LEDGER_LOSS_CHANCE * 5:
@@ -235,7 +230,8 @@ class Books:
             self._round(node, self._now if ask and node in linked else 0)
         if core and linked:
             if self._forgot and not self._has_booked:
-                Ledger(self._db).open(self._now, has_a_past=True)
+                journal_at = 0 if core.state.lost else NEVER
+                Ledger(self._db).open(self._now, has_a_past=True, journal_at=journal_at)
             self._share(core)
             for node in linked:
                 self._report(self._runs[node])
@@ -271,13 +267,11 @@ class Books:
 
     def _ask(self, core: Core) -> None:
         world = self._world
+        self._share(core)
         with self._db.transaction():
             known = {number for (number,) in self._db.execute("SELECT run FROM usage_accounts")}
-        if not self._workers <= known:
-            world.require(self.site.limits.journal_forgot, "a run had work and is not journaled")
-            world.reached["limit: a run that a lost journal has yet to hear of"] += 1
-            self._final.clear()
-            return
+        is_journaled = self._workers <= known or self.site.limits.journal_forgot
+        world.require(is_journaled, "a run had work and is not journaled")
         lines, gaps = self._search(Query())
         world.reached["usage incomplete" if gaps else "usage complete"] += 1
         if not gaps:
@@ -287,9 +281,6 @@ class Books:
             if not gap.accepted and self._random.random() < ACCEPT_CHANCE:
                 world.reached["usage gap accepted"] += 1
                 Ledger(self._db).accept(gap.id, self._now)
-                if self._forgot:  # What is written off now may have been in an earlier report.
-                    self._final.clear()
-                    self._wrote_off_booked = True
         since = self._now - self._random.choice([1, 3, 10, 1000])
         until = self._random.uniform(since, self._now)
         fresh = Query(self._random.choice(GROUPINGS), since=since, until=until)

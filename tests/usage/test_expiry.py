@@ -1,0 +1,113 @@
+"""Details that expire take no usage with them, and let none be counted twice."""
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.protocol.usage import Query
+from ringserve.usage import search
+from ringserve.usage.log import DAY_S
+from tests.postgres import postgres  # noqa: F401
+from tests.usage.books import NOW, ended
+from tests.usage.model import part
+from tests.usage.test_ledger import books, db  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def pass_minutes(books, minutes, *running):
+    """Other requests keep the ledger over its limit."""
+    books.ledger.keep(1)
+    for _ in range(minutes):
+        books.answer(int(books.now), "other")
+        books.now += 60
+        books.deliver(*running)
+        books.checkpoint()
+        books.ledger.expire(books.now)
+
+
+def bill(books, **period):
+    lines = books.ask("tenant", tenant="acme", **period)[0]
+    return [(each["rows"], each["completion_tokens"], each["completed"]) for each in lines]
+
+
+def test_a_long_answer_keeps_the_rows_of_a_later_attempt(books):
+    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW)))
+    pass_minutes(books, 20, ended(1, "unknown"))
+    books.report("h6", part("solo", 0, (1, 2, 10, 30, NOW + 1e-5)))
+    books.checkpoint(1)
+    assert (bill(books), books.gaps()) == ([(30, 3, 0)], "")
+
+
+def test_a_request_that_waited_long_for_a_ring_keeps_its_tokens(books):
+    pass_minutes(books, 20)
+    books.deliver(ended(1, "completed", began=NOW))
+    books.checkpoint(1)
+    assert (bill(books), books.gaps()) == ([(0, 3, 1)], "")
+
+
+def test_a_stream_of_a_gateway_that_stood_still_is_billed_once(books):
+    books.deliver(ended(1, "unknown"))
+    books.now += 1200
+    pass_minutes(books, 1, ended(1, "unknown"))
+    books.ledger.expire(books.now)
+    books.deliver(ended(1, "completed", tokens=5))
+    books.checkpoint(1)
+    assert (bill(books), books.gaps()) == ([(0, 5, 1)], "")
+
+
+def test_no_details_expire_past_a_silent_run_until_it_reports(books):
+    books.silent.add("h6")
+    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW + 1)))
+    pass_minutes(books, 20)
+    books.silent.clear()
+    pass_minutes(books, 1)
+    assert (bill(books), books.gaps()) == ([(10, 0, 0)], "")
+    assert books.size("requests") < 15
+
+
+def send(books, session, first_sent=0):
+    books.report("h6", part("solo", 0, (1, session, 0, 10, books.now)))
+    books.deliver(replace(ended(1, "completed", began=books.now), first_sent=first_sent))
+
+
+def test_a_resend_after_its_details_expired_is_a_gap_and_no_second_count(books):
+    send(books, 1)
+    pass_minutes(books, 20)
+    for session in 2, 3:
+        send(books, session, first_sent=NOW)
+        books.checkpoint(1)
+    assert bill(books) == [(10, 3, 1)] and "resent" in books.gaps()
+    assert not books.gaps(since=books.now - 0.5)
+    books.ledger.accept(books.only_gap().id, books.now)
+    assert not books.gaps()
+
+
+@pytest.mark.parametrize("first", ["comes late", "is gone"])
+def test_a_rebuilt_ledger_bills_no_resend_anew(books, first):
+    books.silent |= {"h3", "h1"}
+    books.report("h3", part("east", 3, (1, 1, 0, 10, NOW)))
+    books.deliver(ended(1, "completed"), node="h1")
+    books.checkpoint(100)
+    send(books, 2, first_sent=NOW)
+    books.checkpoint(10)
+    books.lose_ledger()
+    books.checkpoint(1)
+    if first == "comes late":
+        books.silent.clear()
+        books.checkpoint(1)
+    assert bill(books, since=NOW + 50) == ([(0, 0, 0)] if first == "comes late" else [])
+    assert bill(books) == ([(10, 3, 1)] if first == "comes late" else [])
+    assert ("resent" in books.gaps()) == (first == "is gone")
+
+
+def test_details_that_expire_while_a_report_reads_them_are_a_gap(books, monkeypatch):
+    monkeypatch.setattr(search, "PAGE", 1)
+    for number in 1, 2, 3:
+        books.now += 10
+        books.answer(number)
+    books.checkpoint(8 * DAY_S)
+    query = Query(("tenant",), since=NOW + 1, until=NOW + 100)
+    work = search.Search(books.db, query, search.Collected(books.now, {}))
+    for _ in work.steps():
+        books.ledger.expire(books.now)
+    assert "expired" in str(work.answer().gaps)

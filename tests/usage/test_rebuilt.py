@@ -1,0 +1,176 @@
+"""After a loss, a complete period gives the same lines and gaps, or a refusal that says why."""
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.protocol.usage import NEVER, Closed, Run
+from ringserve.sql import StoreError
+from ringserve.usage import exports, ledger, search
+from tests.postgres import postgres  # noqa: F401
+from tests.usage.books import NOW, Books, ended, replace_time
+from tests.usage.model import part
+from tests.usage.test_ledger import books, db  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def accept_all(books):
+    for gap in books.ask(every_gap=True)[1].gaps:
+        books.ledger.accept(gap.id, books.now)
+
+
+@pytest.mark.parametrize("by", ["tenant", "request"])
+def test_a_period_that_a_rebuilt_ledger_lacks_is_not_complete_whatever_is_accepted(
+    books, monkeypatch, by
+):
+    monkeypatch.setattr(search, "PAGE", 2)
+    for number in range(1, 5):
+        books.deliver(ended(number, "completed", began=NOW + number / 10))
+    books.report("h6", part("solo", 0, (5, 5, 0, 10, NOW + 1)))
+    books.checkpoint(10)
+    period = {"by": by, "since": NOW, "until": books.now}
+    assert not books.export(**period)[1]
+    books.silent.add("h6")
+    books.now += 1
+    books.lose_ledger()
+    books.checkpoint(1)
+    accept_all(books)
+    assert not books.gaps()
+    assert exports.CHANGED in [gap.cause for gap in books.export(**period)[1] if not gap.accepted]
+
+
+def test_a_period_whose_lines_are_all_there_has_no_gap_whatever_else_is_lost(books):
+    books.answer(1)
+    books.checkpoint(10)
+    period = {"since": NOW, "until": books.now}
+    first = books.ask("tenant", **period)
+    books.silent.add("h6")
+    books.now += 1
+    books.lose_ledger()
+    books.checkpoint(1)
+    assert books.gaps(**period) and books.ask("tenant", **period) == first
+
+
+@pytest.mark.parametrize("why", ["an older release made it", "many came after it"])
+def test_an_export_with_no_digest_is_in_doubt_after_a_loss_of_the_ledger(books, monkeypatch, why):
+    books.answer(1)
+    books.checkpoint(3600)
+    period = {"since": NOW, "until": NOW + 5}
+    if why == "an older release made it":
+        books.journal[ledger.MARK] = Run(ledger.MARK, "mark", "", 0, revised_at=NOW + 5)
+        books.ask()
+    else:
+        monkeypatch.setattr(exports, "MAX_EXPORTS", 2)
+        for until in 3600, 5, 6, 7:
+            assert not books.gaps(since=NOW, until=NOW + until)
+            books.checkpoint(1)
+        assert sum(run.role == "mark" for run in books.journal.values()) == 3
+    books.share()
+    books.now += 1
+    books.lose_ledger()
+    books.checkpoint(1)
+    assert "cannot show" in books.gaps(**period)
+    assert not books.gaps() and not books.gaps(since=NOW, until=NOW + 3600)
+    accept_all(books)
+    assert not books.gaps(**period) and books.ask(**period) == books.ask(**period)
+
+
+@pytest.mark.parametrize("witness", ["ran all the while", "was stopped"])
+def test_a_lost_journal_is_a_gap_unless_a_node_ran_all_the_while(db, witness):
+    books = Books(db, ["g"])
+    books.checkpoint(10)
+    if witness == "was stopped":
+        books.report("g", closed=(Closed(books.runs["g"], 0, whole=True),))
+    books.now += 100
+    books.lose_ledger(journal_at=0)
+    books.now += 1
+    if witness == "was stopped":
+        books.begin("g")
+    for _ in range(2):
+        books.checkpoint(1)
+        assert ("journal was lost" in books.gaps()) == (witness == "was stopped")
+        assert not books.gaps(until=NOW + 10)
+        books.lose_ledger()
+    books.checkpoint(1)
+    accept_all(books)
+    assert not books.gaps()
+
+
+def test_a_report_of_no_time_closes_nothing(books):
+    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW)))
+    books.checkpoint(10)
+    books.silent.add("h6")
+    books.lose_ledger()
+    books.checkpoint(10)
+    books.ask(since=books.now + 3600)
+    books.silent.clear()
+    books.checkpoint(10)
+    assert books.rows(until=NOW + 5) == 10
+
+
+@pytest.mark.parametrize("h2_was", ["booked", "behind"])
+def test_a_host_that_is_given_a_ring_again_reopens_no_time_between(books, h2_was):
+    books.checkpoint(10)
+    books.silent.add("h2")
+    books.now += 5 * (h2_was == "behind")
+    books.leave("h2")
+    books.checkpoint(100)
+    run = books.journal[books.runs["h2"]]
+    rest = run.idle_since, books.now
+    books.journal[run.number] = replace(run, idle_since=NEVER, revised_at=books.now, rest=rest)
+    books.checkpoint(10)
+    assert "h2 did not report" in books.gaps() and not books.gaps(since=NOW + 20, until=NOW + 90)
+
+
+@pytest.mark.parametrize("it_had", ["no time", "a time"])
+def test_a_run_that_never_heard_a_loader_leaves_no_gap(books, it_had):
+    books.checkpoint(10)
+    books.report("g", closed=(Closed(books.runs["g"], 0, whole=True),))
+    books.runs["g"] += 1
+    now, books.now = books.now, 0 if it_had == "no time" else books.now
+    arrival = books.arrival("g")
+    books.now = now + 10
+    books.ledger.book([replace_time(arrival, books.now)])
+    books.restart("g", closing=False)
+    books.checkpoint(1)
+    assert bool(books.gaps()) == (it_had == "a time")
+
+
+def test_a_second_loss_of_one_kind_reopens_no_period_between_the_two(books):
+    for _ in range(2):
+        books.now += 10
+        books.report("h6", skip=5)
+        books.checkpoint(100)
+        assert "no longer has" in books.gaps()
+        assert not books.ask(since=NOW + 20, until=NOW + 90 + books.now % 7)[1].gaps
+        accept_all(books)
+
+
+def test_a_damaged_row_is_a_fault_of_the_store_that_names_its_cure(books):
+    with books.db.transaction():
+        books.db.execute("UPDATE usage_accounts SET state = ?", (b"\x93\xc1",))
+    with pytest.raises(StoreError, match=r"damaged row.*restore a backup"):
+        books.share()
+
+
+def test_a_clock_that_went_back_is_noticed_though_every_run_has_ended(db):
+    books = Books(db, ["h6"])
+    books.checkpoint(3600)
+    books.report("h6", closed=(Closed(books.runs["h6"], 0, whole=True),))
+    assert not books.gaps()
+    books.now -= 1800
+    for _ in range(2):
+        books.now += 10
+        _, (gap,) = books.ledger.follow_clock(lambda: books.now)
+        assert (gap.since, gap.until) == (NOW + 1810, NOW + 3600)
+    assert "clock went back" in books.gaps(until=books.now) and not books.gaps(until=NOW + 1800)
+
+
+@pytest.mark.parametrize("column", ["amount", "tenant", "generation"])
+def test_a_damaged_total_is_in_no_report(books, column):
+    books.answer(1)
+    with books.db.transaction():
+        books.db.execute(f"UPDATE usage_totals SET {column} = {column} + 64")
+    books.answer(2)
+    with pytest.raises(StoreError, match="damaged row"):
+        books.ask("tenant")
