@@ -112,10 +112,12 @@ class Account(msgspec.Struct, array_like=True):
             until = min(until, rest_began)
         if self.whole or self.is_written_off(forgot_at) or until <= since:
             return None
+        # If no node from before a lost journal is left, there is no log to wait for.
+        is_awaited = run.role != UNWITNESSED or self.through > 0
         # A cut here would move what an earlier report may have shown, so the gap goes on.
         # Safeguard: a ledger that forgot cuts no run by itself
         if since < forgot_at and not self.cut(forgot_at):
-            until = now
+            until = now if is_awaited else until
         if run.number == FORGOTTEN:
             cause = "the ledger was lost, with the usage of nodes that stopped long ago"
         elif run.role == UNWITNESSED:
