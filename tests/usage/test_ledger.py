@@ -4,6 +4,7 @@ import shutil
 from contextlib import closing
 from pathlib import Path
 
+import msgspec
 import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
@@ -530,3 +531,16 @@ def test_what_a_dead_run_left_does_not_make_its_gap_longer_after_a_loss_of_the_l
     books.lose_ledger()
     books.checkpoint(10)
     assert (books.rows(**period), books.gaps(**period), books.rows()) == (0, "", 10)
+
+
+def test_a_ledger_of_the_third_format_gives_the_same_exports_and_books_on(db):
+    kept = Path(__file__).with_name("format-3")
+    restore(db, kept)
+    books = Books(db, nodes=())
+    books.now += 5000
+    for by, until, lines, gaps in json.loads((kept / "reports.json").read_text()):
+        again, answer = books.ask(by, since=NOW, until=until)
+        assert (again, msgspec.to_builtins(answer.gaps)) == (lines, gaps)
+    books.runs["h1"] = 50
+    books.report("h1", part("east", 3, (1, 10, 0, 20, books.now)))
+    assert books.rows() == 30

@@ -14,7 +14,7 @@ from ringserve.gateway.rings import Generation, RingView
 from ringserve.protocol.control import Load
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.sessions import Share
-from ringserve.protocol.usage import Delivery, Result
+from ringserve.protocol.usage import SKEW_S, Delivery, Result
 
 
 class Arrival(Struct, frozen=True):
@@ -131,10 +131,22 @@ class Request:
     def delivery(self, draft: Draft, result: Result) -> Delivery:
         """Only tokens that the client has been sent are billed."""
         known = self.id, draft.generation.number, self.arrival.tenant, self.began, result
+        load = draft.generation.load
+        first_sent = self._first_sent(load)
         if not draft.flowing:
-            return Delivery(*known, completion_id=str(self.completion_id(draft.generation.load)))
+            return Delivery(*known, 0, 0, 0, str(self.completion_id(load)), first_sent)
         tokens = len(draft.prompt.tokens), draft.cached_tokens, len(draft.tokens)
-        return Delivery(*known, *tokens, draft.completion_id)
+        return Delivery(*known, *tokens, draft.completion_id, first_sent)
+
+    def _first_sent(self, load: Load) -> float:
+        """For a resend, the earliest time at which this load may have answered it. Otherwise 0."""
+        origin = self.origin
+        if not (origin and self.fixed == load.generation and origin.matches(load)):
+            return 0
+        if not origin.bound_at:
+            return load.saved_at
+        # Its own arrival is known only roughly on the clock that bound the key.
+        return origin.bound_at if origin.bound_at < self.began - SKEW_S else 0
 
     @property
     def made(self) -> int:

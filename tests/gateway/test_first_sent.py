@@ -1,0 +1,42 @@
+"""A gateway tells the ledger which sendings are resends."""
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.answer import Finish
+from ringserve.protocol.control import Bind, Bound, RingState
+from ringserve.protocol.usage import Delivery
+from tests.gateway.rig import Rig, load
+
+SAVED_AT, NOW = 1000.0, 5000.0
+
+
+def serving():
+    assigned = load(1, a=RingState.SERVING)
+    rig = Rig(replace(assigned, load=replace(assigned.load, saved_at=SAVED_AT)))
+    rig.core.answers.loader_clock = NOW - rig.now, NOW - rig.now
+    return rig
+
+
+def test_a_resend_by_id_was_first_sent_after_its_load_was_saved():
+    rig = serving()
+    client = rig.ask("hello")
+    rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
+    rig.ask("hello", key=str(client.heading.id))
+    rig.give(rig.opens[1], 0, finish=Finish.LENGTH)
+    assert [each.first_sent for each in rig.sent[Delivery]] == [0, SAVED_AT]
+
+
+@pytest.mark.parametrize(("bound_at", "first_sent"), [(NOW - 0.1, 0), (NOW - 60, NOW - 60)])
+def test_a_resend_by_key_was_first_sent_when_the_key_was_bound(bound_at, first_sent):
+    def bind():
+        for each in rig.sent.pop(Bind, ()):
+            bound = Bound(each.question, each.input_hash, 1, at=bound_at, load_id=1001)
+            rig.call("from_loader", bound)
+
+    rig = serving()
+    rig.ask("hello", key="k")
+    bind()
+    rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
+    bind()
+    assert [each.first_sent for each in rig.sent[Delivery]] == [first_sent]
