@@ -56,6 +56,9 @@ MUST_BE_REACHED = [
     "drain done",
     "promote saved",
     "abort unloaded",
+    "rollback saved",
+    "request after a rollback",
+    "load failed, and something answers",
     "agent fenced by a peer",
     "output held for want of a lease",
     "step announced",
@@ -114,7 +117,7 @@ ONCE_BROKEN = {
 
 @pytest.mark.parametrize("case", ONCE_BROKEN)
 def test_rare_runs(case, models):
-    assert not simulate(ONCE_BROKEN[case], models).failure
+    assert not simulate(ONCE_BROKEN[case], models, last_act=False).failure
 
 
 def _is_hash(line):

@@ -17,6 +17,7 @@ Messages = list[dict[str, str]]
 class Clients:
     def __init__(self, world: World, gateways: dict[str, Gateway], mix: Mix) -> None:
         self.stopped = False
+        self.on_call: Callable[[str], object] = lambda gateway: None
         self._world = world
         self._gateways = gateways
         self._mix = mix
@@ -44,7 +45,9 @@ class Clients:
         if not self.stopped:
             call = Call(world.now, body, tenant, key, partial(self._ended, messages))
             hang_up_s = world.random.expovariate(5) if world.chance(self._mix.hung_up) else None
-            world.random.choice(list(self._gateways.values())).call(call, hang_up_s)
+            name, gateway = world.random.choice(list(self._gateways.items()))
+            self.on_call(name)
+            gateway.call(call, hang_up_s)
 
     def _ended(self, messages: Messages, exchange: Exchange) -> None:
         world = self._world

@@ -26,6 +26,10 @@ LOST_HOST = "lost host"
 LOST_S = 26
 """Long enough for a standby to take over, and then for the host to wake 20 s late."""
 
+IN_ROLLOUTS = (
+    "pause", "pause of a gateway", "kill of a loader", "other weights", "unload", "drain", LOST_HOST
+)  # fmt: skip
+
 Victim = tuple[Agent, tuple[RingId, int]]
 
 
@@ -82,11 +86,17 @@ class Faults:
             kinds["old disk"] = partial(self._kill_agent, disk="old")
             kinds["replaced while paused"] = self._replace_paused
             kinds["replaced while cut off"] = self._replace_cut_off
+        self._all_kinds = kinds
         # Runs that each leave out some kinds reach states that a run with all of them rarely does.
         self._kinds = random.sample(list(kinds.items()), random.randint(3, len(kinds)))
         self._kinds += [("load", self._load)] * random.randint(0, 2)
         if only_resets:
             self._kinds = [("reset", self._reset)]
+
+    def narrow_to_rollouts(self, roll_back: Callable[[], None]) -> None:
+        """Commands, and the faults that make them fail."""
+        kinds = [(kind, self._all_kinds[kind]) for kind in IN_ROLLOUTS]
+        self._kinds = kinds + [("load", self._load), ("rollback", roll_back)] * 3
 
     def start(self, mean_gap_s: float) -> None:
         if self.stopped:

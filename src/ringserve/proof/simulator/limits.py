@@ -8,7 +8,7 @@ import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from ringserve.loader.records import NodeJoined, Record, RestingSet
+from ringserve.loader.records import JournalLost, NodeJoined, Record, RestingSet
 from ringserve.proof.simulator.world import World
 from ringserve.protocol.control import Assignment, RestOrder
 from ringserve.protocol.fence import RingId, Tombstones
@@ -29,6 +29,8 @@ class Limits:
         """One for each start of an agent."""
         self._lost_orders: set[RestOrder] = set()
         self.journal_forgot = False
+        self.loss_known_at = math.inf
+        """Since when the present journal has said that it was lost."""
         self._joined: dict[str, tuple[str, float]] = {}
         """The hosts in the present journal: the address of each, and since when."""
         self._first_joined: dict[str, float] = {}
@@ -40,6 +42,8 @@ class Limits:
         self._fenced_at: dict[RingId, float] = {}
 
     def journaled(self, record: Record) -> None:
+        if isinstance(record, JournalLost):
+            self.loss_known_at = min(self.loss_known_at, self._world.now)
         if isinstance(record, NodeJoined):
             self._joined[record.name] = record.address, self._world.now
             self._first_joined.setdefault(record.name, self._world.now)
@@ -53,6 +57,7 @@ class Limits:
 
     def journal_put_back(self, records: Iterable[Record]) -> None:
         self.journal_forgot = True
+        self.loss_known_at = math.inf
         self._joined = {}
         self._described = set()
         self._first_joined = {}

@@ -1,7 +1,7 @@
 """Operators who load, amend, hold, drain and unload, at any moment and over one another."""
 
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 from itertools import pairwise
 from pathlib import Path
 
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import backend_for
+from ringserve.plan.diff import on_todays_rings
 from ringserve.plan.schema import Limits, Plan, Reload, Ring, Stage
 from ringserve.proof.history import LoadCommand, UnloadCommand
 from ringserve.proof.simulator.clients import MODEL
@@ -16,7 +17,7 @@ from ringserve.proof.simulator.network import Dialler
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import Process
 from ringserve.protocol import operator as say
-from ringserve.protocol.control import SILENT_S
+from ringserve.protocol.control import SILENT_S, Load
 
 LAYERS = 4
 Then = Callable[[say.Answer], object]
@@ -91,7 +92,7 @@ class Operator(Process):
         standby = random.sample(self._hosts, random.choice([0, 0, 1, min(2, len(self._hosts))]))
         return Ring(name, tuple(stages), tuple(standby))
 
-    def load(self, plan: Plan, *, hold: bool = False) -> None:
+    def load(self, plan: Plan, *, hold: bool = False, rolls_back: int = 0) -> None:
         world = self.world
         began_at = self.world.now
 
@@ -107,6 +108,8 @@ class Operator(Process):
                 self.after(world.random.uniform(0, 5), lambda: decide(generation))
 
         def saved(answer: say.Answer) -> None:
+            if isinstance(answer, say.Saved) and answer.joined:
+                return  # A repeated rollback. The history has the first.
             generation = answer.generation if isinstance(answer, say.Saved) else None
             ended(generation, answer)
             if generation:
@@ -123,7 +126,22 @@ class Operator(Process):
         pin = _pin(Path(plan.model))
         share = 0.5 if hold else None
         at_least = max(self.generations, default=0) + 1
-        self.ask(say.Save(load_id, plan, pin, force=True, share=share, at_least=at_least), saved)
+        self.ask(say.Save(load_id, plan, pin, True, share, at_least, rolls_back), saved)
+
+    def roll_back(self, chosen: Callable[[int], None]) -> None:
+        """As the command does, with no number."""
+
+        def found(earlier: say.Answer) -> None:
+            if isinstance(earlier, say.Fetched) and earlier.load:
+                chosen(earlier.load.generation)
+                self.ask(say.GetLoad("today"), partial(save, earlier.load))
+
+        def save(earlier: Load, today: say.Answer) -> None:
+            if isinstance(today, say.Fetched) and today.load:
+                plan = on_todays_rings(earlier.plan, today.load.plan)
+                self.load(plan, rolls_back=earlier.generation)
+
+        self.ask(say.GetLoad("previous"), found)
 
     def unload(self) -> None:
         world = self.world
@@ -144,7 +162,7 @@ class Operator(Process):
         self.ask(say.Unload(generation), ended)
 
     def undrain(self, hosts: tuple[str, ...]) -> None:
-        """A loader whose journal was lost refuses until it has heard of the host."""
+        """An old copy of the journal that takes itself for whole refuses a host that it lacks."""
         world = self.world
         limits = self._site.limits
         asked_at = self.world.now
@@ -152,9 +170,10 @@ class Operator(Process):
         def ended(answer: say.Answer) -> None:
             if isinstance(answer, say.Failure):
                 unknown = any(limits.was_unknown(host, asked_at) for host in hosts)
-                world.require(unknown and "has no host" in answer.message, answer.message)
+                unaware = limits.loss_known_at >= asked_at
+                world.require(unknown and unaware and "no host" in answer.message, answer.message)
                 if limits.journal_forgot:
-                    world.reached["limit: undrain of a host that the journal forgot"] += 1
+                    world.reached["limit: undrain of a host that an old journal lacks"] += 1
                     self.after(1, lambda: self.undrain(hosts))
 
         self.ask(say.Undrain(hosts), ended)

@@ -17,12 +17,14 @@ from ringserve.proof.simulator.clients import Clients
 from ringserve.proof.simulator.cluster import Cluster
 from ringserve.proof.simulator.faults import Faults
 from ringserve.proof.simulator.operator import LAYERS
+from ringserve.proof.simulator.rollbacks import Rollbacks
 from ringserve.proof.simulator.world import World
 from ringserve.protocol.operator import Abort
 
 SETTLE_S = 150
 """Longer than a placement, a stall, a hang and a back-off in a row."""
 ONLY_RESETS_SHARE = 0.08
+ROLLBACKS_SHARE = 0.5
 MIX = Mix(prompt=14, answer=8, keyed=0.25, resent=0.2, next_turn=0.4, hung_up=0.1)
 
 
@@ -42,11 +44,18 @@ def write_models(folder: Path) -> list[Path]:
     return models
 
 
-def simulate(seed: int, models: list[Path], trace: Callable[[str], None] | None = None) -> Result:
+def simulate(
+    seed: int,
+    models: list[Path],
+    trace: Callable[[str], None] | None = None,
+    *,
+    last_act: bool = True,
+) -> Result:
+    """Without `last_act` no run goes on to rollbacks, which could hide how it stood before."""
     world = World(seed, trace)
     cluster = Cluster(world, models)
     try:
-        verdict = check(_play(cluster), Oracle())
+        verdict = check(_play(cluster, last_act), Oracle())
         failure = str(verdict) if verdict.violations else ""
     except Exception:  # A core that raises is a finding too.
         failure = traceback.format_exc(limit=-4)
@@ -54,7 +63,7 @@ def simulate(seed: int, models: list[Path], trace: Callable[[str], None] | None 
     return Result(seed, failure, +world.reached, world.now)
 
 
-def _play(cluster: Cluster) -> list[Event]:
+def _play(cluster: Cluster, last_act: bool) -> list[Event]:
     world = cluster.world
     random = world.random
     operator = cluster.operator
@@ -78,6 +87,8 @@ def _play(cluster: Cluster) -> list[Event]:
         _require_no_loss(cluster, caches)
     if world.chance(0.3):
         _serve_afresh(cluster, clients)
+        if last_act and not cluster.site.limits.journal_forgot and world.chance(ROLLBACKS_SHARE):
+            _roll_back_and_forth(cluster)
     for gateway in cluster.gateways.values():
         gateway.count_fences()
     cluster.books.tick(ask=True)
@@ -89,6 +100,24 @@ def _play(cluster: Cluster) -> list[Event]:
         for event in world.history
         if not (isinstance(event, UnloadCommand) and event in cluster.lost_unloads)
     ]
+
+
+def _roll_back_and_forth(cluster: Cluster) -> None:
+    world = cluster.world
+    world.run_for(1)  # A fault at the instant of the last convergence would count against that.
+    rules = Rollbacks(cluster)
+    clients = Clients(world, cluster.gateways, MIX)
+    clients.on_call = rules.called
+    faults = Faults(cluster, only_resets=False)
+    faults.narrow_to_rollouts(rules.roll_back)
+    clients.start(per_s=1)
+    faults.start(mean_gap_s=world.random.choice([0.7, 2]))
+    world.run_for(world.random.uniform(10, 30))
+    faults.heal_all()
+    world.run_for(7)  # Commands that operators had put off until later.
+    clients.stopped = True
+    _settle(cluster)
+    rules.judge()
 
 
 def _require_no_loss(cluster: Cluster, caches: list[object]) -> None:
