@@ -11,7 +11,7 @@ requests to the rejected generation, which still drained.
 it, and a lost journal gets it back from any node. Older rings drain from then on.
 
 **Tests.** `test_every_node_is_told_of_a_rollback_after_it_has_gone_and_through_a_lost_journal` in
-`tests/loader/test_succession.py`, and `tests/gateway/test_routing.py`.
+`tests/loader/test_succession.py`, and `tests/gateway/test_rollouts.py`.
 
 **Cost and misses.** Unloading a rollback that had begun to serve no longer brings back the old rings that it
 had not reached.

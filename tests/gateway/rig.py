@@ -124,7 +124,7 @@ class Rig:
         else:
             client.error = instruction.error
 
-    def assign(self, *loads, retired=(), addresses=None, moves=()):
+    def assign(self, *loads, retired=(), addresses=None, moves=(), rollback=0):
         """Send an assignment, and have each new ring with stages report that it is healthy."""
         hosts = {ring: f"{ring}:1" for each in loads for ring in each.states}
         highest = max([*retired, *(each.load.generation for each in loads)], default=0)
@@ -132,12 +132,9 @@ class Rig:
             tuple((number, number) for number in retired), moves=frozenset(moves)
         )
         self.call("from_loader", Current(self.now))
-        self.call(
-            "from_loader",
-            SIGNER.sign(
-                Assignment(1, next(self._sequence), highest, loads, tombstones, addresses or hosts)
-            ),
-        )
+        numbers = 1, next(self._sequence), highest
+        assignment = Assignment(*numbers, loads, tombstones, addresses or hosts, rollback=rollback)
+        self.call("from_loader", SIGNER.sign(assignment))
         self.reports = {at: v for at, v in self.reports.items() if at.generation not in retired}
         for each in loads:
             for name, state in each.states.items():

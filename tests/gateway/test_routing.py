@@ -275,7 +275,7 @@ def test_once_a_rollback_serves_no_new_request_gets_the_weights_that_it_undid(ot
         rig.report(2, name, lap_s=0.18, running=50)
     rig.assign(load(2, a=SERVING, b=SERVING), rollback(a=PLACING, b=PLACING))
     assert route(rig).generation == 2
-    rig.assign(load(2, a=DRAINING, b=other_ring), rollback(a=SERVING, b=PLACING))
+    rig.assign(load(2, a=DRAINING, b=other_ring), rollback(a=SERVING, b=PLACING), rollback=3)
     before = len(rig.opens)
     for topic in range(20):
         rig.ask(f"{topic} {LONG}", "answer", "more")
@@ -287,12 +287,6 @@ def test_once_a_rollback_serves_no_new_request_gets_the_weights_that_it_undid(ot
     assert {opened.ring.generation for opened in rig.opens[before:]} == {3}
     rig.give(rig.opens[0], 1, finish=Finish.LENGTH)
     assert running.text == " t0 t1"
-
-
-def test_rings_that_never_drained_serve_again_if_the_rollback_is_unloaded():
-    rig = Rig(load(2, a=DRAINING, b=SERVING), rollback(a=SERVING, b=PLACING))
-    rig.assign(load(2, a=DRAINING, b=SERVING), retired=[3])
-    assert route(rig) == ring_id(2, "b")
 
 
 def test_few_requests_wait_for_the_end_of_a_long_drain_and_more_once_it_is_near():
@@ -413,7 +407,7 @@ def test_a_resend_to_weights_that_were_rolled_back_is_told_so(by_id):
     rig = Rig(load(2, a=SERVING))
     first = rig.ask("hello")
     rig.give(rig.opens[0], 0)
-    rig.assign(load(2, a=DRAINING), rollback(a=SERVING))
+    rig.assign(load(2, a=DRAINING), rollback(a=SERVING), rollback=3)
     resent = rig.ask("hello", key=str(first.heading.id) if by_id else "k")
     if not by_id:
         rig.give(rig.opens[-1], 0)
@@ -429,7 +423,7 @@ def test_a_resend_that_waited_for_its_ring_through_a_rollback_is_not_answered():
     rig.give(rig.opens[0], 0)
     rig.report(2, "a", healthy=False)
     resent = rig.ask("hello", key=str(first.heading.id))
-    rig.assign(load(2, a=DRAINING), rollback(a=SERVING))
+    rig.assign(load(2, a=DRAINING), rollback(a=SERVING), rollback=3)
     rig.report(2, "a")
     assert resent.code == "generation_retired" and first.code is None
 

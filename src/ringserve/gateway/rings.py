@@ -49,7 +49,9 @@ class Generation:
     recovering_at: float = float("-inf")
     """When a head or the loader last said that one of its rings is on its way back."""
     rolled_back: bool = False
-    """A later load is a rollback, and serves."""
+    """A later load is a rollback, and has served."""
+    ring_names: tuple[str, ...] = ()
+    """Every ring of its plan. Those that a failed load never placed are not among `rings`."""
 
     @property
     def number(self) -> int:
@@ -81,6 +83,12 @@ class Generation:
     def begun(self) -> bool:
         """Some ring of it has been put in service."""
         return any(ring.state >= RingState.SERVING for ring in self.rings)
+
+    @property
+    def whole(self) -> bool:
+        """Every ring of its plan has been put in service."""
+        begun = {ring.id.ring for ring in self.rings if ring.state >= RingState.SERVING}
+        return begun.issuperset(self.ring_names)
 
     def is_coming(self, now: float) -> bool:
         """Whether it is being placed, or one of its rings is on its way back."""
@@ -274,8 +282,9 @@ class Rings:
             if generation is None or generation.load.load_id != load.load_id:
                 generation = Generation(load)
             self.generations[load.generation] = generation
+            generation.rolled_back = load.generation < assignment.rollback
+            generation.ring_names = assigned.ring_names or tuple(assigned.states)
             self._assign_rings(generation, assigned, current_at)
-        self._note_rollbacks()
         for generation in generations.values():
             if not self.holds(generation):
                 generation.rings = []  # A cycle would keep its tokenizer: collections are rare.
@@ -293,14 +302,6 @@ class Rings:
             if view.outgoing or known.tombstones.covers_ring(view.id.generation, view.id.ring):
                 view.generation.rings.remove(view)
         return gone
-
-    def _note_rollbacks(self) -> None:
-        undone = False
-        for generation in reversed(self.generations.values()):
-            # If the rollback is itself unloaded, only rings that never began to drain may return.
-            generation.rolled_back = undone or (generation.rolled_back and generation.ending)
-            if generation.load.rolls_back and generation.begun and not generation.is_canary:
-                undone = True
 
     def _assign_rings(
         self, generation: Generation, assigned: AssignedLoad, current_at: float

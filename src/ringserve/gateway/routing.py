@@ -177,7 +177,7 @@ class Router:
                 if generation.is_default(model):
                     found += self._generation_pool(generation).rings
                     # Older generations share the load only while the rollout is part way.
-                    if found and all(ring.state >= RingState.SERVING for ring in generation.rings):
+                    if found and generation.whole:
                         break
             return found
 
