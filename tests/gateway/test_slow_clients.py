@@ -213,3 +213,21 @@ def test_silent_connections_make_room_but_one_with_an_answer_does_not(tmp_path, 
                 stranger.close()
 
     uvloop.run(main())
+
+
+@pytest.mark.parametrize("tls", [False, True])
+@pytest.mark.parametrize("reads", [False, True])
+def test_one_long_last_write_waits_for_a_steady_reader_and_is_otherwise_reset(tmp_path, tls, reads):
+    async def main():
+        async with asked(tmp_path, tls, b"1.0", True) as (front, sock):
+            front.give(front.opens[0], 0, TOKENS * WORD, Finish.LENGTH)
+            for _ in range(3 * reads):
+                assert not front.connection.idle
+                await read(sock, 100_000)
+                front.pass_time(UNREAD_S - 5)
+            if not reads:
+                await until(lambda: front.pass_time(UNREAD_S + 1) or not front.site.connections)
+            rest, clean = await read(sock)
+            assert (clean, b"[DONE]" in rest) == (reads, reads)
+
+    uvloop.run(main())
