@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from ringserve.plan.diff import on_running_hosts
 from ringserve.plan.schema import Limits
 from ringserve.protocol import operator as op
-from ringserve.protocol.control import RingState
 from tests.loader.test_succession import EAST, begin, loaded, serving
 from tests.loader.world import PIN, World, plan, why
 
@@ -183,16 +182,3 @@ def test_an_amendment_that_waits_through_a_restart_does_not_undo_a_later_one():
     world["h1"].busy = False
     assert world.answer(waiting) == op.Saved(1)
     assert serving(world) == {("a", "h2"), ("a", "h3")}
-
-
-def test_a_standby_in_use_by_a_newer_generation_gets_no_second_hosts_stages():
-    world = World("h1 h2 h3 h4 h5")
-    world.load(plan("a", standby="h5"))
-    world["h2"].up = False
-    world.run(10)
-    world["g1"].busy = True
-    begin(world, plan("b", standby="h5"))
-    world.core._journal.move([world.core.state.live[1].rings["east"]], RingState.RETIRED)
-    world["h4"].up = False
-    world.run(10)
-    assert {ring.ring for ring in world["h5"].running()} == {"east"}

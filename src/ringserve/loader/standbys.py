@@ -61,7 +61,6 @@ class Standbys:
         for old in lost:
             begun = [host for host in ring.ring.standby if stands_in_for.get(host) == old]
             unclaimed = self._checks.idle - stands_in_for.keys()
-            unclaimed -= self._standing_in(but_for=old)
             free = [host for host in ring.ring.standby if host in unclaimed]
             usable = [host for host in begun + free if self._is_fit(host)]
             if not usable:
@@ -69,15 +68,6 @@ class Standbys:
             chosen[old] = usable[0]
             stands_in_for[usable[0]] = old
         return chosen
-
-    def _standing_in(self, but_for: str) -> set[str]:
-        """The standbys that have, or are about to get, some host's stages in any generation."""
-        state = self._review.state
-        rings = list(state.rings())
-        in_use = {host for ring in rings for host in ring.hosts if host in ring.ring.standby}
-        pairs = [pair for pair in state.replaced.items() if pair[1] in in_use]
-        pairs += (pair for ring in rings for pair in ring.substitutions().items())
-        return {new for _, new in pairs} - {new for old, new in pairs if old == but_for}
 
     def _is_fit(self, host: str) -> bool:
         available = (
