@@ -8,18 +8,26 @@ may not have been committed.
 
 import fcntl
 import os
+import shutil
+import socket
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
+from ringserve import clock
 from ringserve.errors import RingserveError
 from ringserve.files import sync_folder
 
 CONNECT_S = 2
 STALLED_MS = 2000
 """PostgreSQL ends a session that idles this long in a transaction, as a paused loader's does."""
+PATIENT_MS = 120_000
+"""The same for one that computes between its statements. A successor ends it sooner."""
+LOCK_MS = 3000
+"""A wait for a lock ends after this long, or each call that is given up would keep a session."""
 DEAD_SERVER_MS = 5000
 VALUES_AT_ONCE = 500
 CHECKPOINT_PAGES = 256
@@ -34,6 +42,15 @@ NOT_SYNCHRONOUS = (
     "synchronous_standby_names is empty, so a commit waits for no replica, and a failover could "
     "lose it; name the replica there"
 )
+LAGGING = f"a replica is connected, but {NOT_SYNCHRONOUS}"
+NO_REPLICA = "an earlier commit is still waiting for the synchronous replica"
+REPLICAS = (
+    "SELECT COUNT(*) FROM pg_stat_replication WHERE application_name NOT IN"
+    " ('pg_basebackup', 'pg_receivewal') AND NOT EXISTS"
+    " (SELECT 1 FROM pg_replication_slots WHERE active_pid = pid AND slot_type = 'logical')"
+)
+"""Those that could be promoted."""
+OUR_SESSIONS = "FROM pg_stat_activity WHERE datname = current_database() AND usename = session_user"
 
 # Without an adapter, each `bytes` that is bound costs a failed search for one.
 sqlite3.register_adapter(bytes, bytearray)
@@ -48,13 +65,18 @@ class FileGoneError(RingserveError):
 
 
 class Database:
-    def __init__(self, location: str | Path, name: str) -> None:
+    def __init__(self, location: str | Path, name: str, idle_ms: int = STALLED_MS) -> None:
         """`location` is a PostgreSQL URL, or the folder for the SQLite file `name`.sqlite."""
+        self._name = name
+        self._idle_ms = idle_ms
         self._url = location if isinstance(location, str) else None
         self.path = location / f"{name}.sqlite" if isinstance(location, Path) else None
         self.fails_over = False
         """Once connected: whether the URL names several servers."""
+        self.waiting_since: float | None = None
+        """When the statement under way began. Any thread may read it."""
         self._connection: Any = None
+        self._socket: socket.socket | None = None
         self._lock: int | None = None
         self._files: dict[Path, int] = {}
         """The inode of each SQLite file that the connection writes to."""
@@ -69,25 +91,27 @@ class Database:
             raise self._gone
         try:
             if self._connection is None:
+                self.waiting_since = clock.now()
                 self._connection = self._open_file(self.path) if self.path else self._dial()
-            self._connection.execute("BEGIN")
+            self.execute("BEGIN")
             yield
             self._warnings.clear()
-            self._connection.execute("COMMIT")
+            self.execute("COMMIT")
             self._check_files()
             if self._warnings:  # The only sign that its wait for the replica was cancelled.
                 raise StoreError(f"PostgreSQL: {self._warnings[0]}")
         except BaseException as error:
+            cause = self._why_locked(error) or " ".join(str(error).split())
             self.close()
             if isinstance(error, self._errors):
-                cause = " ".join(str(error).split())
                 raise StoreError(f"{self.path or 'PostgreSQL'}: {cause}") from error
             raise
 
     def execute(self, sql: str, parameters: Sequence[Any] = ()) -> list[tuple[Any, ...]]:
         """Run one statement inside `transaction`, and return its rows."""
-        cursor = self._connection.execute(self._spell(sql), parameters)
-        return cursor.fetchall() if cursor.description else []
+        with self._waiting():
+            cursor = self._connection.execute(self._spell(sql), parameters)
+            return cursor.fetchall() if cursor.description else []
 
     def among(
         self, sql: str, values: Iterable[Any], before: Sequence[Any] = ()
@@ -102,10 +126,14 @@ class Database:
 
     def change(self, sql: str, parameters: Sequence[Any]) -> int:
         """Run one statement, and count the rows that it changed. RETURNING needs SQLite 3.35."""
-        return int(self._connection.execute(self._spell(sql), parameters).rowcount)
+        with self._waiting():
+            return int(self._connection.execute(self._spell(sql), parameters).rowcount)
 
     def execute_many(self, sql: str, rows: Iterable[Sequence[Any]]) -> None:
-        self._connection.cursor().executemany(self._spell(sql), rows)
+        left = iter(rows)
+        while some := list(islice(left, VALUES_AT_ONCE)):  # A long batch is no silent store.
+            with self._waiting():
+                self._connection.cursor().executemany(self._spell(sql), some)
 
     def has_table(self, name: str) -> bool:
         if self.path:
@@ -118,16 +146,55 @@ class Database:
             return ""
         [(fsync, whole_pages, synchronous, replicas)] = self.execute(
             "SELECT current_setting('fsync'), current_setting('full_page_writes'),"
-            " current_setting('synchronous_standby_names'),"
-            " (SELECT COUNT(*) FROM pg_stat_replication)"
+            f" current_setting('synchronous_standby_names'), ({REPLICAS})"
         )
+        if replicas and not synchronous.strip():
+            return LAGGING
         if fsync == "off":
             return NO_FSYNC
         if whole_pages == "off":
             return TORN_PAGES
-        if (replicas or self.fails_over) and not synchronous.strip():
+        if self.fails_over and not synchronous.strip():
             return NOT_SYNCHRONOUS
         return ""
+
+    def lineage(self, table: str) -> int:
+        """In PostgreSQL: a number that a promotion changes, and so does restoring `table`."""
+        [(log_file, oid)] = self.execute(
+            "SELECT pg_walfile_name(pg_current_wal_lsn()), CAST(to_regclass(?) AS OID)", (table,)
+        )
+        timeline = int(log_file[:8], 16)
+        return timeline << 32 | int(oid)
+
+    def hold_room(self, room_bytes: int) -> int:
+        """Keep this much room inside the SQLite files, if the disk has it. Return what there is.
+
+        No other writer can take it, as it can room that is freed for a commit.
+        """
+        assert self.path and room_bytes <= MAX_IDLE_WAL_BYTES
+        with self.transaction():
+            self.execute("DROP TABLE IF EXISTS room")
+            [(free,)] = self.execute(
+                "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size"
+            )
+        try:
+            with self.path.with_name(f"{self.path.name}-wal").open("r+b") as log:
+                os.posix_fallocate(log.fileno(), 0, MAX_IDLE_WAL_BYTES)
+            if 2 * free > room_bytes or shutil.disk_usage(self.path).free < 4 * room_bytes:
+                return int(free)
+        except OSError:
+            return 0
+        # Pages that one transaction takes and frees are never written.
+        for sql in f"CREATE TABLE room AS SELECT zeroblob({room_bytes})", "DROP TABLE room":
+            with self.transaction():
+                self.execute(sql)
+        return room_bytes
+
+    def abort(self) -> None:
+        """From any thread: fail the statement that waits for a server. A disk cannot be left."""
+        if waited_on := self._socket:
+            with suppress(OSError):
+                waited_on.shutdown(socket.SHUT_RDWR)
 
     def close(self) -> None:
         if self._connection is not None:
@@ -135,7 +202,25 @@ class Database:
                 self._connection.close()
         if self._lock is not None:
             os.close(self._lock)
-        self._connection = self._lock = None
+        if self._socket:
+            self._socket.close()
+        self._connection = self._lock = self._socket = self.waiting_since = None
+
+    @contextmanager
+    def _waiting(self) -> Iterator[None]:
+        self.waiting_since = clock.now()
+        try:
+            yield
+        finally:
+            self.waiting_since = None
+
+    def _why_locked(self, error: BaseException) -> str:
+        if getattr(error, "sqlstate", None) == "55P03":
+            with suppress(*self._errors):
+                self.execute("ROLLBACK")
+                if self.execute(f"SELECT 1 {OUR_SESSIONS} AND wait_event = 'SyncRep'"):
+                    return NO_REPLICA
+        return ""
 
     def _check_files(self) -> None:
         """SQLite goes on writing to a file that has lost its name, where nobody will find it."""
@@ -198,11 +283,20 @@ class Database:
             tcp_user_timeout=DEAD_SERVER_MS,
             keepalives_idle=1,
             keepalives_interval=1,
+            application_name=f"ringserve {self._name}",
         )
+        self._socket = socket.socket(fileno=os.dup(connection.fileno()))
         connection.add_notice_handler(self._noticed)
         connection.execute("SET client_min_messages = warning")
         connection.execute("SET extra_float_digits = 3")  # Or times may come back rounded.
-        connection.execute(f"SET idle_in_transaction_session_timeout = {STALLED_MS}")
+        connection.execute(f"SET idle_in_transaction_session_timeout = {self._idle_ms}")
+        connection.execute(f"SET lock_timeout = {LOCK_MS}")
+        # The server's own limit does not run while a client is paused in mid-message.
+        connection.execute(
+            f"SELECT pg_terminate_backend(pid) {OUR_SESSIONS} AND backend_xid IS NOT NULL"
+            " AND application_name = current_setting('application_name') AND wait_event_type ="
+            f" 'Client' AND state_change < now() - interval '{STALLED_MS} ms'"
+        )
         # Binding a key relies on seeing what another transaction has just committed.
         connection.execute("SET default_transaction_isolation = 'read committed'")
         # A session's own setting also outlasts a later change of the server's.

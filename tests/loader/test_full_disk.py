@@ -32,6 +32,34 @@ with open(folder / "filler", "wb", buffering=0) as filler:
         journal.commit(core.Commit(term, term, (entry,), None))
 print(len(journal.replay()[0].agents))
 """
+COMMIT_BESIDE_A_GREEDY_WRITER = """
+import contextlib, pathlib, sys
+from ringserve.loader import core, records, reserve, store
+folder = pathlib.Path(sys.argv[1])
+store.create(folder, "c")
+journal = store.Store(folder, "c")
+term = journal.claim(journal.lead(), "a")
+filler = open(folder / "filler", "wb", buffering=0)
+lending = reserve.lending
+
+def fill():
+    with contextlib.suppress(OSError):
+        while True:
+            filler.write(bytes(4096))
+
+@contextlib.contextmanager
+def lending_in_vain(*arguments):
+    with lending(*arguments):
+        fill()
+        yield
+
+for number in range(1, 1001):
+    entry = records.Entry(number, 0, records.NodeJoined("agent", f"h{number}", "h:1" * 50))
+    journal.commit(core.Commit(term, term, (entry,), None))
+    reserve.lending = lending_in_vain
+    fill()
+print(len(journal.replay()[0].agents), (folder / "journal.reserve").stat().st_size >> 20)
+"""
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a small disk needs root")
 
@@ -62,13 +90,22 @@ def kept_full(path):
     os.unlink(path)
 
 
-def test_the_journal_takes_a_commit_on_a_full_disk(tmp_path):
+def run_on_a_small_disk(tmp_path, program):
     folder = tmp_path / "store"
     folder.mkdir()
     argv = ["unshare", "--mount", "sh", "-c", ON_A_SMALL_DISK, folder]
-    argv += [sys.executable, "-c", COMMIT_WHEN_FULL, folder]
-    done = subprocess.run(argv, capture_output=True, text=True, timeout=HANG_S)
+    argv += [sys.executable, "-c", program, folder]
+    return subprocess.run(argv, capture_output=True, text=True, timeout=HANG_S)
+
+
+def test_the_journal_takes_a_commit_on_a_full_disk(tmp_path):
+    done = run_on_a_small_disk(tmp_path, COMMIT_WHEN_FULL)
     assert done.stdout.split() == ["100"], done.stderr
+
+
+def test_a_writer_that_takes_all_room_the_moment_it_is_freed_stops_no_commit(tmp_path):
+    done = run_on_a_small_disk(tmp_path, COMMIT_BESIDE_A_GREEDY_WRITER)
+    assert done.stdout.split() == ["1000", "8"], done.stderr
 
 
 def test_a_standby_takes_over_while_the_loaders_disk_is_full(cluster):

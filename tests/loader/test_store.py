@@ -166,6 +166,11 @@ def test_a_restored_backup_is_known_for_one(location):
         ]
 
 
+def weakness(leader):
+    term = leader.lead().term
+    return leader.commit(Commit(term, term, (), None))
+
+
 def set_on(server, name, value):
     server.execute(f"ALTER SYSTEM SET {name} = '{value}'")
     server.execute("SELECT pg_reload_conf()")
@@ -178,9 +183,9 @@ def test_a_server_that_does_not_sync_is_refused():
         url = server.database()
         store.create(url, "c")
         with closing(lead(url)[0]) as leader:
-            assert leader.weakness() == ""
+            assert weakness(leader) == ""
             set_on(server, "fsync", "off")
-            wait_for(lambda: "fsync is off" in leader.weakness(), "the open session to notice")
+            wait_for(lambda: "fsync is off" in weakness(leader), "the open session to notice")
         with pytest.raises(StoreError, match="fsync is off"):
             lead(url)
 
@@ -193,9 +198,9 @@ def test_a_replica_that_commits_do_not_wait_for_does_not_pass_for_a_synchronous_
             store.create(both, "c")
         store.create(alone, "c")
         with closing(lead(alone)[0]) as leader:
-            wait_for(lambda: "waits for no replica" in leader.weakness(), "the replica to connect")
+            wait_for(lambda: "waits for no replica" in weakness(leader), "the replica to connect")
             set_on(primary, "synchronous_standby_names", "*")
-            wait_for(lambda: leader.weakness() == "", "the open session to notice")
+            wait_for(lambda: weakness(leader) == "", "the open session to notice")
 
 
 def test_a_bad_url_is_refused_without_its_password():

@@ -36,6 +36,9 @@ def run(args: argparse.Namespace) -> None:
         draft = Path(scratch, "draft")
         draft.mkdir(0o700)
         asyncio.run(_fetch(identity, draft))
+        for path in draft.iterdir():
+            with path.open("ab") as file:
+                os.fsync(file.fileno())
         sync_folder(draft)
         draft.replace(folder)
     sync_folder(folder.parent)
@@ -61,5 +64,3 @@ async def _fetch(identity: Identity, folder: Path) -> None:
 def _append(path: Path, data: bytes) -> None:
     with path.open("ab") as file:
         file.write(data)
-        file.flush()
-        os.fsync(file.fileno())

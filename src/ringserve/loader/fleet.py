@@ -156,6 +156,8 @@ class Fleet:
         """Why the journal's disk takes no more than moves, as the shell last found."""
         self.store_weakness = ""
         """Why the store could lose a commit, as the shell last found."""
+        self.replica_lags = False
+        """The weakness is a replica that commits do not wait for."""
 
     def joined(self) -> list[Node]:
         return [*self.agents.values(), *self.gateways.values()]

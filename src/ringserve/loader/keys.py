@@ -22,7 +22,7 @@ from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.keys import PAGE, RETENTION_S, Hold, SureClock, copy_to
 from ringserve.protocol.link import Link
 from ringserve.protocol.operator import Problem
-from ringserve.sql import Database, FileGoneError, StoreError
+from ringserve.sql import LAGGING, Database, FileGoneError, StoreError
 from ringserve.sql_worker import Worker
 
 MAX_WAITING = 65_536
@@ -52,7 +52,7 @@ class Keys:
             Bound(b.question, b.input_hash, b.generation, b.request, unix_time, load_id=b.load_id)
             for b in binds
         ]
-        return self._insert(keys, unix_time)
+        return self._insert(keys, unix_time, confirms=True)
 
     def restore(self, keys: Sequence[Bound], unix_time: float) -> int:
         """Put back those of a gateway's keys that are missing. Count all that were ever put back.
@@ -67,11 +67,15 @@ class Keys:
         held = self._insert(marked, unix_time) if live else []
         return sum(key.at != logged.at for key, logged in zip(held, live, strict=True))
 
-    def _insert(self, keys: Sequence[Bound], unix_time: float) -> list[Bound]:
+    def _insert(
+        self, keys: Sequence[Bound], unix_time: float, *, confirms: bool = False
+    ) -> list[Bound]:
         database = self._database
         requests = list(dict.fromkeys(key.request for key in keys))
         find = f"SELECT * FROM keys WHERE request IN ({', '.join('?' * len(requests))})"
         with database.transaction():
+            if confirms and database.weakness() == LAGGING:
+                raise StoreError(f"PostgreSQL: {LAGGING}")
             oldest = self._oldest_kept(unix_time)
             database.execute(
                 "DELETE FROM keys WHERE request IN"
@@ -133,6 +137,9 @@ class Keys:
             raise StoreError(f"the keys have format {version}, but this release reads {FORMAT}")
         return float(database.execute("SELECT sure FROM keys_clock")[0][0])
 
+    def abort(self) -> None:
+        self._database.abort()
+
     def close(self) -> None:
         self._database.close()
 
@@ -193,7 +200,7 @@ class KeyService:
         saved_at = 0.0
         while True:
             keys = Keys(self._location, saved_at)
-            with closing(Worker(keys.close)) as worker:
+            with closing(Worker(keys.close, keys.abort)) as worker:
                 try:
                     await self._bind_all(keys, worker)
                 except StoreError as error:

@@ -55,6 +55,7 @@ def save(review: Review, request: operator.Save) -> Saved | Progress:
         return Saved(newest.generation, joined=True)
     state.guard(request)
     _check_room(state, plan, request.pin, request.share)
+    _check_store(review)
     names = _names(request.plan)
     unheard = [name for role, name in state.nodes() if (role, name) not in review.fleet.heard]
     if unheard and review.now - review.started_at < LATECOMERS_S:
@@ -129,6 +130,14 @@ def check_save(state: State, plan: Plan, pin: Pin) -> None:
 
 def _held_already(live: LiveLoad) -> RingserveError:
     return RingserveError(f"this plan is held as generation {live.generation}; promote or abort it")
+
+
+def _check_store(review: Review) -> None:
+    if review.fleet.replica_lags:
+        raise RingserveError(
+            "nothing was saved, since a failover to PostgreSQL's replica could lose it; "
+            "name the replica in synchronous_standby_names"
+        )
 
 
 def _check_room(state: State, plan: Plan, pin: Pin, share: float | None) -> None:
@@ -242,6 +251,7 @@ def amend(review: Review, request: operator.Amend, begun: bool) -> Saved | Progr
     moving = [(old, ring.stage_hosts) for old, ring in kept if old.ring.stages != ring.stages]
     changed = bool(moving)
     if not begun:
+        _check_store(review)
         _check_amendment(state, live, plan, request.pin)
         for ring, hosts in moving:
             placements.check_new_hosts(review, ring, hosts)

@@ -1,8 +1,9 @@
 """Room on the journal's disk that nothing else can fill.
 
-A move needs a commit, so without this a full disk would stop a failover. The reserve is a file of
-allocated blocks. Each commit is lent a part of it, and afterwards the file grows back as far as the
-disk allows. Only a part is lent, since the ledger may take whatever is free in that moment.
+A move needs a commit, so without this a full disk would stop a failover. Commits first use room
+inside SQLite's own files. What does not fit there, and opening the files, is lent a part of a file
+of allocated blocks, which afterwards grows back as far as the disk allows. Only a part is lent,
+since another writer may take whatever is free in that moment.
 """
 
 import os
@@ -13,6 +14,7 @@ from functools import partial
 from pathlib import Path
 
 RESERVE_BYTES = 8 << 20
+INNER_BYTES = 2 << 20
 STEP_BYTES = 32 << 10
 LENT_BYTES = 256 << 10
 """SQLite's own needs: a new log and its index, and the pages around the new rows."""

@@ -25,7 +25,7 @@ from ringserve.protocol.control import AgentToLoader, Bind, GatewayToLoader, Res
 from ringserve.protocol.handshake import Hello, Identity, LinkError
 from ringserve.protocol.link import Link, serve
 from ringserve.protocol.operator import OperatorToLoader, Status
-from ringserve.sql import Database, FileGoneError, StoreError
+from ringserve.sql import LAGGING, PATIENT_MS, Database, FileGoneError, StoreError
 from ringserve.sql_worker import Worker
 from ringserve.usage.service import LedgerService
 
@@ -54,7 +54,7 @@ class Leadership:
         self._keys = KeyService(
             location, lambda: core.state.gateways, lost=core.state.lost, needed=core.sole_keepers
         )
-        self._ledger = LedgerService(Database(location, "ledger"), core)
+        self._ledger = LedgerService(Database(location, "ledger", PATIENT_MS), core)
         self._links: dict[int, Link] = {}
         self._numbers = itertools.count()
         self._commits: asyncio.Queue[Commit] = asyncio.Queue()
@@ -119,11 +119,11 @@ class Leadership:
         while True:
             if clock.now() >= inspect_at:
                 inspect_at = clock.now() + INSPECT_STORE_S
-                self._note_weakness(await worker.call(store.weakness))
                 self.core.fleet.disk_problem = await worker.call(store.disk_problem)
             commit = await self._commits.get()
             # Safeguard: the core hears of a commit after the store
-            await worker.call(partial(store.commit, commit))
+            weakness = await worker.call(partial(store.commit, commit))
+            self._note_weakness(weakness)
             self.term = commit.term
             self.core.committed(clock.now())
             self._obey()
@@ -132,10 +132,11 @@ class Leadership:
                 _log(entry.record)
 
     def _note_weakness(self, weakness: str) -> None:
-        """The loader goes on, since a promoted replica has none of its own at first."""
+        """The loader goes on, since unloads and failovers cannot wait for a replica."""
         if weakness and weakness != self.core.fleet.store_weakness:
             log.warning("PostgreSQL: %s", weakness)
         self.core.fleet.store_weakness = weakness
+        self.core.fleet.replica_lags = weakness == LAGGING
 
     def _obey(self) -> None:
         orders = self.core.out
@@ -191,17 +192,17 @@ class LoaderNode:
             log.info("this loader %s", excuse)
 
     async def _stand(self) -> NoReturn:
+        standby = Standby()  # It outlasts errors, or a wait for the lead would hide their cause.
         while True:
             store = Store(self._location, self._identity.cluster.id)
-            with closing(Worker(store.close)) as worker:
+            with closing(Worker(store.close, store.abort)) as worker:
                 try:
-                    await self._lead(store, worker, await self._claim(store, worker))
+                    await self._lead(store, worker, await self._claim(standby, store, worker))
                 except (StoreError, FileGoneError) as error:
                     self._explain(f"is waiting for its store: {error}")
             await asyncio.sleep(POLL_S)
 
-    async def _claim(self, store: Store, worker: Worker) -> int:
-        standby = Standby()
+    async def _claim(self, standby: Standby, store: Store, worker: Worker) -> int:
         while True:
             lead = await worker.call(store.lead)
             if standby.should_claim(clock.now(), lead):

@@ -68,10 +68,15 @@ class Store:
         self._database = Database(location, "journal")
         self._cluster_id = cluster_id
         self._reserve = location / "journal.reserve" if isinstance(location, Path) else None
+        self._inner_bytes = 0
+        """The room inside the journal's own files, at the least."""
 
     def _room(self, payload_bytes: int = 0) -> AbstractContextManager[None]:
         """Put this around whatever may write to a SQLite journal. Opening one does."""
-        return reserve.lending(self._reserve, payload_bytes) if self._reserve else nullcontext()
+        self._inner_bytes -= reserve.STEP_BYTES + 2 * payload_bytes
+        if not self._reserve or self._inner_bytes >= reserve.INNER_BYTES // 4:
+            return nullcontext()
+        return reserve.lending(self._reserve, payload_bytes)
 
     def lead(self) -> Lead:
         """Who leads now. Raises a plain `RingserveError` if trying again cannot help."""
@@ -119,22 +124,27 @@ class Store:
     def _restored_from(self) -> str:
         """What was put back, if anything. `ringserve backup` marks its copies."""
         database = self._database
-        copied = self._folder_was_copied()
+        copied = self._has_moved()
         if not database.has_table("backup"):
-            return "a copy of its folder" if copied else ""
+            copy = "a copy of its folder" if database.path else "a promoted replica, or a copy"
+            return copy if copied else ""
         [(taken_at,)] = database.execute("SELECT MAX(taken_at) FROM backup")
         database.execute("DROP TABLE backup")
         return f"the backup of {time.strftime('%Y-%m-%d %H:%M:%S UTC', time.gmtime(taken_at))}"
 
-    def _folder_was_copied(self) -> bool:
-        """No tool that copies files can keep the time at which an inode last changed."""
+    def _has_moved(self) -> bool:
+        """No tool that copies files can keep the time at which an inode last changed.
+
+        Every promotion counts: a replica cannot know whether its primary went on without it.
+        """
         database = self._database
         if database.path is None:
-            return False
-        anchor = database.path.with_suffix(".anchor")
-        if not anchor.exists():
-            write_durably(anchor, b"")
-        changed_at = anchor.stat().st_ctime_ns
+            changed_at = database.lineage("leader")
+        else:
+            anchor = database.path.with_suffix(".anchor")
+            if not anchor.exists():
+                write_durably(anchor, b"")
+            changed_at = anchor.stat().st_ctime_ns
         database.execute("CREATE TABLE IF NOT EXISTS anchor (changed_at BIGINT NOT NULL)")
         before = database.execute("SELECT changed_at FROM anchor")
         database.execute("DELETE FROM anchor")
@@ -181,16 +191,20 @@ class Store:
                 ) from error
         return state, len(rows)
 
-    def commit(self, commit: Commit) -> None:
+    def commit(self, commit: Commit) -> str:
+        """Return the store's weakness, if it has one."""
         database = self._database
         term = commit.term
         rows = [(entry.sequence, term, checksums.encode_entry(entry)) for entry in commit.entries]
         snapshot = commit.snapshot
         if snapshot and database.path and shutil.disk_usage(database.path).free < 2 * len(snapshot):
             snapshot = None  # It is only a cache, and must not use up the reserve.
+        if rows and self._reserve and (snapshot or self._inner_bytes < reserve.INNER_BYTES // 2):
+            self._inner_bytes = database.hold_room(reserve.INNER_BYTES) - len(snapshot or b"")
         # Safeguard: the journal has room on a full disk
         room = self._room(sum(len(row[2]) for row in rows)) if rows else nullcontext()
         with room, database.transaction():
+            weakness = database.weakness()
             if rows:
                 database.execute_many(APPEND, rows)
             if snapshot:
@@ -213,10 +227,7 @@ class Store:
                 raise DeposedError("another loader has taken over")
             if snapshot:
                 database.execute("DELETE FROM snapshots WHERE sequence < ?", (rows[-1][0],))
-
-    def weakness(self) -> str:
-        with self._database.transaction():
-            return self._database.weakness()
+        return weakness
 
     def disk_problem(self) -> str:
         return reserve.shortage(self._reserve) if self._reserve else ""
@@ -225,6 +236,9 @@ class Store:
         """Let a standby take over at once."""
         with self._database.transaction():
             self._database.execute("UPDATE leader SET holder = '' WHERE term = ?", (term,))
+
+    def abort(self) -> None:
+        self._database.abort()
 
     def close(self) -> None:
         self._database.close()

@@ -15,11 +15,14 @@ from typing import BinaryIO
 
 import msgspec
 
+from ringserve.loader import checksums
 from ringserve.protocol.link import Link
 from ringserve.protocol.usage import Backup, Piece
 from ringserve.sql import StoreError
 
-PIECE_BYTES = 4 << 20
+PIECE_BYTES = 64 << 10
+"""The command takes a message that is slow to arrive for silence, so each is small."""
+UNCONFIRMED_PIECES = 64
 PATIENCE_S = 60.0
 DECODER = msgspec.msgpack.Decoder(Backup)
 
@@ -31,14 +34,22 @@ async def send_backup(link: Link, ledger: Path | None) -> None:
     # A file that was ever opened has a lock beside it. If it has gone, its copy fails.
     locks = await asyncio.to_thread(sorted, ledger.parent.glob("*.lock"))
     opened = (lock.with_suffix(".sqlite") for lock in locks if lock.stem in ("journal", "keys"))
+    unconfirmed = 0
     for path in sorted({ledger, *found, *opened}):
         try:
             with await asyncio.to_thread(_copy, path) as copy:
                 while data := await asyncio.to_thread(copy.read, PIECE_BYTES):
                     link.send(Piece(path.name, data))
-                    await link.receive(DECODER, PATIENCE_S, 4096)
-        except (OSError, sqlite3.Error) as error:
+                    if unconfirmed < UNCONFIRMED_PIECES:
+                        unconfirmed += 1
+                    else:
+                        await link.receive(DECODER, PATIENCE_S, 4096)
+        except (OSError, sqlite3.OperationalError) as error:
             raise StoreError(f"{path} cannot be copied beside itself: {error}") from error
+        except (sqlite3.Error, msgspec.DecodeError) as error:
+            raise StoreError(f"{path} is damaged ({error}); keep your earlier backups") from error
+    for _ in range(unconfirmed):
+        await link.receive(DECODER, PATIENCE_S, 4096)
 
 
 def _copy(path: Path) -> BinaryIO:
@@ -55,9 +66,20 @@ def _copy(path: Path) -> BinaryIO:
             taken_at = time.time()
             source.backup(copy)
             copy.execute("PRAGMA journal_mode = OFF")
+            _check(copy)
             copy.execute("CREATE TABLE IF NOT EXISTS backup (taken_at DOUBLE PRECISION)")
             copy.execute("INSERT INTO backup VALUES (?)", (taken_at,))
         return open(name, "rb")
     finally:
         os.close(descriptor)
         os.unlink(name)
+
+
+def _check(copy: sqlite3.Connection) -> None:
+    """SQLite copies pages without looking at them."""
+    [(verdict,)] = copy.execute("PRAGMA integrity_check(1)")
+    if verdict != "ok":
+        raise sqlite3.DatabaseError(" ".join(verdict.split()))
+    if copy.execute("PRAGMA table_info(journal)").fetchall():
+        for (entry,) in copy.execute("SELECT CAST(entry AS BLOB) FROM journal"):
+            checksums.checked_entry(entry)

@@ -1,0 +1,205 @@
+"""A store that may lose a commit, holds a lock, does not answer, or is damaged."""
+
+import asyncio
+import sqlite3
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from functools import partial
+from types import SimpleNamespace
+
+import pytest
+
+from ringserve import sql, sql_worker
+from ringserve.loader import store
+from ringserve.loader.core import Commit
+from ringserve.loader.keys import Keys
+from ringserve.loader.store import Store
+from ringserve.proof.local import wait_for
+from ringserve.protocol.control import Bind
+from ringserve.protocol.operator import Amend, Settled, Unload, Unloaded
+from ringserve.sql import Database, StoreError
+from ringserve.usage import backup
+from tests.loader.test_store import joined, lead, set_on, weakness
+from tests.loader.world import PIN, World, plan, why
+from tests.postgres import Postgres, postgres  # noqa: F401
+
+BIND = [Bind(1, b"k" * 16, b"", 1)]
+
+
+def run(database, statement):
+    with database.transaction():
+        return database.execute(statement)
+
+
+def test_a_replica_that_lags_binds_no_key_and_is_known_for_old_once_promoted():
+    def reopened(url):
+        with closing(lead(url)[0]) as leader:
+            return leader.replay()[0]
+
+    with closing(Postgres()) as primary:
+        url = primary.database()
+        store.create(url, "c")
+        assert not reopened(url).lost
+        with closing(Postgres(replica_of=primary)) as replica:
+            leader, term = lead(url)
+            with closing(leader):
+                wait_for(lambda: weakness(leader) == sql.LAGGING, "the replica to connect")
+                with closing(Keys(url)) as keys, pytest.raises(StoreError, match="no replica"):
+                    keys.bind(BIND, time.time())
+                replica.crash()
+                wait_for(lambda: not weakness(leader), "the replica to have gone")
+                leader.commit(Commit(term, term, (joined(1),), None))
+            with closing(Keys(url)) as keys:
+                assert keys.bind(BIND, time.time())[0].new
+            primary.crash()
+            primary.start()
+            assert not reopened(url).lost
+            primary.crash()
+            replica.start()
+            replica.execute("SELECT pg_promote()")
+            for _ in range(2):
+                state = reopened(replica.url(url.rpartition("/")[2]))
+                assert state.lost and not state.agents
+                assert ["promoted replica" in event.detail for event in state.events] == [True]
+
+
+def test_while_a_replica_lags_no_plan_is_saved_but_unload_succeeds():
+    world = World()
+    world.load(plan("a"))
+    world.core.fleet.replica_lags = True
+    assert "synchronous_standby_names" in why(world.save(plan("b")))
+    assert "synchronous_standby_names" in why(world.ask(Amend(plan("a", standby="h4"), PIN)))
+    assert list(world.replayed().live) == [1]
+    assert isinstance(world.ask(Unload(1)), Unloaded)
+    world.core.fleet.replica_lags = False
+    assert isinstance(world.load(plan("b")), Settled)
+
+
+def test_a_claim_behind_a_commit_that_waits_for_the_replica_says_so_and_leaves(monkeypatch):
+    monkeypatch.setattr(sql, "LOCK_MS", 50)
+    sessions = "SELECT wait_event = 'SyncRep' FROM pg_stat_activity"
+    sessions += " WHERE application_name ~ 'ringserve'"
+    with ThreadPoolExecutor(1) as pool, closing(Postgres()) as server:
+        url = server.database()
+        store.create(url, "c")
+        leader, term = lead(url)
+        set_on(server, "synchronous_standby_names", "absent")
+
+        def commit_until_stuck():
+            while True:
+                leader.commit(Commit(term, term, (), None))
+
+        stuck = pool.submit(commit_until_stuck)
+        wait_for(lambda: (True,) in server.execute(sessions), "a commit to wait")
+        leader.abort()
+        assert isinstance(stuck.exception(), StoreError)
+        for _ in range(3):
+            with closing(Store(url, "c")) as standby, pytest.raises(StoreError, match="replica"):
+                standby.claim(standby.lead(), "b")
+        wait_for(lambda: server.execute(sessions) == [(True,)], "their sessions to end")
+
+
+def test_a_successor_ends_a_session_that_was_paused_in_a_batch(request):
+    server = request.getfixturevalue("postgres")
+    url = server.database()
+    paused, successor = Database(url, "ledger", sql.PATIENT_MS), Database(url, "ledger")
+    run(paused, "CREATE TABLE one AS SELECT 1 AS n")
+    with closing(successor), pytest.raises(StoreError), paused.transaction():
+        paused.execute("UPDATE one SET n = 2")
+        with paused._connection.pipeline():
+            paused.execute("UPDATE one SET n = 3 RETURNING n")
+            old = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'ringserve ledger' AND "
+            old += "state_change < now() - interval '2.5 s'"
+            wait_for(lambda: server.execute(old), "the time after which a standby takes over")
+            seen = run(successor, "SELECT n FROM one FOR UPDATE")
+    assert seen == [(1,)]
+
+
+def test_a_statement_that_is_given_up_frees_the_worker_and_the_next_gets_longer(
+    request, monkeypatch
+):
+    monkeypatch.setattr(sql_worker, "GIVE_UP_S", 0.5)
+    database = Database(request.getfixturevalue("postgres").database(), "ledger")
+
+    async def until_done(worker, statement):
+        for tries in range(1, 10):
+            try:
+                await worker.call(partial(run, database, statement))
+            except StoreError:
+                continue
+            return tries
+        raise AssertionError("it is always given up")
+
+    async def tell():
+        with closing(sql_worker.SharedWorker(database)) as worker:
+            with pytest.raises(StoreError, match="has not answered"):
+                await worker.call(partial(run, database, "SELECT pg_sleep(3600)"))
+            await until_done(worker, "SELECT pg_sleep(1.5)")
+
+    asyncio.run(tell())
+
+
+def test_every_call_behind_a_frozen_disk_is_given_up_but_a_long_computation_is_not(
+    tmp_path, monkeypatch
+):
+    database = Database(tmp_path, "ledger")
+    run(database, "SELECT 1")
+    thawed = threading.Event()
+    database._connection.create_function("freeze", 0, thawed.wait)
+    monkeypatch.setattr(sql_worker, "GIVE_UP_S", 0.01)
+    monkeypatch.setattr(sql_worker, "WATCH_S", 0.01)
+
+    async def tell():
+        with closing(sql_worker.SharedWorker(database)) as worker:
+            assert await worker.call(partial(thawed.wait, 0.1)) is False
+            for statement in "SELECT freeze()", "SELECT 1":
+                with pytest.raises(StoreError, match="has not answered"):
+                    await worker.call(partial(run, database, statement))
+            thawed.set()
+            await asyncio.wrap_future(worker.submit(int))
+            assert await worker.call(int) == 0
+
+    asyncio.run(tell())
+
+
+def back_up(folder):
+    """The pieces that are sent, and how many of them were confirmed."""
+    pieces, confirmed = [], []
+
+    async def receive(*_):
+        confirmed.append(len(pieces))
+
+    link = SimpleNamespace(send=pieces.append, receive=receive)
+    asyncio.run(backup.send_backup(link, folder / "journal.sqlite"))
+    return pieces, len(confirmed)
+
+
+@pytest.fixture
+def journal(tmp_path):
+    store.create(tmp_path, "c")
+    leader, term = lead(tmp_path)
+    with closing(leader):
+        leader.commit(Commit(term, term, tuple(map(joined, range(1, 500))), None))
+    return tmp_path / "journal.sqlite"
+
+
+def test_a_backup_comes_in_pieces_that_a_slow_link_carries_in_time(journal):
+    pieces, confirmed = back_up(journal.parent)
+    assert confirmed == len(pieces) > 1
+    assert max(len(piece.data) for piece in pieces) <= 64 << 10
+
+
+@pytest.mark.parametrize("damage", ["page", "entry"])
+def test_a_backup_of_a_damaged_file_fails(journal, damage):
+    with closing(sqlite3.connect(journal)) as file:
+        [(page,)] = file.execute("SELECT rootpage FROM sqlite_master WHERE name = 'journal'")
+    data = bytearray(journal.read_bytes())
+    if damage == "page":
+        data[(page - 1) * 4096 : page * 4096] = bytes(4096)
+    else:
+        data = data.replace(b"h321", b"h320")
+    journal.write_bytes(data)
+    with pytest.raises(StoreError, match=r"journal\.sqlite is damaged"):
+        back_up(journal.parent)
