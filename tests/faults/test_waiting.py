@@ -1,5 +1,8 @@
 """What a client sees of resets, slow recoveries, floods and restored disks, on real processes."""
 
+import sqlite3
+from contextlib import closing
+
 import httpx
 
 from ringserve.proof.history import now
@@ -92,6 +95,9 @@ def test_an_id_gets_no_second_answer_when_every_disk_is_put_back(cluster):
     for node, copy in copies:
         cluster.wipe(node, copy)
     (cluster.folder / "highest-generation").write_text("1\n")
+    # A copy of files is noticed. A snapshot of the block device is not, and this stands for one.
+    with closing(sqlite3.connect(cluster.node("loader").state_dir / "journal.sqlite")) as journal:
+        journal.execute("DROP TABLE anchor")
     for node in cluster.nodes:
         cluster.restart(node)
     settle(cluster)
