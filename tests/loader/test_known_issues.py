@@ -5,9 +5,10 @@ import pytest
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import RingState
-from ringserve.protocol.operator import Unload
+from ringserve.protocol.operator import Forget, GetHistory, Unload
 from tests.faults.conftest import start  # noqa: F401
 from tests.faults.scenario import BRISK, completion
+from tests.loader.test_catching_up import open_to_requests
 from tests.loader.world import Node, World, plan
 
 EAST = ring("east", "h1 h2", 12)
@@ -62,3 +63,29 @@ def test_a_key_that_was_never_answered_is_free_after_a_reload(cluster, start):  
     wait_for(lambda: run.ask(completion(seed=2), key="next").generation, "keys to be bound")
     cluster.load(cluster.plan(EAST, model=cluster.model(2), **tables))
     assert (refused.status, run.ask(refused.body, key="k").status) != (503, 410)
+
+
+@known("a snapshot of a block device looks like a restart")
+def test_a_complete_load_survives_a_snapshot_of_the_journal_while_its_nodes_are_away():
+    world = World("h1 h2", "g1 g2")
+    world.load(plan("a", {"east": "h1"}))
+    snapshot = world.term, list(world.disk)
+    world["h1"].up = world["g1"].up = False
+    world.run(4)
+    world.ask(Forget("gateway", "g1"))
+    world.load(plan("b", {"east": "h2"}))
+    for name, node in world.nodes.items():
+        node.up = name in ("h1", "g1")
+    world.term, world.disk = snapshot
+    world.restart()
+    world.run(30)
+    assert open_to_requests(world["g1"]) != {1}
+
+
+@known("nodes remember only what is live")
+def test_the_history_outlives_the_journal():
+    world = World()
+    for model in "ab":
+        world.load(plan(model))
+    world.lose_journal()
+    assert [row.generation for row in world.ask(GetHistory()).loads] == [1, 2]
