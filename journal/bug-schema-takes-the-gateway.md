@@ -15,3 +15,5 @@ Found by an independent tester, a model, in the part `models`: `schema-kills-gat
 - **Cost.** A process for each kept schema and each answer under one, a round trip on a socket for each of its tokens, and
   an interpreter's start at a process's first schema. A schema that needs over 8 s or 256 MiB is now refused. `multipleOf`
   604,800 took 3.4 s and about 160 MB, and so is within that.
+- **A mistake on the way.** A job whose client left while it was being tokenized still went on to a lane, where nothing
+  would drop it. It is now forgotten.

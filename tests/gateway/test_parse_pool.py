@@ -6,7 +6,7 @@ from functools import partial
 
 from ringserve.api.errors import ApiError
 from ringserve.backends.prompts import SCHEMA_LIMITS
-from ringserve.confined import postponable, run
+from ringserve.confined import Postponed, postponable, run
 from ringserve.gateway.parse_pool import ParsePool
 
 
@@ -50,3 +50,29 @@ def test_a_tenants_new_schemas_hold_up_neither_other_jobs_nor_other_tenants_sche
         return first, rest
 
     assert asyncio.run(main()) == ({"b", "PLAIN"}, {"a1", "a2", "a3", "a4", "a5"})
+
+
+def test_no_schema_is_compiled_for_an_owner_that_left_while_its_job_ran():
+    async def main():
+        pool, results, loop = ParsePool(), asyncio.Queue(), asyncio.get_running_loop()
+
+        def compiling(name):
+            if name == "left":
+                loop.call_soon_threadsafe(pool.drop, "a", name)
+            work = partial(run, SCHEMA_LIMITS, str.upper, f"{name} {id(pool)}")
+            try:
+                return postponable(work)
+            except Postponed as postponed:
+                postponed.rest = lambda: begun.append(name)
+                raise
+
+        for name in ("left", "stayed"):
+            pool.add("a", name, partial(compiling, name), results.put_nowait)
+        running = asyncio.create_task(pool.run())
+        while "stayed" not in begun:
+            await results.get()
+        running.cancel()
+
+    begun = []
+    asyncio.run(main())
+    assert begun == ["stayed"]

@@ -44,6 +44,8 @@ class ParsePool:
         self._resting: set[str] = set()
         self._changed = asyncio.Event()
         self._schemas = _SchemaLanes()
+        self._begun: Hashable = None
+        """The owner of the running job, until it leaves."""
 
     def check_room(self, tenant: str) -> None:
         oldest = next(iter(self._queues.get(tenant, {}).values()), None)
@@ -66,6 +68,8 @@ class ParsePool:
         if queue := self._queues.get(tenant):
             queue.pop(owner, None)
         self._schemas.drop(tenant, owner)
+        if owner == self._begun:
+            self._begun = None
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -86,13 +90,15 @@ class ParsePool:
     async def _run_next(self, tenant: str) -> None:
         loop = asyncio.get_running_loop()
         queue = self._queues[tenant]
-        owner = next(iter(queue))
+        owner = self._begun = next(iter(queue))
         job = queue.pop(owner)
         with without_waiting():
             result, took_s = await asyncio.to_thread(_timed, job.work)
         self._queues[tenant] = self._queues.pop(tenant)
+        wanted, self._begun = self._begun is not None, None
         if isinstance(result, Postponed):
-            self._schemas.add(tenant, owner, job._replace(work=result.rest))
+            if wanted:
+                self._schemas.add(tenant, owner, job._replace(work=result.rest))
             return
         if isinstance(result, ApiError) and took_s > ORDINARY_S:
             self._resting.add(tenant)
