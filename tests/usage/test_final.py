@@ -12,6 +12,7 @@ from hypothesis.stateful import RuleBasedStateMachine, invariant, rule
 from ringserve.proof.simulator.books import InMemory
 from ringserve.usage import booking
 from ringserve.usage.accounting import RANKED
+from ringserve.usage.exports import CHANGED
 from tests.usage.books import NOW, Books, ended
 from tests.usage.model import RINGS, part
 
@@ -127,6 +128,10 @@ TestPeriods.settings = settings(max_examples=150, stateful_step_count=40, deadli
 class PeriodsWithLostLogs(Periods):
     """A new ledger may get only the start of a log. A period is then the same, or has a gap."""
 
+    def __init__(self):
+        super().__init__()
+        self.is_lacking = self.wrote_off = False
+
     @rule(node=NODES, host=st.sampled_from(["h1", "h3", "h4"]), accept=st.booleans())
     def report_after_a_cut(self, node, host, accept):
         self.lose_a_host_from_its_ring(host)
@@ -147,12 +152,19 @@ class PeriodsWithLostLogs(Periods):
         self.books.send_only(node, entries)
         self.books.silent = {node}
         self.books.checkpoint()
+        self.is_lacking = True
+
+    @rule()
+    def accept_every_gap(self):
+        self.wrote_off |= self.is_lacking and bool(self.books.gaps())
+        super().accept_every_gap()
 
     @invariant()
     def is_final(self):
         for (by, since, until), lines in self.final.items():
             again, answer = self.books.ask(by, since=since, until=until)
             assert again == lines or not all(gap.accepted for gap in answer.gaps)
+            assert self.wrote_off or CHANGED not in str(answer.gaps), "it lacks nothing"
 
 
 TestPeriodsWithLostLogs = PeriodsWithLostLogs.TestCase

@@ -643,3 +643,18 @@ def test_a_node_that_restarts_often_trims_its_log_but_not_by_a_stepped_clock(tmp
         second._segments[0].written_at = long_ago = now - 40 * log.DAY_S
         second.rotate({1: first.end}, now if clock_is == "right" else long_ago)
     assert segment.exists() == (clock_is == "stepped")
+
+
+def test_rows_that_come_after_a_runs_last_entry_are_left_for_the_next_run(story):
+    async def tell(world):
+        async with world.agent() as reporter:
+            late = Record(await reporter.new_record(ring_id("solo"), RINGS["solo"], 0))
+            await reporter.flush()
+            late.add(batch((1, 0, 0, 5)))
+            del late
+            for _ in range(3):
+                await reporter._round()
+        async with world.loader(), world.agent():
+            assert await world.usage() == (5, "")
+
+    story(tell)

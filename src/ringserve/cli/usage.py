@@ -34,6 +34,7 @@ from ringserve.protocol.usage import (
     Unanswerable,
 )
 from ringserve.usage.accounting import REPEATED, RESULTS, ROWS, TOKENS
+from ringserve.usage.exports import CHANGED
 from ringserve.usage.search import utc
 
 UNITS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
@@ -125,6 +126,8 @@ def _report(args: argparse.Namespace, query: Query, lines: list[Line], answer: A
     gaps = [_described(gap) for gap in answer.gaps if not gap.accepted]
     accepted = [_described(gap) for gap in answer.gaps if gap.accepted]
     advice = "`ringserve usage --accept GAP` accepts a gap that will not close"
+    if any(gap.cause == CHANGED for gap in answer.gaps):
+        advice = "Use the earlier export, or restore a backup of the ledger"
     if args.require_complete and gaps:
         raise RingserveError(f"the report may lack rows or tokens: {listed(gaps)}. {advice}")
     if args.json:

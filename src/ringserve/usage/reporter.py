@@ -201,6 +201,8 @@ class Reporter:
         finally:
             self._link = None
             self._asked = 0
+            # The next loader's clock may be behind, and this would pass for an answer to it.
+            self._writer.begin(partial(setattr, self._scribe, "collected", 0.0))
             sending.cancel()
 
     async def _send(self, link: Link, replies: asyncio.Queue[dict[int, int]]) -> NoReturn:

@@ -211,6 +211,9 @@ class Scribe:
         self, now: float, asked: float, running: Sequence[Delivery], *, last: bool = False
     ) -> None:
         """`now` is 0 until a loader has told the time. `running` is a gateway's, as of now."""
+        if self._has_stopped:  # Nothing more is logged, so the records are the next run's to read.
+            self.collected = asked
+            return
         self._look_back()
         if self.log.rotate(self.booked, now) and self._rings:
             self._append(Entry(now, rings=tuple(self._rings.items())))

@@ -2,7 +2,7 @@
 
 The ledger is lost, or put back from an old copy, at random, and asked at random times. A report
 that calls itself complete must have exactly the rows that have run and the tokens that were sent.
-A period that was complete once must read the same ever after.
+A period that was complete once must read the same ever after, or be refused because of a loss.
 """
 
 import shutil
@@ -32,6 +32,7 @@ from ringserve.protocol.usage import NEVER, Delivery, Gap, Grouping, Line, Query
 from ringserve.rows import Table
 from ringserve.sql import Database
 from ringserve.usage.booking import Arrival
+from ringserve.usage.exports import CHANGED
 from ringserve.usage.ledger import Ledger
 from ringserve.usage.log import Disk
 from ringserve.usage.record import Record
@@ -98,6 +99,8 @@ class Books:
     _copy: bytes = b""
     _has_booked: bool = False
     _forgot: bool = False
+    _may_lack: bool = False
+    """A gap was accepted for a log that an earlier ledger may have read."""
     _sent: dict[tuple[int, int], Delivery] = field(default_factory=dict)
     """By gateway's run and client."""
 
@@ -281,11 +284,16 @@ class Books:
             if not gap.accepted and self._random.random() < ACCEPT_CHANCE:
                 world.reached["usage gap accepted"] += 1
                 Ledger(self._db).accept(gap.id, self._now)
+                self._may_lack |= self._forgot
         since = self._now - self._random.choice([1, 3, 10, 1000])
         until = self._random.uniform(since, self._now)
         fresh = Query(self._random.choice(GROUPINGS), since=since, until=until)
         for query in fresh, *self._random.sample(list(self._final), min(2, len(self._final))):
             lines, gaps = self._search(query)
+            if any(gap.cause == CHANGED for gap in gaps):
+                world.reached["closed period refused, since it changed"] += 1
+                has_lost = self._may_lack or self.site.limits.journal_forgot
+                world.require(has_lost, f"{query} changed, though every log is there")
             if all(gap.accepted for gap in gaps):
                 world.reached["closed period read again"] += query in self._final
                 earlier = self._final.setdefault(query, lines)

@@ -1,0 +1,113 @@
+"""Promises about usage that are not kept yet. The README describes each."""
+
+import socket
+import struct
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+
+from ringserve.proof.local import wait_for
+from ringserve.proof.simulator.books import InMemory
+from ringserve.usage import log
+from ringserve.usage.record import HEADER_BYTES
+from ringserve.usage.spares import MIN_SPARES
+from tests.usage.books import NOW, Books
+from tests.usage.model import part
+from tests.usage.test_billing import RING
+from tests.usage.test_reporting import full, run_stage, story  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def known(reason, raises=AssertionError):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+
+
+@known("a node that was cut off cannot tell that from the loader's death")
+def test_a_lost_journal_is_a_gap_if_its_only_witness_was_cut_off():
+    books = Books(InMemory(), ["g"])
+    remembered = dict(books.journal)
+    books.begin("h6")
+    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW)))
+    books.checkpoint(10)
+    books.silent.add("h6")
+    books.journal = remembered
+    books.db = books.ledger._db = InMemory()
+    books.ledger.open(books.now, has_a_past=True, journal_at=0)
+    books.share()
+    books.resend()
+    books.checkpoint(10)
+    assert books.rows() == 10 or books.gaps()
+
+
+@known("pages that vanish with no error, boot or mount leave nothing to compare with")
+def test_storage_that_drops_unsynced_writes_in_silence_is_a_gap(story):
+    async def tell(world):
+        async with world.agent() as reporter, reporter._in_round:
+            path = await run_stage(reporter, [(1, 0, 0, 5)])
+        path.write_bytes(path.read_bytes()[:HEADER_BYTES].ljust(path.stat().st_size, b"\0"))
+        async with world.loader(), world.agent():
+            rows, gaps = await world.usage()
+        assert rows == 5 or gaps
+
+    story(tell)
+
+
+@known("no sender can know what a broken connection had delivered")
+def test_tokens_that_a_connection_lost_are_not_billed(cluster):
+    def billed():
+        return sum(
+            e["completion_tokens"] for e in cluster.json("usage", "--by", "tenant")["tenants"]
+        )
+
+    cluster.up(cluster.plan(RING))
+    body = b'{"model": "m", "prompt": "hi", "max_tokens": 5, "ignore_eos": true, "stream": true}'
+    head = b"POST /v1/completions HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n"
+    address = urlsplit(cluster.gateways[0])
+    with socket.create_connection((address.hostname, address.port)) as client:
+        client.sendall(head % len(body) + body)
+        wait_for(lambda: cluster.json("usage", "--by", "request")["requests"], "the request")
+        client.recv(1, socket.MSG_PEEK)
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    assert billed() == 0
+
+
+@known("totals that are older than the logs are only in the ledger and its backups")
+def test_a_lost_ledger_has_the_totals_that_are_older_than_the_logs(story, monkeypatch):
+    monkeypatch.setenv("RINGSERVE_USAGE_LOG_DAYS", "1e-9")
+
+    async def tell(world):
+        world.disk = log.Disk(segment_bytes=1)
+        async with world.agent() as reporter:
+            async with world.loader():
+                for session in range(1, 6):
+                    reporter.close(await run_stage(reporter, [(session, 0, 0, 5)]))
+                    await world.usage()
+            world.lose_ledger()
+            async with world.loader(has_a_past=True):
+                assert (await world.usage())[0] == 25
+
+    story(tell)
+
+
+@known("a stage runs only with a record on its host's disk", OSError)
+def test_a_stage_starts_on_a_full_disk_with_no_spare_record(story, monkeypatch):
+    def open_with_no_room(path, mode="r", *more, **options):
+        return (full if mode in ("wb", "xb") else real_open)(path, mode, *more, **options)
+
+    async def tell(world):
+        async with world.agent() as reporter:
+            monkeypatch.setattr(Path, "open", open_with_no_room)
+            for _ in range(MIN_SPARES + 1):
+                await run_stage(reporter, [(1, 0, 0, 5)])
+
+    real_open = Path.open
+    story(tell)
+
+
+@known("a log's facts are not signed, and the ledger does not know who may state which")
+def test_a_host_cannot_book_rows_to_a_ring_that_it_is_not_in():
+    books = Books(InMemory())
+    books.report("h6", part("east", 3, (1, 1, 0, 10, NOW)))
+    assert books.rows() == 0
