@@ -10,7 +10,10 @@ Found by independent testers, which are models: `record`, `rollback-skips-a-gene
 **Fix.** The state keeps the ranges of numbers that were given out without it. If one that it lacks lies
 between the candidate and the current load, `rollback` refuses, and a restoration loads nothing.
 
-**Tests.** The two `test_an_old_journal_...` in `tests/loader/test_succession.py`.
+**Tests.** The three `test_an_old_journal_...` in `tests/loader/test_succession.py`.
 
 **Cost and misses.** It also refuses while a node that may know more is unheard. My first version refused in
 the loader's first review after any loss, though every node had reported.
+
+My first version also chose weights whose `unload` the journal had missed. It now refuses if they were gone when
+a load that it missed was saved.

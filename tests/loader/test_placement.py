@@ -182,3 +182,11 @@ def test_an_amendment_that_waits_through_a_restart_does_not_undo_a_later_one():
     world["h1"].busy = False
     assert world.answer(waiting) == op.Saved(1)
     assert serving(world) == {("a", "h2"), ("a", "h3")}
+
+
+def test_no_request_is_told_to_wait_for_a_drained_ring_whose_host_is_off():
+    world = loaded("a", TWO)
+    world.ask(op.Drain(hosts=("h1",)))
+    world["h1"].up = False
+    world.run(10)
+    assert world["g1"].recovering == ()

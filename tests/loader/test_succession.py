@@ -246,3 +246,14 @@ def test_an_earlier_releases_journal_says_what_took_over(release):
     world.restart()
     assert world.states() == {1: "retired", 2: "retired", 3: "retired", 4: "serving"}
     assert previous(world) == "a"
+
+
+def test_an_old_journal_does_not_choose_weights_whose_unload_it_missed():
+    world = loaded("ab")
+    copy = world.term, list(world.disk)
+    world.ask(op.Unload(2))
+    world.load(plan("c", EAST))
+    world.term, world.disk = copy
+    world.restart()
+    world.run(3)
+    assert "name a generation" in why(world.ask(op.GetLoad("previous")))

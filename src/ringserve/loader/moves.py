@@ -71,6 +71,8 @@ def recovering(review: Review) -> tuple[RingId, ...]:
     for ring in review.state.rings():
         if ring.state < RingState.SERVING or review.fleet.healthy(ring):
             continue
+        if review.state.rests(ring) and not ring.move and review.fleet.silent(ring.hosts):
+            continue  # It is switched off for maintenance.
         starting = any(
             not stage or stage.state == "starting" for stage in review.fleet.stages(ring)
         )

@@ -59,6 +59,9 @@ def previous(review: Review) -> int:
     earlier = standing(state, before=current.generation)
     if earlier and may_be_replaced(state, earlier, current):
         raise _unclear(f"the journal may lack the load before generation {current.generation}")
+    was_missed = any(first <= current.generation <= last for first, last in state.missed)
+    if earlier and was_missed and current.load.follows < earlier.generation:
+        raise _unclear(f"generation {earlier.generation} served before, but may have been unloaded")
     return _unless_rejected(earlier) if earlier else 0
 
 
