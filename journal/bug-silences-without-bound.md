@@ -23,6 +23,10 @@ with no limit, and now ask for them up to the limit.
 The first version gave the eighth to tenants with nothing pressed. But a small tenant's started prompt was pressed too, at the back
 of the line, and it then got nothing for a minute. The eighth now goes to all but those served in that step.
 
+Reading the change again showed that steps which lead left another generation on the same devices no step at all, as replays always had.
+Each other one now has a quarter of a step after each (`test_what_leads_in_one_generation_leaves_the_other_its_tokens`). That test
+also found that a prompt in the prefill lane never came to lead, since the rounds kept feeding that lane. They now stop.
+
 Costs: while anything is pressed, other tenants have less than their share, and streams miss their target. Answers that take turns
 are computed again each time. A slow ring refuses prompts that it used to read in over two minutes, until `stall_s` is raised.
 A ring that needs over three minutes to read its waiting rows again now ends the last of those streams with an error, where they used to

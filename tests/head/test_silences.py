@@ -10,6 +10,7 @@ from ringserve.head.room import Room
 from tests.head.ring import Pipeline
 from tests.head.test_answers import play
 from tests.head.test_sharing import FIXED, small
+from tests.schedule.model_ring import ModelRing, Shape
 
 SILENCE_S = 120
 
@@ -99,3 +100,28 @@ def test_a_slow_ring_takes_no_answers_whose_turns_would_outlast_the_gateways_pat
     ring.run(3000)
     silences = (ring.now - each.times[-1] for each in requests if each in ring.running)
     assert max(*silences, *(each.longest_gap for each in requests)) < 180
+
+
+@pytest.mark.parametrize("stages", [1, 4])
+@pytest.mark.parametrize("generated", [0, 5])
+def test_what_leads_in_one_generation_leaves_the_other_its_tokens(stages, generated):
+    ring = ModelRing(Shape(layers=(2,) * stages, batch_ms=10, row_us=1500))
+    streams = [ring.ask(5, 2000) for _ in range(5)]
+    ring.load(2)
+    ring.run(5)
+    long = ring.ask(22_000, 2, generation=2, generated=generated)
+    ring.run(30)
+    short = ring.ask(20, 2)
+    ring.run(SILENCE_S - 30)
+    assert long.count == short.count == 2
+    assert short.first - short.arrived < 15
+    assert max(stream.longest_gap for stream in streams) < 15
+
+
+@pytest.mark.parametrize("rows", range(3000, 3200, 50))
+def test_a_prompt_stays_pressed_to_its_last_row(rows):
+    ring = Pipeline(4, step_s=0.004, row_s=8e-4)
+    long = ring.ask(rows, 1)
+    ring.head.work.sessions[long.session].pressed = True
+    ring.run(10)
+    assert long.finished

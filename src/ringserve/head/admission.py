@@ -233,7 +233,7 @@ class Admission:
         long_ago = self._served_s - limits.longest_wait_s
 
         def counts(session: Session) -> bool:
-            if session.ending.count:
+            if session.ending.count or session.pressed:
                 return True
             # A short prompt's own share will do, unless it has waited long already.
             is_large = session.unsent_rows > MAX_BATCH_ROWS or session.silent_since < long_ago

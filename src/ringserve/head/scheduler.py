@@ -9,6 +9,7 @@ In this order:
    Streams then get a token with each trip, which can take a second. While some tenant has no
    replays, the steps are short and never queue, so that its trips stay short. Otherwise replays
    are only their tenant's most urgent prefill. Whatever is `pressed` goes in large steps too.
+   Such steps may leave no time for rounds, so each other generation has a step after each of them.
 4. Whatever the timetable has next. It decides when a step leaves and how many rows it has, and
    `work` decides whose rows those are.
 """
@@ -21,6 +22,7 @@ from ringserve.head.epoch import Epoch, NewBatch, Step
 from ringserve.head.tables import rows_of
 from ringserve.head.timetable import Timetable
 from ringserve.head.work import CATCH_UP_ROWS
+from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Hint, Lane
 from ringserve.rows import MAX_BATCH_ROWS
 from ringserve.schedule.rounds import MAX_STEP_ROWS
@@ -32,6 +34,8 @@ SHARED_STEP = 4.5
 would waste over a quarter of the ring, and a longer one slows that tenant's streams."""
 RESUMED_SHARE = 0.125
 """Of such a step, for the streams of tenants with replays. They pay for their own replays."""
+BESIDE_SHARE = 0.25
+"""Of a replay step's rows: the step that each other generation on the devices then has."""
 
 
 class Scheduler:
@@ -41,6 +45,8 @@ class Scheduler:
         self._timetable = Timetable()
         self._aside = Timetable()
         """For a placement that drains through a slow host, and must not set the others' pace."""
+        self._passed_over: dict[RingId, int] = {}
+        """The rows that other generations and placements are owed for the last replay step."""
 
     @property
     def wake_at(self) -> float:
@@ -54,9 +60,16 @@ class Scheduler:
                 return head.epoch.send_probe(now)
         epochs = _carrying_sessions(heads)
         for epoch in epochs:
-            if step := _catch_up_step(epoch) or _replay_step(epoch, now):
-                self._timetable.bypassed_by(step)
-                return epoch.send(step, now)
+            rows = self._passed_over.pop(epoch.ring, 0)
+            if rows and (step := _replay_step(epoch, now) or _step_beside(epoch, rows, now)):
+                return self._bypass(step, now)
+        for epoch in epochs:
+            if step := _catch_up_step(epoch):
+                return self._bypass(step, now)
+            if step := _replay_step(epoch, now):
+                rows = math.ceil(BESIDE_SHARE * rows_of(step.spans))
+                self._passed_over = {each.ring: rows for each in epochs if each is not epoch}
+                return self._bypass(step, now)
         if epochs and all(map(_is_full_of_shared_steps, epochs)):
             self._timetable.wake_at = self._aside.wake_at = math.inf  # A step will return first.
             return []
@@ -70,6 +83,10 @@ class Scheduler:
         if others and not step:
             step = self._timetable.next_step(others, now)
         return step.epoch.send(step, now) if step else []
+
+    def _bypass(self, step: Step, now: float) -> list[NewBatch]:
+        self._timetable.bypassed_by(step)
+        return step.epoch.send(step, now)
 
 
 def _carrying_sessions(heads: Sequence[Head]) -> list[Epoch]:
@@ -93,6 +110,20 @@ def _catch_up_step(epoch: Epoch) -> Step | None:
     return Step(epoch, Lane.DECODE, spans, hint) if spans else None
 
 
+def _step_beside(epoch: Epoch, rows: int, now: float) -> Step | None:
+    work = epoch.work
+    if not epoch.costs or not _has_buffers(epoch) or _is_busy(epoch, len(epoch.costs.stages)):
+        return None
+    spans = work.take_prefill(max(rows // 2, rows - len(work.ready)), Lane.DECODE, now)
+    spans += work.take_decodes(rows - rows_of(spans))
+    hint = Hint(target_s=work.capacity.inter_token_s)
+    return Step(epoch, Lane.DECODE, spans, hint) if spans else None
+
+
+def _has_buffers(epoch: Epoch) -> bool:
+    return epoch.in_flight <= MAX_BATCHES_IN_FLIGHT - MAX_STEP_ROWS // MAX_BATCH_ROWS
+
+
 def _is_busy(epoch: Epoch, stages: int) -> bool:
     """A step at each stage and one on each link keep the ring busy. More would only queue.
 
@@ -113,7 +144,7 @@ def _is_full_of_shared_steps(epoch: Epoch) -> bool:
 
 def _replay_step(epoch: Epoch, now: float) -> Step | None:
     work, costs = epoch.work, epoch.costs
-    if not costs or epoch.in_flight > MAX_BATCHES_IN_FLIGHT - MAX_STEP_ROWS // MAX_BATCH_ROWS:
+    if not costs or not _has_buffers(epoch):
         return None
     if not work.replays_lead or _is_busy(epoch, len(costs.stages)):
         return None

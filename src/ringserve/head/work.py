@@ -352,6 +352,8 @@ class Work:
         if len(session.attachment) > self.attachment_room:
             return False
         if session.started:
+            if session.pressed and lane is Lane.PREFILL:
+                return False  # It can lead only once its rows in that lane are back.
             # Safeguard: a session's rows use one lane at a time
             return session.lane == lane or session.returned == session.sent
         if session.tenant.resting and not self.is_owed(session):
