@@ -7,6 +7,9 @@ thread, and another tenant's JSON mode waited up to 47 s. Compiling in eight pro
 such schemas would have filled those too. Now each grammar first gets 1 s. One that needs more starts again in two
 lanes of its own, only if its session comes back, and is dropped from their queue once nobody waits for it.
 
-Test: `test_costly_grammars_wait_only_for_each_other_and_only_while_they_are_wanted`. Cost: a costly grammar loses
-its first second, and only four are kept. Costly ones still wait for each other, and one that has begun runs on for
-up to 30 s after its client has left.
+A compile that has begun is ended 5 s after its session was last heard of, and a wait for a lane ends in `model_error`
+after 30 s.
+
+Tests: `test_costly_grammars_wait_only_for_each_other_and_only_while_they_are_wanted` and
+`test_a_costly_grammar_waits_only_so_long_and_stops_once_nobody_waits_for_it`. Cost: a costly grammar loses its first
+second, and only four are kept. A stage knows no tenants, so costly grammars of different tenants share the two lanes.

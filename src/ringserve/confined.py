@@ -24,8 +24,9 @@ from hashlib import blake2b
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
-from ringserve.stage.linux import is_readable
+from ringserve.stage.linux import Descriptor, is_readable, kill_pidfd, open_pidfd
 
+ASK_AGAIN_S = 0.2
 KEPT_RESULTS = 256
 KEPT_BYTES = 32 << 20
 
@@ -82,6 +83,20 @@ class Process:
         self.begin(function, *arguments)
         result: T = self.result()
         return result
+
+    def call_while(
+        self, wanted: Callable[[], bool], function: Callable[..., object], *arguments: object
+    ) -> bool:
+        """Return whether the call has finished. If it is no longer wanted, end the process."""
+        handle = Descriptor(open_pidfd(self.call(os.getpid)))
+        self.begin(function, *arguments)
+        while not self.done(ASK_AGAIN_S):
+            if not wanted():
+                with suppress(ProcessLookupError):
+                    kill_pidfd(handle.number)
+                return False
+        self.result()
+        return True
 
     def begin(self, function: Callable[..., object], *arguments: object) -> None:
         _send(self._link, (function, arguments))

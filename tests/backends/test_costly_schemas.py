@@ -140,13 +140,13 @@ def test_a_grammar_that_overflows_the_last_stages_stack_fails_only_its_session(f
 def test_costly_grammars_wait_only_for_each_other_and_only_while_they_are_wanted(monkeypatch):
     release, begun, compile_now = threading.Event(), threading.Semaphore(0), grammar._compile
 
-    def compile_slowly(origin, limits, text):
+    def compile_slowly(origin, limits, text, wanted):
         if "b" in text:
             if limits == grammar.QUICK:
                 raise confined.EndedError
             begun.release()
             release.wait(60)
-        return compile_now(origin, limits, text)
+        return compile_now(origin, limits, text, wanted)
 
     def masks(text):
         grammars.start(text)
@@ -154,6 +154,7 @@ def test_costly_grammars_wait_only_for_each_other_and_only_while_they_are_wanted
 
     monkeypatch.setattr(grammar, "_compile", compile_slowly)
     monkeypatch.setattr(grammar, "KEPT_GRAMMARS", 2)
+    monkeypatch.setattr(grammar, "LANE_WAIT_S", 3600)
     monkeypatch.setattr(grammar, "CLAIM_S", 3600)
     grammars = grammar.Grammars([b"a", b"b"])
     costly = [f'start: "{"b" * length}"' for length in range(1, 12)]
@@ -169,6 +170,36 @@ def test_costly_grammars_wait_only_for_each_other_and_only_while_they_are_wanted
     while masks(costly[-1]) is None:
         pass
     assert begun.acquire(False) and not begun.acquire(False)
+
+
+def test_a_costly_grammar_waits_only_so_long_and_stops_once_nobody_waits_for_it(monkeypatch):
+    monkeypatch.setattr(grammar, "QUICK", grammar.QUICK._replace(seconds=0.05))
+    monkeypatch.setattr(grammar, "COSTLY_LANES", 1)
+    monkeypatch.setattr(grammar, "CLAIM_S", 3600)
+    grammars = grammar.Grammars([b"1", b"2"])
+    first, second = (
+        answers.grammar(Constraint(schema={"type": "integer", "multipleOf": step}), None, False)
+        for step in (1 << 30, 1 << 29)
+    )
+    for text in (first, second):
+        grammars.start(text)
+        while text not in grammars._costly:
+            assert grammars.masks(text, []) is None
+    grammars._queued_until[second] = 0
+    with pytest.raises(matcher.GrammarError, match="too many costly"):
+        grammars.masks(second, [])
+    grammars._claimed_until[first] = 0
+    assert grammars._compiled[first].result(120) is None
+    origin = psutil.Process(grammars._origin._process.call(os.getpid))
+    assert not psutil.wait_procs(origin.children(), 60)[1]
+
+    # A session that was only slow to come round still gets its grammar.
+    ready = grammars._origin.fork(grammar.COMPILING)
+    ready.call(matcher.take_grammar, 'start: "2"')
+    monkeypatch.setattr(grammar, "_compile", lambda *job: job[-1]() and ready)
+    while (masks := grammars.masks(first, [])) is None:
+        pass
+    assert masks.next(2)[0].tolist() == [False, True]
 
 
 def kill(process):

@@ -5,12 +5,14 @@
 - A stage does not wait for the compiler, so that a large schema holds up no other stream. Until
   it is done the session gets no token, and the head runs its last row again.
 - A grammar that does not compile quickly starts again in lanes of its own, if its session is still
-  there. So costly ones wait only for each other.
+  there. So costly ones wait only for each other, and stop when their sessions have gone.
 """
 
 import time
 from collections import OrderedDict
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from functools import partial
 
 import numpy as np
 import numpy.typing as npt
@@ -25,6 +27,7 @@ KEPT_GRAMMARS = 64
 KEPT_COSTLY = 4
 QUICK_LANES = 8
 COSTLY_LANES = 2
+LANE_WAIT_S = 30.0
 CLAIM_S = 5.0
 """How long a grammar is kept for a session that has asked for it, and not got it yet."""
 COMPILE_WAIT_S = 0.015
@@ -82,9 +85,10 @@ class Grammars:
         self._quick_lanes = ThreadPoolExecutor(QUICK_LANES, "grammar")
         self._costly_lanes = ThreadPoolExecutor(COSTLY_LANES, "grammar")
         self._costly: set[str] = set()
-        self._compiled: OrderedDict[str, Future[Process]] = OrderedDict()
-        self._new: list[Future[Process]] = []
+        self._compiled: OrderedDict[str, Future[Process | None]] = OrderedDict()
+        self._new: list[Future[Process | None]] = []
         self._claimed_until: dict[str, float] = {}
+        self._queued_until: dict[str, float] = {}
 
     def start(self, grammar: str) -> None:
         """Begin to compile a grammar, unless it is known or too many are still waiting."""
@@ -102,16 +106,23 @@ class Grammars:
         wait(self._new, COMPILE_WAIT_S)
         self._new.clear()
         job = self._compiled.get(grammar)
+        if job and time.monotonic() > self._queued_until[grammar] and job.cancel():
+            self._forget(grammar)
+            raise GrammarError("the last stage has too many costly schemas to compile; try later")
         if not (job and job.done()):
             return None
         if isinstance(job.exception(), EndedError) and grammar not in self._costly:
             self._evict(time.monotonic(), spared=grammar)
             self._costly.add(grammar)
-            self._submit(self._costly_lanes, COMPILING, grammar)
+            self._submit(self._costly_lanes, COMPILING, grammar, partial(self._claimed, grammar))
             return self.masks(grammar, answer)
-        self._claimed_until[grammar] = 0
         try:
-            return Masks(job.result().fork(MASKING), answer)
+            if process := job.result():
+                self._claimed_until[grammar] = 0
+                return Masks(process.fork(MASKING), answer)
+            # It was stopped, but its session is only slow to come round. This time it runs on.
+            self._submit(self._costly_lanes, COMPILING, grammar)
+            return None
         except Exception as error:
             self._forget(grammar)
             if not isinstance(error, EndedError):
@@ -120,8 +131,18 @@ class Grammars:
                 raise GrammarError(TOO_COSTLY) from None
             return None  # Its process was killed while idle, so it is compiled again.
 
-    def _submit(self, lanes: ThreadPoolExecutor, limits: Limits, grammar: str) -> None:
-        self._compiled[grammar] = lanes.submit(_compile, self._origin, limits, grammar)
+    def _claimed(self, grammar: str) -> bool:
+        return self._claimed_until.get(grammar, 0) >= time.monotonic()
+
+    def _submit(
+        self,
+        lanes: ThreadPoolExecutor,
+        limits: Limits,
+        grammar: str,
+        wanted: Callable[[], bool] = lambda: True,
+    ) -> None:
+        self._compiled[grammar] = lanes.submit(_compile, self._origin, limits, grammar, wanted)
+        self._queued_until[grammar] = time.monotonic() + LANE_WAIT_S
         self._new.append(self._compiled[grammar])
 
     def _evict(self, now: float, spared: str = "") -> None:
@@ -136,7 +157,7 @@ class Grammars:
                 self._forget(text)
 
     def _forget(self, grammar: str) -> None:
-        del self._compiled[grammar], self._claimed_until[grammar]
+        del self._compiled[grammar], self._claimed_until[grammar], self._queued_until[grammar]
         self._costly.discard(grammar)
 
 
@@ -145,7 +166,9 @@ def allowed_tokens(bits: bytes, size: int) -> npt.NDArray[np.bool_]:
     return np.unpackbits(packed, count=size, bitorder="little").view(np.bool_)
 
 
-def _compile(origin: Origin, limits: Limits, grammar: str) -> Process:
+def _compile(
+    origin: Origin, limits: Limits, grammar: str, wanted: Callable[[], bool]
+) -> Process | None:
+    """Return None if it was stopped."""
     process = origin.fork(limits)
-    process.call(matcher.take_grammar, grammar)
-    return process
+    return process if process.call_while(wanted, matcher.take_grammar, grammar) else None
