@@ -28,12 +28,12 @@ def lending(path: Path, payload_bytes: int) -> Iterator[None]:
     try:
         yield
     finally:
-        _refill(path)
+        refill(path)
 
 
 def shortage(path: Path) -> str:
     """Take back any room that has become free, and say if the disk is full."""
-    _refill(path)
+    refill(path)
     with suppress(OSError):
         if shutil.disk_usage(path).free < LENT_BYTES:
             left = f"{path.stat().st_size >> 10:,} KiB"
@@ -41,7 +41,7 @@ def shortage(path: Path) -> str:
     return ""
 
 
-def _refill(path: Path) -> None:
+def refill(path: Path) -> None:
     with suppress(OSError), open(path, "ab", opener=partial(os.open, mode=0o600)) as file:
         for size in range(file.tell(), RESERVE_BYTES, STEP_BYTES):
             os.posix_fallocate(file.fileno(), size, min(STEP_BYTES, RESERVE_BYTES - size))

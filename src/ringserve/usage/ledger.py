@@ -149,16 +149,17 @@ class Ledger:
                 before = max(before, math.nextafter(last, now))
         return min(before, latest)
 
-    def expire(self, now: float) -> bool:
+    def expire(self, now: float, most: int | None = None) -> bool:
         """Delete some of the details that are past the retention. Return whether more are."""
         db = self._db
+        most = most or EXPIRE_AT_ONCE
         with transaction(db) as horizon:
             before = self._expires_before(now)
             oldest = db.execute(
                 f"SELECT request, generation, COALESCE(latest, began + {LONG_S}) "
                 "FROM usage_requests WHERE began < ? AND (latest IS NULL OR latest < ?) "
                 "ORDER BY began LIMIT ?",
-                (before, before, EXPIRE_AT_ONCE),
+                (before, before, most),
             )
             for table in "requests", "repeats":
                 sql = f"DELETE FROM usage_{table} WHERE request = ? AND generation = ?"
@@ -166,7 +167,7 @@ class Ledger:
             horizon = max([horizon, *(row[2] for row in oldest)])
             sql = "UPDATE usage_ledger SET requests = requests - ?, horizon = ?"
             db.execute(sql, (len(oldest), horizon))
-        return len(oldest) == EXPIRE_AT_ONCE
+        return len(oldest) == most
 
 
 def _unwitnessed(since: float, now: float) -> Account:

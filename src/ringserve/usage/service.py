@@ -12,7 +12,7 @@ import logging
 import math
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
@@ -22,18 +22,19 @@ import msgspec
 
 from ringserve import clock
 from ringserve.errors import RingserveError
+from ringserve.loader import reserve
 from ringserve.loader.core import Loader
 from ringserve.protocol import usage as wire
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.link import Link
 from ringserve.protocol.operator import Problem
 from ringserve.sql import Database, StoreError
+from ringserve.sql_worker import SharedWorker
 from ringserve.usage.backup import send_backup
 from ringserve.usage.booking import Arrival
 from ringserve.usage.exports import Export
 from ringserve.usage.ledger import Ledger
 from ringserve.usage.search import Collected, Search
-from ringserve.worker import Worker
 
 GATHER_S = 0.25
 """Reports wait this long to share a commit, unless a backlog waits or all of them have come."""
@@ -53,6 +54,11 @@ CATCH_UP_S = 60.0
 EXPIRE_AFTER_S = 600.0
 """After a start or a backlog, nothing expires until the other hosts have had time to report."""
 EXPIRE_S = 30.0
+RELIEF_AT_ONCE = 250
+"""The details that go in one transaction on a full disk, whose log must fit in the reserve."""
+RELIEF_ROUNDS = 40
+LINES_AT_ONCE = 250
+"""The command takes a message that is slow to arrive for silence, so each is small."""
 CLOCK_OFF_S = 5.0
 
 T = TypeVar("T")
@@ -84,7 +90,8 @@ class LedgerService:
         times = (max(run.since, run.revised_at) for run in loader.state.runs.values())
         self._journal_at = 0 if loader.state.lost else max(times, default=wire.NEVER)
         self._ledger = Ledger(database)
-        self._worker = Worker(database.close)
+        self._worker = SharedWorker(database)
+        self._reserve = database.path and database.path.with_suffix(".reserve")
         self._opened = self._stopped = False
         self._began_at = clock.now()
         self._expire_at = self._began_at + EXPIRE_AFTER_S
@@ -154,6 +161,7 @@ class LedgerService:
                         log.warning("the ledger cannot book usage: %s", error)
                     self.problem = str(error)
                     self._share_at = 0
+                    await self._relieve()
                     await asyncio.sleep(TICK_S)
                 else:
                     if self.problem:
@@ -164,6 +172,15 @@ class LedgerService:
             beating.cancel()
             self._worker.close()
             self._hang_up()
+
+    async def _relieve(self) -> None:
+        """A full ledger can book again only once details have gone."""
+        expire = partial(self._ledger.expire, self._now(), RELIEF_AT_ONCE)
+        with suppress(StoreError):
+            for _ in range(RELIEF_ROUNDS if clock.now() >= self._expire_at else 0):
+                if not await self._call(expire, lend=True):
+                    self._expire_at = clock.now() + EXPIRE_S
+                    break
 
     def _hang_up(self) -> None:
         for node in self._nodes.values():
@@ -231,16 +248,23 @@ class LedgerService:
         node.link.send(booked)
         node.busy_until = clock.now() + COLLECT_S
 
-    async def _call(self, work: Callable[[], T]) -> T:
+    async def _call(self, work: Callable[[], T], *, lend: bool = False) -> T:
         if self._stopped:
             raise LinkError("this loader no longer leads")
-        return await self._worker.call(partial(self._open_and, work))
+        return await self._worker.call(partial(self._with_room if lend else self._open_and, work))
+
+    def _with_room(self, work: Callable[[], T]) -> T:
+        room = self._reserve and reserve.lending(self._reserve, reserve.RESERVE_BYTES)
+        with room or nullcontext():
+            return self._open_and(work)
 
     def _open_and(self, work: Callable[[], T]) -> T:
         if not self._opened:
             began_at = self._loader.unix_time(self._began_at)
             self._ledger.open(began_at, has_a_past=self._has_a_past, journal_at=self._journal_at)
             self._opened = True
+            if self._reserve:
+                reserve.refill(self._reserve)
         return work()
 
     async def _share_runs(self) -> None:
@@ -292,7 +316,7 @@ class LedgerService:
     ) -> Awaitable[wire.Answer | None]:
         match message:
             case wire.Keep(requests):
-                return self._call(partial(self._ledger.keep, requests))
+                return self._call(partial(self._ledger.keep, requests), lend=bool(self.problem))
             case wire.Accept(gap):
                 return self._call(partial(self._ledger.accept, gap, self._now()))
             case wire.Backup():
@@ -305,8 +329,8 @@ class LedgerService:
         search = Search(self._db, query, collected, self._exports.pop(link, None))
         steps = search.steps()
         while (lines := await self._call(lambda: next(steps, None))) is not None:
-            if lines:
-                link.send(wire.Lines(lines))
+            for at in range(0, len(lines), LINES_AT_ONCE):
+                link.send(wire.Lines(lines[at : at + LINES_AT_ONCE]))
         if search.export and search.answer().more:
             self._exports[link] = search.export
         return search.answer()

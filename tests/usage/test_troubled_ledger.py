@@ -1,0 +1,68 @@
+"""The ledger's service on a store that is stuck, full or impatient, and on a slow link."""
+
+import threading
+import time
+
+import pytest
+
+from ringserve import sql, sql_worker
+from ringserve.errors import RingserveError
+from ringserve.loader import reserve
+from ringserve.loader.shell import Leadership
+from ringserve.protocol.usage import Query
+from ringserve.sql import StoreError
+from ringserve.usage import service
+from ringserve.usage.ledger import Ledger
+from ringserve.usage.search import Search
+from tests.loader import world as fleet
+from tests.postgres import postgres  # noqa: F401
+from tests.usage.test_reporting import run_stage, story, until  # noqa: F401
+
+
+def test_a_ledger_that_does_not_answer_is_named_in_status_and_to_the_command(story, monkeypatch):  # noqa: F811
+    thawed = threading.Event()
+
+    async def tell(world):
+        async with world.agent() as reporter, world.loader() as ledger:
+            await run_stage(reporter, [(1, 1, 0, 5)])
+            assert await world.usage() == (5, "")
+            with monkeypatch.context() as patch:
+                patch.setattr(sql_worker, "GIVE_UP_S", 0.1)
+                ledger._db._connection.set_trace_callback(lambda _: thawed.wait())
+                try:
+                    await until(lambda: "has not answered" in ledger.problem)
+                    with pytest.raises(RingserveError, match="has not answered"):
+                        await world.usage()
+                finally:
+                    thawed.set()
+            await until(lambda: not ledger.problem)
+            assert (await world.usage())[0] == 5
+
+    story(tell)
+
+
+def test_details_expire_while_nothing_can_be_booked(story, monkeypatch):  # noqa: F811
+    def full(*_):
+        raise StoreError("database or disk is full")
+
+    async def tell(world):
+        held = world.folder / "store" / "ledger.reserve"
+        sizes = []
+        monkeypatch.setattr(Ledger, "share_runs", full)
+        monkeypatch.setattr(Ledger, "expire", lambda *_: sizes.append(held.stat().st_size))
+        monkeypatch.setattr(service, "EXPIRE_AFTER_S", 0)
+        async with world.loader():
+            await until(lambda: sizes)
+        assert (sizes[0], held.stat().st_size) == (0, reserve.RESERVE_BYTES)
+
+    story(tell)
+
+
+def test_a_report_may_compute_for_longer_than_a_paused_leader_is_waited_for(request, monkeypatch):
+    url = request.getfixturevalue("postgres").database()
+    ledger = Leadership(fleet.World().core, 1, url)._ledger
+    monkeypatch.setattr(Search, "_lines", lambda _: time.sleep(sql.STALLED_MS / 800) or [{"n": 1}])
+    try:
+        assert list(Search(ledger._db, Query(), None).steps())[-1] == [{"n": 1}]
+    finally:
+        ledger._worker.close()
