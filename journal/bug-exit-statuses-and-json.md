@@ -12,6 +12,6 @@ JSON was printed. `check` excused only a loader that did not answer.
 `check` says that it could not compare.
 
 **Test.** `test_a_wrong_option_exits_2`, `test_after_ctrl_c_the_json_names_the_generation_that_was_saved`,
-`test_check_needs_no_operators_credential`.
+`test_check_needs_no_operators_credential`, and for `usage`, `test_a_mistake_is_named`.
 
 **Cost.** Scripts that took 1 for such a mistake now see 2, as the manual always said.

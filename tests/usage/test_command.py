@@ -90,7 +90,7 @@ def test_tenants_in_every_format(up):
 )
 def test_a_mistake_is_named(cluster, words, complaint):
     done = cluster.run("usage", *words, check=False)
-    assert done.returncode and complaint in done.stderr and not done.stdout
+    assert done.returncode == 2 and complaint in done.stderr and not done.stdout
 
 
 def test_a_lost_last_host_is_counted_from_the_rows_that_came_back(cluster):

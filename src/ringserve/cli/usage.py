@@ -16,7 +16,7 @@ from ringserve.cli import changes, options
 from ringserve.cli.client import PATIENCE_S, Client, NoLoaderError, whoami
 from ringserve.cli.terminal import listed, plain, say, show, show_result, table, when
 from ringserve.cluster import Cluster
-from ringserve.errors import RingserveError
+from ringserve.errors import OptionError, RingserveError
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import REDIAL_S, Link, dial_loader
 from ringserve.protocol.operator import AcceptGap, Done
@@ -89,9 +89,9 @@ def run(args: argparse.Namespace) -> None:
     query = _query(args)
     identity = Identity(Cluster(args.cluster), "operator", whoami())
     if (args.keep or args.accept) and (query != Query() or (args.keep and args.accept)):
-        raise RingserveError("--keep and --accept are for the whole ledger, and each goes alone")
+        raise OptionError("--keep and --accept are for the whole ledger, and each goes alone")
     if args.reason and not args.accept:
-        raise RingserveError("--reason goes with --accept")
+        raise OptionError("--reason goes with --accept")
     if args.keep:
         asyncio.run(ask(identity, Keep(args.keep)))
         done = f"The ledger keeps details of the latest {args.keep:,} requests. Totals stay."
@@ -105,7 +105,7 @@ def run(args: argparse.Namespace) -> None:
 def _accept(args: argparse.Namespace, identity: Identity) -> None:
     """The history is written first, so that no gap is ever accepted without a record."""
     if len(args.reason) > changes.MAX_REASON_CHARACTERS:
-        raise RingserveError(f"--reason takes {changes.MAX_REASON_CHARACTERS} characters at most")
+        raise OptionError(f"--reason takes {changes.MAX_REASON_CHARACTERS} characters at most")
     _, answer = asyncio.run(ask(identity, Query(("generation",), every_gap=True)))
     known = {gap.id: gap for gap in answer.gaps}
     names = list(dict.fromkeys(args.accept.replace(",", " ").split())) or [args.accept]
@@ -177,11 +177,9 @@ def _keys(words: list[str]) -> tuple[Grouping, ...]:
     keys = tuple(dict.fromkeys(" ".join(words).replace(",", " ").split()))
     known = get_args(Grouping)
     if not keys or not set(keys) <= set(known):
-        raise RingserveError(f"--by takes {', '.join(known)}, not {' '.join(words)!r}")
+        raise OptionError(f"--by takes {', '.join(known)}, not {' '.join(words)!r}")
     if "request" in keys and keys[1:]:
-        raise RingserveError(
-            "--by request goes alone: its lines have a tenant, generation and time"
-        )
+        raise OptionError("--by request goes alone: its lines have a tenant, generation and time")
     return cast(tuple[Grouping, ...], keys)
 
 
@@ -196,13 +194,13 @@ def _query(args: argparse.Namespace) -> Query:
         elif re.fullmatch("[0-9a-f]{32}", text):
             request = bytes.fromhex(text)
         else:
-            raise RingserveError(f"{text!r} is not a completion's id")
+            raise OptionError(f"{text!r} is not a completion's id")
     if generation is not None and not 0 <= generation < 2**63:
-        raise RingserveError(f"{generation} is not a generation")
+        raise OptionError(f"{generation} is not a generation")
     now = time.time()
     since, until = (None if t is None else _moment(t, now) for t in (args.since, args.until))
     if since is not None and until is not None and since >= until:
-        raise RingserveError("--since must be earlier than --until")
+        raise OptionError("--since must be earlier than --until")
     return Query(_keys(args.by or ["stage"]), generation, args.tenant, request, since, until)
 
 
@@ -215,7 +213,7 @@ def _moment(text: str, now: float) -> float:
         else:
             moment = datetime.fromisoformat(text.strip()).timestamp()
     except (ValueError, OverflowError):
-        raise RingserveError(
+        raise OptionError(
             f"{text!r} is not a time; write it as 2027-01-31, 2027-01-31T09:00Z or 12h"
         ) from None
     return min(max(moment, 0), LATEST_TIME)
