@@ -18,7 +18,7 @@ from ringserve.loader.keys import Keys
 from ringserve.loader.store import Store
 from ringserve.proof.local import wait_for
 from ringserve.protocol.control import Bind
-from ringserve.protocol.operator import Amend, Settled, Unload, Unloaded
+from ringserve.protocol.operator import Amend, Settled, Unload, Unloaded, Wait
 from ringserve.sql import Database, StoreError
 from ringserve.usage import backup
 from tests.loader.test_store import joined, lead, set_on, weakness
@@ -75,6 +75,19 @@ def test_while_a_replica_lags_no_plan_is_saved_but_unload_succeeds():
     assert isinstance(world.ask(Unload(1)), Unloaded)
     world.core.fleet.replica_lags = False
     assert isinstance(world.load(plan("b")), Settled)
+
+
+def test_a_deadline_still_comes_when_every_commit_is_slow():
+    world = World()
+    world["h1"].slow_starts.add("a")
+    waiting = world.begin(Wait(world.save(plan("a", place_s=10)).generation))
+    for _ in range(30):
+        world.frozen = True
+        world.run(1.6)
+        world.frozen = False
+        world.step()
+    assert world.replayed().load(1).outcome
+    assert "h1" in why(world.answer(waiting))
 
 
 def test_a_claim_behind_a_commit_that_waits_for_the_replica_says_so_and_leaves(monkeypatch):

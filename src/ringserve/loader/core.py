@@ -128,6 +128,7 @@ class Loader:
         self._told_term: dict[tuple[str, str], int] = {}
         self._restoring = False
         self._assigned = 0
+        self._review_gap_s = 0.0
         self._unsnapshotted = replayed
         self._committing = False
         self._news = True
@@ -300,7 +301,10 @@ class Loader:
 
     def _decide(self, now: float) -> None:
         # Time in which this loader or its store stood still is not held against anyone.
-        stalled = now - self._review.now > SILENT_S / 2 and not self._listening
+        # A store that is always this slow has not stood still, or no timer would ever run out.
+        usual_s = min(max(1.5 * self._review_gap_s, SILENT_S / 2), SILENT_S)
+        self._review_gap_s = now - self._review.now
+        stalled = self._review_gap_s > usual_s and not self._listening
         for link in [link for link, node in self._nodes.items() if now - node.heard_at > SILENT_S]:
             self._close(now, link)
         self.fleet.doubted = {k: at for k, at in self.fleet.doubted.items() if now - at < DOUBT_S}
