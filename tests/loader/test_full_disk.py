@@ -108,6 +108,13 @@ def test_a_writer_that_takes_all_room_the_moment_it_is_freed_stops_no_commit(tmp
     assert done.stdout.split() == ["1000", "8"], done.stderr
 
 
+@pytest.mark.xfail(strict=True, reason="opening the journal makes its log anew, from freed room")
+def test_a_loader_starts_beside_a_writer_that_takes_all_room_the_moment_it_is_freed(tmp_path):
+    restart = "journal.close()\nfill()\njournal.claim(journal.lead(), 'a')\nprint('leads')"
+    done = run_on_a_small_disk(tmp_path, COMMIT_BESIDE_A_GREEDY_WRITER + restart)
+    assert "leads" in done.stdout, done.stderr
+
+
 def test_a_standby_takes_over_while_the_loaders_disk_is_full(cluster):
     east = ring("east", "h1 h1 h2 h3", 12, "h7")
     with closing(Scenario(cluster, cluster.plan(east, stand_in=BRISK))) as run:
