@@ -28,6 +28,8 @@ from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import (
     AssignedLoad,
     Assignment,
+    Bind,
+    Bound,
     Current,
     GatewayStatus,
     Load,
@@ -56,6 +58,11 @@ def load(generation, *, share=None, resting=(), name="m", drain_s=180, on_trial=
     )
 
 
+def _is_lookup(instruction):
+    message = isinstance(instruction, ToLoader) and instruction.message
+    return isinstance(message, Bind) and message.only_looks
+
+
 @dataclass
 class Client:
     number: int
@@ -79,6 +86,8 @@ class Rig:
         self.sent = defaultdict(list)
         """Every instruction or message but the clients', by type."""
         self.links_drain = True
+        self.keys_are_free = True
+        """Whether each key that is looked up is found free at once."""
         self.tokenizer = StandInTokenizer()
         self._numbers, self._sequence = count(1), count(1)
         if loads:
@@ -94,6 +103,8 @@ class Rig:
             instruction = self.core.out.pop(0)
             if isinstance(instruction, Announce | Begin | Text | Fail):
                 self._tell(self.clients[instruction.client], instruction)
+            elif self.keys_are_free and _is_lookup(instruction):
+                self.core.from_loader(self.now, Bound(instruction.message.question, b"", 0))
             elif isinstance(instruction, ToHead | ToLoader):
                 self.sent[type(instruction.message)].append(instruction.message)
             elif isinstance(instruction, Passed):

@@ -56,7 +56,7 @@ class KeyKeeper:
         results: list[_Result] = []
         unlogged: list[Bound] = []
         for send, message in jobs:
-            if isinstance(message, Bound):
+            if isinstance(message, Bound) and message.generation:
                 unlogged.append(message)
             if isinstance(message, Bind | Bound):
                 results.append((send, message))

@@ -190,7 +190,7 @@ class RingView:
         self.expected = report.recovering
         self.unreported_rows = 0
         self.unreported_sessions = 0
-        if report.recovering:
+        if report.recovering and not self.drained:
             self.generation.recovering_at = now
         if self.state == RingState.DRAINING and report.tokens_left:
             self.ends_by = min(self.ends_by, now + report.tokens_left * self.slow_gap_s)
@@ -213,8 +213,10 @@ class Rings:
 
     @property
     def limits(self) -> Limits:
-        """The limits for a request that has no generation yet."""
-        newest = next(reversed(self.generations.values()), None)
+        """The limits for a request that has no generation yet. A canary's are only for its own."""
+        newest = max(
+            self.generations.values(), key=lambda g: (not g.is_canary, g.number), default=None
+        )
         return newest.limits if newest else Limits()
 
     @property

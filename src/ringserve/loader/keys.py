@@ -50,6 +50,8 @@ class Keys:
         """Bind each key that is free, in one commit, and return what every key is bound to."""
         keys = [
             Bound(b.question, b.input_hash, b.generation, b.request, unix_time, load_id=b.load_id)
+            if not b.only_looks
+            else Bound(b.question, b"", 0, b.request)
             for b in binds
         ]
         return self._insert(keys, unix_time, confirms=True)
@@ -83,18 +85,19 @@ class Keys:
                 (oldest, 2 * BATCH),
             )
             known = {request for request, *_ in database.execute(find, requests)}
-            database.execute(
-                f"INSERT INTO keys VALUES {', '.join(['(?, ?, ?, ?, ?)'] * len(keys))}"
-                # Safeguard: a key's first binding wins
-                " ON CONFLICT DO NOTHING",
-                [value for key in keys for value in _row(key)],
-            )
+            if wanted := [key for key in keys if key.generation]:
+                database.execute(
+                    f"INSERT INTO keys VALUES {', '.join(['(?, ?, ?, ?, ?)'] * len(wanted))}"
+                    # Safeguard: a key's first binding wins
+                    " ON CONFLICT DO NOTHING",
+                    [value for key in wanted for value in _row(key)],
+                )
             held = {row[0]: row for row in database.execute(find, requests)}
         self.saved_at = oldest + RETENTION_S - ROUNDING_S
         return [
             Bound(key.question, input_hash, generation, request, at, request not in known, load_id)
             for key in keys
-            for request, input_hash, generation, at, load_id in [held[key.request]]
+            for request, input_hash, generation, at, load_id in [held.get(key.request, _row(key))]
         ]
 
     def _oldest_kept(self, unix_time: float) -> float:
@@ -229,7 +232,7 @@ class KeyService:
     def _hand_out(self, links: list[Link], answers: list[Bound]) -> None:
         others = {link: copy_to(link.peer.name, self._keepers) for link in set(links)}
         for link, bound in zip(links, answers, strict=True):
-            for name in others[link]:
+            for name in others[link] if bound.generation else ():
                 self._keepers[name].send(replace(bound, question=0))
             link.send(bound)
 

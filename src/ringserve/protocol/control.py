@@ -314,6 +314,8 @@ class Bind(Struct, frozen=True, tag=True):
     generation: Annotated[int, Meta(ge=0, le=2**63 - 1)]
     """The limits keep out what the store would refuse, along with the rest of its batch."""
     load_id: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
+    only_looks: bool = False
+    """Leave a free key free, and answer with generation 0."""
 
 
 class Bound(Struct, frozen=True, tag=True):

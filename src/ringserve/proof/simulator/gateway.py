@@ -85,7 +85,7 @@ class Gateway(Process):
         if isinstance(message, Restored):
             self._loader.send(self._offer.restored(message))
             return
-        if isinstance(message, Bound):
+        if isinstance(message, Bound) and message.generation:
             self.keys.append(message)
             self._offer.logged(1)
         self._feed(self.core.from_loader, self.clock, message)

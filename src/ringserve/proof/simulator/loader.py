@@ -69,6 +69,8 @@ class Store(Process):
         return [_ENTRY.decode(entry).record for entry in self.journal.entries]
 
     def bind(self, bind: Bind) -> Bound:
+        if bind.only_looks and bind.request not in self.keys:
+            return Bound(bind.question, b"", 0)
         new = Bound(0, bind.input_hash, bind.generation, bind.request, self.world.now)
         new = msgspec.structs.replace(new, load_id=bind.load_id)
         first = self.keys.setdefault(bind.request, new)
@@ -212,7 +214,7 @@ class Loader(Process):
 
     def _hand_out(self, end: End, gateway: str, bound: Bound) -> None:
         ends = {name: self._links[n] for name, n in self._keepers.items() if n in self._links}
-        for name in copy_to(gateway, ends):
+        for name in copy_to(gateway, ends) if bound.generation else ():
             ends[name].send(msgspec.structs.replace(bound, question=0))
         end.send(bound)
 
