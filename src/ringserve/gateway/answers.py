@@ -4,7 +4,7 @@
   So none is repeated, skipped or taken from another generation, however sessions overlap.
 - The first token that leaves fixes the generation. Until then a request may start over on another.
 - With an idempotency key nothing leaves until the store has bound the key, and the store's word
-  wins over what has been made.
+  wins over what has been made. The key is first looked up, so that a resend runs no row elsewhere.
 - A session on a broken ring is given up only once another ring takes the request, so that a pause
   costs no replay where there is nowhere else to go. If the broken ring is back before the other
   has given a token, the request returns to its cache there.
@@ -216,9 +216,15 @@ class Answers:
 
     def bound(self, now: float, message: Bound) -> None:
         request = self._questions.pop(message.question, None)
-        if request is None or request.draft is None:
+        if request is None:
             return
         request.question = 0
+        request.looking = None
+        request.looked_up = True
+        if not message.generation:
+            request.progress_at = now
+            self._place(now, request)
+            return
         request.must_bind = False
         asked_for = request.arrival.generation
         # Safeguard: a key's input
@@ -229,6 +235,9 @@ class Answers:
         request.fixed = message.generation
         request.origin = Origin(message.load_id, message.at)
         request.token_at = now
+        if request.draft is None:
+            self._place(now, request)
+            return
         load = request.draft.generation.load
         # Safeguard: the store's generation wins
         # Safeguard: the store's load wins
@@ -297,7 +306,7 @@ class Answers:
                 if idle_s > limits.stall_s:
                     text = "the gateway is too busy to tokenize this prompt; try again later"
                     self.fail(request, ApiError("overloaded", text))
-            elif draft is None:
+            elif draft is None and not request.question:
                 if idle_s > limits.queue_s and not self._ring_is_coming(now, request, idle_s):
                     # Safeguard: the time limit with no ring
                     self.fail(request, self._no_ring(request))
@@ -306,7 +315,7 @@ class Answers:
                 # Safeguard: the time limit with no store
                 self.fail(request, ApiError("store_unavailable", text))
             # Safeguard: the time limit with no token
-            elif not draft.finish and idle_s > _patience_s(now, draft.generation):
+            elif draft and not draft.finish and idle_s > _patience_s(now, draft.generation):
                 may_leave = request.fixed is None and request.arrival.client in self.waiting
                 if may_leave and self._ring_is_coming(now, request, idle_s):
                     # Its session or its tokens would keep the old ring's drain open.
@@ -364,8 +373,8 @@ class Answers:
 
     def ask_again(self, now: float, older_than_s: float = BIND_AGAIN_S) -> None:
         for request in self._questions.values():
-            if request.draft and now - request.asked_at >= older_than_s:
-                self._ask(request, request.draft)
+            if now - request.asked_at >= older_than_s:
+                self._ask(request)
 
     def fail(self, request: Request, error: ApiError) -> None:
         draft = request.draft
@@ -404,12 +413,15 @@ class Answers:
     def _place(self, now: float, request: Request, refusal: ApiError | None = None) -> None:
         """Open a session if some ring will do, and otherwise wait, or give the refusal."""
         self.waiting[request.arrival.client] = request
-        if request.tokenizing:
+        if request.tokenizing or request.looking:
             return
         try:
             ring = self._router.choose(now, request)
             if refusal and not ring:
                 self.fail(request, refusal)
+            elif ring and request.must_bind and not request.looked_up:
+                request.looking = ring.generation.load
+                self._begin_question(now, request)
             elif ring and (prompt := self._prompt(now, request, ring.generation)):
                 if not self.pacing.must_wait(ring.head, request.arrival.client):
                     self._open(now, request, ring, prompt)
@@ -547,21 +559,24 @@ class Answers:
         tally.prompt_tokens += length
         tally.cached_tokens += draft.cached_tokens
 
-    def _ask(self, request: Request, draft: Draft) -> None:
-        load = draft.generation.load
-        bind = Bind(
-            request.question, request.nonce, request.input_hash, load.generation, load.load_id
-        )
+    def _begin_question(self, now: float, request: Request) -> None:
+        request.question = self._random.randrange(1, 1 << 63)
+        request.asked_at = now
+        self._questions[request.question] = request
+        self._ask(request)
+
+    def _ask(self, request: Request) -> None:
+        load = request.draft.generation.load if request.draft else request.looking
+        assert load
+        key = request.question, request.nonce, request.input_hash
+        bind = Bind(*key, load.generation, load.load_id, only_looks=bool(request.looking))
         self._out.append(ToLoader(bind))
 
     def _release(self, now: float, request: Request, draft: Draft) -> None:
         # Safeguard: nothing leaves until the key is bound
         if request.must_bind:
             if not request.question:
-                request.question = self._random.randrange(1, 1 << 63)
-                request.asked_at = now
-                self._questions[request.question] = request
-                self._ask(request, draft)
+                self._begin_question(now, request)
             return
         client = request.arrival.client
         load = draft.generation.load

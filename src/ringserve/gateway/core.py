@@ -181,7 +181,9 @@ class Gateway:
                 )
             self._current_at = max(self._current_at, message.asked_at)
             for ring in message.recovering:
-                if generation := self.rings.generations.get(ring.generation):
+                view = self.rings.views.get(ring)
+                generation = self.rings.generations.get(ring.generation)
+                if generation and not (view and view.drained):
                     generation.recovering_at = now
 
     def tokenizer_loaded(self, now: float, load: Load, result: Tokenizer | str) -> None:

@@ -112,6 +112,10 @@ class Request:
     """The broken ring that it was on, which may come back with its KV cache."""
     avoid: dict[RingId, float] = field(default_factory=dict)
     """Rings that turned it away, and until when that counts."""
+    looked_up: bool = False
+    """The store has said whether its key was bound before."""
+    looking: Load | None = None
+    """While the store is asked that: the load that would answer."""
     question: int = 0
     """The unanswered `Bind`, if there is one."""
     asked_at: float = 0

@@ -1,0 +1,48 @@
+"""A key is looked up before any row runs, so that a resend runs only where it first did."""
+
+import time
+from contextlib import closing
+
+import pytest
+
+from ringserve.loader.keys import Keys
+from ringserve.protocol.control import Bind, Bound
+from tests.gateway.rig import DRAINING, LIMITS, SERVING, Rig, load
+from tests.gateway.test_answers import END, begun
+
+
+@pytest.mark.parametrize("old_is_live", [True, False])
+def test_a_resend_after_a_reload_runs_no_row_on_the_newer_generation(old_is_live):
+    rig = Rig(load(1, a=SERVING))
+    if old_is_live:
+        begun(rig)
+    rig.assign(load(1, a=DRAINING), load(2, a=SERVING))
+    rig.keys_are_free = False
+    rig.opens.clear()
+    client = rig.ask(key="k")
+    rig.wait(0.5)
+    assert not rig.opens
+    [look] = rig.sent[Bind]
+    rig.call("from_loader", Bound(look.question, look.input_hash, 1))
+    if old_is_live:
+        [opened] = rig.opens
+        rig.give(opened, 0, finish=END)
+        assert (client.finish, client.heading.id.generation) == (END, 1)
+    else:
+        assert client.code == "generation_retired" and not rig.opens
+
+
+def test_with_no_store_a_key_is_never_bound_and_its_request_is_refused_in_time():
+    rig = Rig(load(1, a=SERVING))
+    rig.keys_are_free = False
+    client = rig.ask(key="k")
+    rig.wait(LIMITS.queue_s + 1)
+    assert client.code == "store_unavailable" and not rig.opens
+    assert len(rig.sent[Bind]) > 1 and all(bind.only_looks for bind in rig.sent[Bind])
+
+
+def test_a_look_leaves_a_key_free_and_finds_one_that_is_bound(tmp_path):
+    look, bind = Bind(1, b"k" * 16, b"one", 7, only_looks=True), Bind(2, b"k" * 16, b"two", 8)
+    with closing(Keys(tmp_path)) as keys:
+        answers = [keys.bind([each], time.time())[0] for each in (look, bind, look)]
+    assert [(each.question, each.generation) for each in answers] == [(1, 0), (2, 8), (1, 8)]

@@ -1,0 +1,28 @@
+"""A request waits by the limits and the news of the rings that could answer it."""
+
+from msgspec.structs import replace
+
+from ringserve.plan.schema import Limits
+from ringserve.protocol.control import Current
+from tests.gateway.rig import LIMITS, SERVING, Rig, load, ring_id
+
+
+def test_a_canary_s_queue_s_refuses_no_request_of_the_main_generation():
+    canary = load(2, share=0.0, b=SERVING)
+    plan = replace(canary.load.plan, limits=Limits(queue_s=1))
+    rig = Rig(load(1, a=SERVING), replace(canary, load=replace(canary.load, plan=plan)))
+    rig.report(1, "a", healthy=False)
+    client = rig.ask()
+    rig.wait(LIMITS.queue_s - 1)
+    assert client.code is None
+
+
+def test_nobody_waits_for_a_drained_ring_to_recover():
+    rig = Rig(load(1, a=SERVING, b=SERVING, resting="b"))
+    rig.report(1, "a", healthy=False)
+    rig.report(1, "b", healthy=False, recovering=True)
+    client = rig.ask()
+    for _ in range(round(LIMITS.queue_s) + 2):
+        rig.call("from_loader", Current(rig.now, (ring_id(1, "b"),)))
+        rig.wait(1)
+    assert client.code == "no_ring"
