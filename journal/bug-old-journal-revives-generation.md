@@ -22,3 +22,11 @@ back vouched for itself at the next reconnect.
 operator acts. The journal's format is 4. **Still open:** a loss that nothing reveals (a snapshot of the block
 device), and a later load known only to nodes that no reachable disk has heard of. Nothing in reach then differs
 from a plain restart.
+
+**Afterwards.** An independent tester of the fix, a model, found three faults in it. A host that died with the
+PostgreSQL primary stopped all service, since its broken ring could not vouch
+(`one-machine-with-database-stops-service.py`): a gateway that ran on through the loss now does, with one of the
+ring's hosts or every other gateway. With two dead hosts, `forget` and `replace` pointed to each other
+(`restore-with-two-dead-hosts-refuses-every-repair.py`): `forget` now writes such a host off, and an amendment
+vouches. A copy that `rsync` put back went unnoticed (`rsync-restore-goes-unnoticed.py`): each load and retirement
+now rewrites the anchor, which costs one more commit. Each has a test in the same file.

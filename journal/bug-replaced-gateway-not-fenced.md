@@ -15,3 +15,8 @@ machine is off.
 
 **Cost.** The first reload after a gateway was killed and came back at another address takes two leases longer. If
 none of the ring's first hosts is left, it needs `forget`.
+
+**Afterwards.** An independent tester of the fix, a model, showed that a gateway which came back elsewhere with its
+own disk made the next `load` fail (`load-fails-after-addresses-change.py`). Only a gateway that joins with no
+memory now leaves a former machine behind, and the cost above applies to it alone:
+`test_a_gateway_that_comes_back_elsewhere_with_its_own_disk_holds_no_load_up`.

@@ -10,10 +10,11 @@ import pytest
 from ringserve.errors import RingserveError
 from ringserve.loader import store
 from ringserve.loader.core import Commit
-from ringserve.loader.records import Entry, JournalLost, NodeJoined, RunsNoted
+from ringserve.loader.records import Entry, JournalLost, NodeJoined, Retired, RunsNoted
 from ringserve.loader.state import State
 from ringserve.loader.store import Store
 from ringserve.protocol.control import Restore
+from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.keys import RETENTION_S, Hold
 from ringserve.protocol.operator import (
     Amend,
@@ -61,6 +62,7 @@ def behind(request):
     assert world.load(plan("b", {"east": "h2"})).generation == 2
     set_up(world, False, "h2", "g2")
     set_up(world, True, "h1", "g1")
+    world["g1"].incarnation = 9
     restore(world, backup) if request.param == "backup" else world.lose_journal()
     world.run(30)
     return world
@@ -82,10 +84,12 @@ def test_a_ring_that_was_brought_back_in_doubt_does_not_vouch_for_itself(behind)
     assert open_to_requests(behind["g1"]) == set()
 
 
-@pytest.mark.parametrize("how", ["forget", "load"])
+@pytest.mark.parametrize("how", ["forget", "load", "amend"])
 def test_the_operator_can_end_the_wait(behind, how):
     if how == "load":
         assert behind.save(ON_H1).joined
+    elif how == "amend":
+        behind.ask(Amend(ON_H1, PIN))
     else:
         behind.ask(Forget("gateway", "g2"))
         behind.ask(Forget("agent", "h2"))
@@ -134,6 +138,7 @@ def test_a_move_after_a_restore_does_not_use_the_number_of_one_that_was_lost():
     world.run(1)
     set_up(world, False, "h2", "g2")
     set_up(world, True, "h3", "g1")
+    world["g1"].incarnation = 9
     restore(world, backup)
     assert "needs word from nodes agent h2, gateway g2" in why(world.ask(Replace("h1", "h3")))
     world.save(ON_H1)
@@ -200,6 +205,64 @@ def test_unload_names_a_host_whose_former_machine_has_confirmed_nothing():
     assert world.ask(Unload(1)) == Unloaded(1, ("h2",))
     world.ask(Forget("agent", "h2"))
     assert world.ask(Unload(1)) == Unloaded(1)
+
+
+def test_a_standby_serves_with_no_operator_when_a_host_is_lost_with_the_store():
+    world = World("h1 h2 h3", "g1 g2")
+    world.load(plan("a", {"east": "h1 h2"}, "h3"))
+    set_up(world, False, "h2", "g2")
+    restore(world, world.disk)
+    world.run(20)
+    assert world.placed() == {(1, "east", "h1"), (1, "east", "h3")}
+    assert open_to_requests(world["g1"]) == {1}
+
+
+def test_dead_hosts_that_a_ring_uses_can_be_written_off():
+    world = World("h1 h2 h3")
+    world.load(plan("a", {"east": "h1", "west": "h2 h3"}))
+    set_up(world, False, "h2", "h3")
+    world["g1"].incarnation = 9
+    restore(world, world.disk)
+    for host in "h2", "h3":
+        world.run(10)
+        assert open_to_requests(world["g1"]) == set()
+        assert isinstance(world.ask(Forget("agent", host)), Done)
+        world.restart()
+    world.run(10)
+    assert open_to_requests(world["g1"]) == {1}
+
+
+def test_a_gateway_that_has_given_its_keys_back_is_not_waited_for_again():
+    world = World("h1")
+    world.load(ON_H1)
+    restore(world, world.disk)
+    world.run(1)
+    assert world.core.sole_keepers() == ["g1"]
+    world.core.keys_given_back("g1")
+    world.run(1)
+    world.restart()
+    assert world.core.sole_keepers() == []
+
+
+def test_a_gateway_that_comes_back_elsewhere_with_its_own_disk_holds_no_load_up():
+    world = World("h1 h2")
+    world.load(ON_H1)
+    world.ask(Replace("h1", "h2"))
+    world.hang_up("g1")
+    world["g1"].incarnation = world["g1"].port = 2
+    assert world.load(plan("b", {"east": "h2"})) == Settled(2)
+
+
+def test_a_journal_that_is_put_back_into_its_own_folder_is_known_for_an_old_one(tmp_path):
+    store.create(tmp_path, "c")
+    lead(tmp_path)
+    copy = (tmp_path / "journal.sqlite").read_bytes()
+    with closing(Store(tmp_path, "c")) as leader:
+        term = leader.claim(leader.lead(), "l")
+        leader.commit(Commit(term, term, (Entry(1, 0, Retired(Tombstones(((1, 1),)))),), None))
+    assert not lead(tmp_path).lost
+    (tmp_path / "journal.sqlite").write_bytes(copy)
+    assert lead(tmp_path).lost
 
 
 def lead(folder):

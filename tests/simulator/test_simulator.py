@@ -173,7 +173,7 @@ def seed_with_answers(models):
 @pytest.mark.parametrize("case", [None, *FORGERIES])
 def test_a_wrong_line_of_a_request_is_caught(case, models, seed_with_answers, monkeypatch):
     of_hashes, forge, complaint = FORGERIES.get(case, (False, lambda line: [line], ""))
-    real_lines, real_rows = Search._lines, Usage.rows_of
+    real_lines, real_init = Search._lines, Usage.__init__
 
     def forged(search):
         lines = list(real_lines(search))
@@ -186,12 +186,13 @@ def test_a_wrong_line_of_a_request_is_caught(case, models, seed_with_answers, mo
             for each in (forge(line) if "id" in line and _is_hash(line) == of_hashes else [line])
         ]
 
-    def rows_of(self, request, generation):
-        ran_twice = request == UNREPORTED and generation in (1, 2)
-        return 5 if ran_twice else real_rows(self, request, generation)
+    def with_its_rows(self, world):
+        real_init(self, world)
+        for generation in 1, 2:  # Of no layers, so that no stage's total has them.
+            self._runs[generation, range(0)] = [(UNREPORTED, generation + at) for at in range(5)]
 
     monkeypatch.setattr(Search, "_lines", forged)
-    monkeypatch.setattr(Usage, "rows_of", rows_of)
+    monkeypatch.setattr(Usage, "__init__", with_its_rows)
     failure = simulate(seed_with_answers, models).failure
     assert complaint in failure.splitlines()[-1] if case else not failure
 

@@ -4,9 +4,10 @@ Silence does not show that nothing happened. A load that the journal has missed 
 the live ones, so those take no new request until one of three things shows otherwise:
 
 - Every known node has reported, or has been forgotten.
-- A ring answers a gateway that this loader has not yet commanded. No load is complete while an
-  older ring can do that, so none is missing. A cluster that ran on through the loss loses nothing.
-- The operator loads that plan again.
+- A gateway has run on through the loss with a ring open, and the ring answers it, or one of the
+  ring's hosts or every other gateway has reported. A later load would have had to fence one of
+  those. So a cluster that only lost its store, or a host with it, waits for nothing.
+- The operator loads or amends that plan.
 
 Unloads, takeovers and new loads go on meanwhile. Keys are held back by `protocol.keys.Hold`.
 """
@@ -18,7 +19,7 @@ from msgspec.structs import replace
 
 from ringserve.errors import RingserveError
 from ringserve.loader import records
-from ringserve.loader.fleet import Fleet, Node
+from ringserve.loader.fleet import Fleet
 from ringserve.loader.journal import Journal
 from ringserve.loader.review import Review, listed
 from ringserve.loader.state import LiveRing, State
@@ -31,7 +32,9 @@ from ringserve.protocol.operator import Problem
 def unheard(state: State, fleet: Fleet) -> list[str]:
     hosts = (host for ring in state.rings() if ring.state.has_stages for host in ring.hosts)
     known = {*state.nodes(), *(("agent", host) for host in hosts)}
-    return [f"{role} {name}" for role, name in sorted(known - fleet.heard.keys())]
+    return [
+        f"{role} {name}" for role, name in sorted(known - fleet.heard.keys() - state.word_given)
+    ]
 
 
 def vouch(journal: Journal) -> None:
@@ -39,20 +42,35 @@ def vouch(journal: Journal) -> None:
         journal.write(records.Vouched())
 
 
-def open_rings(known: Assignment | None) -> frozenset[RingId]:
-    """A ring that a loader has brought back in doubt is not among them, and shows nothing."""
+def open_rings(known: Assignment | None, incarnation: int) -> frozenset[RingId]:
+    """Those that this very process was given. One that was brought back in doubt is not open."""
+    if known is None or all(run.number != incarnation for run in known.runs):
+        return frozenset()
     return frozenset(
         assigned.load.ring_id(name)
-        for assigned in (known.loads if known else ())
+        for assigned in known.loads
         for name in assigned.states.keys() - assigned.resting
     )
 
 
-def hear_gateway(journal: Journal, gateway: Node) -> None:
-    if journal.state.doubted and not gateway.has(0):
-        answering = gateway.healthy & gateway.came_with
-        if any(ring.id in answering for ring in journal.state.rings()):
-            vouch(journal)
+def _has_a_witness(state: State, fleet: Fleet) -> bool:
+    every_gateway = all(fleet.heard.get(("gateway", name)) for name in state.gateways)
+    return any(
+        every_gateway
+        or any(fleet.heard.get(("agent", host)) for host in ring.hosts)
+        or (ring.id in gateway.healthy and not gateway.has(0))
+        for gateway in fleet.gateways.values()
+        for ring in state.rings()
+        if ring.id in gateway.came_with
+    )
+
+
+def take_word(journal: Journal, role: records.NodeRole, name: str) -> None:
+    """Stop waiting for a node's word on the last loss, also under later loaders."""
+    state = journal.state
+    recent = state.doubted or state.lost_at > journal.unix_time - RETENTION_S
+    if state.lost_at and recent and (role, name) not in state.word_given:
+        journal.write(records.WordGiven(role, name))
 
 
 def advance(review: Review) -> None:
@@ -67,7 +85,7 @@ def advance(review: Review) -> None:
     if not (moving or state.doubted):
         return
     all_heard = not unheard(state, review.fleet)
-    if all_heard or state.doubted.isdisjoint(state.live):
+    if all_heard or state.doubted.isdisjoint(state.live) or _has_a_witness(state, review.fleet):
         vouch(journal)
     for ring, move in () if all_heard else moving:
         # A move that the journal has missed may have used the next number.
@@ -104,7 +122,7 @@ def sole_keepers(review: Review) -> list[str]:
     runs = (state.runs.get(node.hello.incarnation) for node in review.fleet.gateways.values())
     running_since = {run.name: run.since for run in runs if run}
     found = []
-    for name in state.gateways:
+    for name in (name for name in state.gateways if ("gateway", name) not in state.word_given):
         own = (
             run.since for run in state.runs.values() if (run.role, run.name) == ("gateway", name)
         )

@@ -186,8 +186,6 @@ class Loader:
             self._news |= node.hear(message)
             if node.role == "agent" and node.has(0):
                 self.fleet.caught_up.add(node.hello.name)
-            if node.role == "gateway":
-                catching_up.hear_gateway(self._journal, node)
 
     def operator_asked(self, now: float, link: int, request: OperatorToLoader) -> None:
         self._requests[link] = _Request(request, now)
@@ -225,6 +223,10 @@ class Loader:
     def has_heard(self, role: str, name: str) -> bool:
         """Whether that node's memory has been merged in this term."""
         return (role, name) in self.fleet.heard
+
+    def keys_given_back(self, gateway: str) -> None:
+        catching_up.take_word(self._journal, "gateway", gateway)
+        self._news |= bool(self._journal.unsaved)
 
     def sole_keepers(self) -> list[str]:
         return catching_up.sole_keepers(self._review)
@@ -276,7 +278,7 @@ class Loader:
         if node.role == "agent":
             self.fleet.hung_up_at.pop(node.name, None)
         node.joined = True
-        node.came_with = catching_up.open_rings(known)
+        node.came_with = catching_up.open_rings(known, node.hello.incarnation)
         self._news = True
         self.fleet.nodes[node.role][node.hello.name] = node
         if key not in self.fleet.heard:

@@ -70,7 +70,7 @@ class Node:
     drained: frozenset[RingId] = frozenset()
     healthy: frozenset[RingId] = frozenset()
     came_with: frozenset[RingId] = frozenset()
-    """The rings that were open to new requests in the memory with which it joined."""
+    """The rings that were open to new requests for this process when it joined."""
     unready: dict[int, str] = field(default_factory=dict)
     requests: int = 0
     held: int = 0

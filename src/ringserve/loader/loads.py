@@ -257,6 +257,7 @@ def amend(review: Review, request: operator.Amend, begun: bool) -> Saved | Progr
             placements.check_new_hosts(review, ring, hosts)
         for ring, planned in kept:
             placements.check_no_other_move(ring, planned.stage_hosts)
+        catching_up.vouch(review.journal)
         changed |= _amend_rings_and_settings(review, request, live, plan)
         for ring, hosts in moving:
             placements.begin(review, request, ring, hosts)

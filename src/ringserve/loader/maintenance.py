@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
 from ringserve.errors import RingserveError
-from ringserve.loader import drains, placements, preflight, records, trials
+from ringserve.loader import catching_up, drains, placements, preflight, records, trials
 from ringserve.loader.assignments import slot_host
 from ringserve.loader.loads import check_save, note
 from ringserve.loader.review import Review, cannot_reach, listed, placement_s
@@ -137,11 +137,16 @@ def forget(review: Review, request: operator.Forget) -> Done:
         note(review, request, "forget", None, f"the former machine of {role} {name}")
     if had_strays and (name in review.fleet.nodes[role] or name not in state.roster(role)):
         return Done(f"the machine that was {role} {name} before is forgotten")
+    used = [ring for ring in state.rings() if role == "agent" and name in ring.all_hosts]
+    if used and state.doubted and name not in review.fleet.agents:
+        catching_up.take_word(review.journal, role, name)
+        note(review, request, "forget", None, f"what host {name} may know of later loads")
+        return Done(f"the loader needs no word from host {name}, but {used[0].id} still uses it")
     if name not in state.roster(role):
         return Done(f"no {role} named {name} is known")
     if name in review.fleet.nodes[role]:
         raise RingserveError(f"{role} {name} is connected; stop it first")
-    if role == "agent" and (used := [ring for ring in state.rings() if name in ring.all_hosts]):
+    if used:
         raise RingserveError(
             f"{used[0].id} uses host {name}; replace it, or load a plan without it"
         )

@@ -44,6 +44,13 @@ class Vouched(Struct, frozen=True, tag=True):
     """No load that the journal has missed can have replaced the live ones."""
 
 
+class WordGiven(Struct, frozen=True, tag=True):
+    """Since the last loss, a gateway has given its keys back, or a host has been written off."""
+
+    role: NodeRole
+    name: str
+
+
 class RingsMoved(Struct, frozen=True, tag=True):
     generation: int
     rings: tuple[str, ...]
@@ -173,7 +180,8 @@ class Noted(Struct, frozen=True, tag=True):
 Record = (
     TermBegan | JournalLost | NumbersRaised | LoadSaved | RingsMoved | LoadCompleted | LoadStopped
     | Retired | Silenced | StagesGone | NodeJoined | NodeLeft | Slowed | RestingSet | Noted
-    | MoveBegan | MoveCalledOff | HandedOver | RunsNoted | Vouched | TookOver | ChangeBegan
+    | MoveBegan | MoveCalledOff | HandedOver | RunsNoted | Vouched | WordGiven
+    | TookOver | ChangeBegan
 )  # fmt: skip
 
 

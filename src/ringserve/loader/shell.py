@@ -88,6 +88,8 @@ class Leadership:
                         self._keys.ask(link, said)
                     elif isinstance(said, Restore):
                         self._keys.restore(link, said)
+                        if not said.keys:
+                            core.keys_given_back(peer.name)
                     else:
                         core.node_said(clock.now(), number, said)
                         self._wake_for_news()

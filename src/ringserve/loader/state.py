@@ -159,6 +159,7 @@ class State(Struct):
     lost: bool = False
     """The journal was lost, and no generation has been numbered since."""
     lost_at: float = 0
+    word_given: frozenset[tuple[NodeRole, str]] = frozenset()
     doubted: frozenset[int] = frozenset()
     """Generations that a load which the journal has missed may have replaced."""
     missed: tuple[tuple[int, int], ...] = ()
@@ -283,9 +284,11 @@ class State(Struct):
                 pass
             case records.JournalLost():
                 self.lost = True
-                self.lost_at = entry.at
+                self._note_loss(entry.at)
                 for live in self.live.values():
                     self._doubt(live, entry.at)
+            case records.WordGiven():
+                self.word_given |= {(record.role, record.name)}
             case records.Vouched():
                 self.doubted = frozenset()
             case records.NumbersRaised():
@@ -297,6 +300,7 @@ class State(Struct):
                 missed = record.remembered and record.load.generation not in self.live
                 self._save(record)
                 if missed:
+                    self._note_loss(entry.at)
                     self._doubt(self.live[record.load.generation], entry.at)
             case records.RingsMoved():
                 for name in record.rings:
@@ -426,7 +430,7 @@ class State(Struct):
             if record.role == "agent":
                 # Safeguard: a name that moves is noted
                 self._note_new_machine(record.name)
-            if record.role == "gateway" or record.stranger:
+            if record.stranger:
                 self._note_stray(record.role, record.name)
         self.roster(record.role)[record.name] = record.address
         self.sources[record.role, record.name] = record.source
@@ -440,6 +444,10 @@ class State(Struct):
         for ring in (*self.rings(), *self.unsilenced.values()):
             if ring.state != RingState.WAITING and (role == "gateway" or name in ring.all_hosts):
                 ring.strays |= {(role, name)}
+
+    def _note_loss(self, at: float) -> None:
+        self.lost_at = at
+        self.word_given = frozenset()
 
     def _doubt(self, live: LiveLoad, at: float) -> None:
         live.missed_at = at

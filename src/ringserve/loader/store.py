@@ -19,7 +19,7 @@ from ringserve.files import make_folder, write_durably
 from ringserve.loader import checksums, reserve
 from ringserve.loader.core import Commit
 from ringserve.loader.election import Lead
-from ringserve.loader.records import Entry, JournalLost, Noted
+from ringserve.loader.records import Entry, JournalLost, LoadSaved, Noted, Retired
 from ringserve.loader.state import State
 from ringserve.protocol.operator import Event
 from ringserve.sql import Database, StoreError
@@ -67,6 +67,7 @@ class Store:
     def __init__(self, location: str | Path, cluster_id: str) -> None:
         self._database = Database(location, "journal")
         self._cluster_id = cluster_id
+        self._anchor = location / "journal.anchor" if isinstance(location, Path) else None
         self._reserve = location / "journal.reserve" if isinstance(location, Path) else None
         self._inner_bytes = 0
         """The room inside the journal's own files, at the least."""
@@ -138,13 +139,12 @@ class Store:
         Every promotion counts: a replica cannot know whether its primary went on without it.
         """
         database = self._database
-        if database.path is None:
+        if self._anchor is None:
             changed_at = database.lineage("leader")
         else:
-            anchor = database.path.with_suffix(".anchor")
-            if not anchor.exists():
-                write_durably(anchor, b"")
-            changed_at = anchor.stat().st_ctime_ns
+            if not self._anchor.exists():
+                write_durably(self._anchor, b"")
+            changed_at = self._anchor.stat().st_ctime_ns
         database.execute("CREATE TABLE IF NOT EXISTS anchor (changed_at BIGINT NOT NULL)")
         before = database.execute("SELECT changed_at FROM anchor")
         database.execute("DELETE FROM anchor")
@@ -201,6 +201,8 @@ class Store:
             snapshot = None  # It is only a cache, and must not use up the reserve.
         if rows and self._reserve and (snapshot or self._inner_bytes < reserve.INNER_BYTES // 2):
             self._inner_bytes = database.hold_room(reserve.INNER_BYTES) - len(snapshot or b"")
+        changes_weights = (isinstance(each.record, LoadSaved | Retired) for each in commit.entries)
+        moves_anchor = self._anchor is not None and any(changes_weights)
         # Safeguard: the journal has room on a full disk
         room = self._room(sum(len(row[2]) for row in rows)) if rows else nullcontext()
         with room, database.transaction():
@@ -227,7 +229,19 @@ class Store:
                 raise DeposedError("another loader has taken over")
             if snapshot:
                 database.execute("DELETE FROM snapshots WHERE sequence < ?", (rows[-1][0],))
+            if moves_anchor:  # With no row, a crash before the new one is not taken for a copy.
+                database.execute("DELETE FROM anchor")
+        if moves_anchor:
+            self._move_anchor(rows[-1][0])
         return weakness
+
+    def _move_anchor(self, sequence: int) -> None:
+        """So that an earlier copy is noticed even if only the files that differ are put back."""
+        with self._room(), self._database.transaction():
+            if self._anchor:
+                with suppress(OSError):
+                    write_durably(self._anchor, b"%d\n" % sequence)
+            self._has_moved()
 
     def disk_problem(self) -> str:
         return reserve.shortage(self._reserve) if self._reserve else ""
