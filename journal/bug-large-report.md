@@ -10,9 +10,13 @@ ended a session that was idle for 2 s. A report was also queued on its link all 
 unsent is dropped.
 
 **Fix.** The ledger's session may idle for 2 minutes, since a successor now ends it. A report is sent 250 lines at a
-time.
+time, as fast as the command reads them.
 
 **Test.** `tests/usage/test_troubled_ledger.py`:
-`test_a_report_may_compute_for_longer_than_a_paused_leader_is_waited_for`.
+`test_a_report_may_compute_for_longer_than_a_paused_leader_is_waited_for` and
+`test_a_report_is_sent_no_faster_than_it_is_read`.
 
 A standby of an earlier release does not end the session, and can wait those 2 minutes.
+
+My first try at pacing killed the loader, which the testers' scripts showed: on a link that it had accepted, uvloop gave
+the writer its TLS layer in place of the stream's protocol. Any test of `usage` on real processes now shows that.

@@ -1,7 +1,9 @@
 """The ledger's service on a store that is stuck, full or impatient, and on a slow link."""
 
+import asyncio
 import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -66,3 +68,25 @@ def test_a_report_may_compute_for_longer_than_a_paused_leader_is_waited_for(requ
         assert list(Search(ledger._db, Query(), None).steps())[-1] == [{"n": 1}]
     finally:
         ledger._worker.close()
+
+
+def test_a_report_is_sent_no_faster_than_it_is_read(story, monkeypatch):  # noqa: F811
+    class SlowLink(SimpleNamespace):
+        __hash__ = object.__hash__
+
+        def send(self, message):
+            self.unread += len(message.lines)
+
+        async def drain(self):
+            await asyncio.sleep(0)
+            self.batches.append(self.unread)
+            self.unread = 0
+
+    async def tell(world):
+        link = SlowLink(unread=0, batches=[])
+        monkeypatch.setattr(Search, "_lines", lambda _: [{"n": n} for n in range(5000)])
+        async with world.loader() as ledger:
+            await ledger._search(link, Query())
+        assert sum(link.batches) == 5000 and max(link.batches) <= 250
+
+    story(tell)

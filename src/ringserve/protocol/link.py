@@ -386,8 +386,9 @@ async def _accept(
 ) -> Link | None:
     """Return a new link, or None if the connection renews one of `links`."""
     loop, reader = asyncio.get_running_loop(), asyncio.StreamReader()
-    transport, protocol = await loop.connect_accepted_socket(
-        lambda: asyncio.StreamReaderProtocol(reader),
+    protocol = asyncio.StreamReaderProtocol(reader)  # uvloop would return its TLS layer instead.
+    transport, _ = await loop.connect_accepted_socket(
+        lambda: protocol,
         sock,
         ssl=identity.cluster.tls(identity.role, server=True),
     )

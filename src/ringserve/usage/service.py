@@ -331,6 +331,10 @@ class LedgerService:
         while (lines := await self._call(lambda: next(steps, None))) is not None:
             for at in range(0, len(lines), LINES_AT_ONCE):
                 link.send(wire.Lines(lines[at : at + LINES_AT_ONCE]))
+                try:
+                    await asyncio.wait_for(link.drain(), QUIET_S)
+                except TimeoutError:
+                    raise LinkError("the command has stopped reading") from None
         if search.export and search.answer().more:
             self._exports[link] = search.export
         return search.answer()
