@@ -17,10 +17,16 @@ fault test showed. A silent gateway is now excused if one that holds its copies 
 
 **Cost.** After a restore with a gateway down, requests with their own key get 503 until it returns or is forgotten.
 
-**Still open:** the script's `--lost`, where the store is lost with the only gateway that logged the key.
+**Still open:** a store that is lost together with every gateway's disk, as on one machine.
 `test_a_key_has_one_answer_when_the_store_is_lost_with_the_only_gateway` is expected to fail. Hosts' usage logs name
 each request and its generation, so a rebuilt ledger could refuse such a key. That has not been tried.
 
 **Afterwards.** An independent tester of the fix, a model, showed that a later loader waited again for a gateway
 that had given its keys back (`keys-wait-again-for-a-gateway-that-gave-them-back.py`). That is now journaled:
 `test_a_gateway_that_has_given_its_keys_back_is_not_waited_for_again`.
+
+The same tester showed that a gateway which had run throughout could still lack a key, having been out of contact when
+it was bound (`excused-gateway-has-no-copy.py`). The first script's `--lost` has that cause too, with a gateway that was
+added later. A gateway that links is now sent the keys since the newest in its log, 500 at a time:
+`test_a_gateway_that_links_is_sent_the_keys_that_it_has_missed`. A new gateway so starts with a day of all keys, at 57
+bytes each.

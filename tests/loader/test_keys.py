@@ -6,6 +6,7 @@ import struct
 import threading
 import time
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -197,3 +198,25 @@ def test_keys_that_cannot_be_bound_are_a_problem(tmp_path):
         return service.problems()[0]
 
     assert asyncio.run(first_problem()).kind == "keys_down"
+
+
+@pytest.mark.parametrize("had", [0, 3])
+def test_a_gateway_that_links_is_sent_the_keys_that_it_has_missed(tmp_path, had):
+    with closing(Keys(tmp_path)) as store:
+        logged = bind(store, range(3), 1)[:had]
+        later = [Bind(n, n.to_bytes(16), bytes(16), 2) for n in range(3, COUNT)]
+        store.bind(later, AT + 0.01)
+    sent = []
+
+    async def link():
+        service = KeyService(tmp_path, list, lost=False)
+        running = asyncio.create_task(service.run())
+        service.restore(Mock(send=sent.append), Restore(tuple(logged)))
+        while service._missed and not running.done():
+            await asyncio.sleep(0.01)
+        running.cancel()
+
+    asyncio.run(link())
+    copies = [key for key in sent if isinstance(key, Bound)]
+    assert {key.request for key in (*logged, *copies)} == {n.to_bytes(16) for n in range(COUNT)}
+    assert not any(key.question or key.new for key in copies)

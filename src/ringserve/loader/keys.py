@@ -33,6 +33,9 @@ RESTORED_LATER_S = 0.001
 ROUNDING_S = 0.001
 FORMAT = 2
 
+Place = tuple[float, bytes]
+"""A key's time and request."""
+
 log = logging.getLogger(__name__)
 
 
@@ -68,6 +71,22 @@ class Keys:
         marked = [replace(key, at=key.at + RESTORED_LATER_S) for key in live]
         held = self._insert(marked, unix_time) if live else []
         return sum(key.at != logged.at for key, logged in zip(held, live, strict=True))
+
+    def page_after(self, place: Place, until: float, unix_time: float) -> list[Bound]:
+        """Copies of the next keys in the order in which they were bound."""
+        with self._database.transaction():
+            if self._clock is None:
+                self._oldest_kept(unix_time)
+            rows = self._database.execute(
+                "SELECT input_hash, generation, request, bound_at, load_id FROM keys"
+                " WHERE bound_at BETWEEN ? AND ? AND (bound_at, request) > (?, ?)"
+                " ORDER BY bound_at, request LIMIT ?",
+                (place[0], until, *place, PAGE),
+            )
+        return [
+            Bound(0, input_hash, generation, request, at, load_id=load_id)
+            for input_hash, generation, request, at, load_id in rows
+        ]
 
     def _insert(
         self, keys: Sequence[Bound], unix_time: float, *, confirms: bool = False
@@ -171,6 +190,9 @@ class KeyService:
         self._keepers: dict[str, Link] = {}
         """The linked gateways that keep a log."""
         self._offers: dict[str, tuple[Restore, Link]] = {}
+        self._missed: dict[str, tuple[Place, float]] = {}
+        """For each gateway, the last key that it has and the time at which it linked again."""
+        self._copy_at = 0.0
         self._waiting: list[tuple[Bind, Link]] = []
         self._wanted = asyncio.Event()
         self._error = ""
@@ -189,6 +211,11 @@ class KeyService:
         if len(page.keys) > PAGE:
             raise LinkError(f"a page may have {PAGE} keys")
         gateway = link.peer.name
+        if self._keepers.get(gateway) is not link:
+            newest = (max((key.at for key in page.keys if _storable(key)), default=0), b"")
+            place, _ = self._missed.get(gateway, (newest, 0))
+            self._missed[gateway] = min(place, newest), time.time()
+            self._wanted.set()
         self._keepers[gateway] = link
         self._hold.heard(clock.now(), gateway, page)
         if page.keys:
@@ -214,8 +241,13 @@ class KeyService:
 
     async def _bind_all(self, keys: Keys, worker: Worker) -> NoReturn:
         while True:
+            behind = [name for name in self._missed if name in self._keepers]
             if self._offers:
                 await self._restore_a_page(keys, worker)
+            elif behind and clock.now() >= self._copy_at:
+                await self._copy_a_page(behind[0], keys, worker)
+            elif behind and not self._waiting:
+                await asyncio.sleep(HOLD_POLL_S)
             elif not self._waiting:
                 self._wanted.clear()
                 await self._wanted.wait()
@@ -235,6 +267,19 @@ class KeyService:
             for name in others[link] if bound.generation else ():
                 self._keepers[name].send(replace(bound, question=0))
             link.send(bound)
+
+    async def _copy_a_page(self, gateway: str, keys: Keys, worker: Worker) -> None:
+        """Send a gateway the keys that were bound while it was away, or before it existed."""
+        place, until = missed = self._missed[gateway]
+        page = await worker.call(partial(keys.page_after, place, until, time.time()))
+        self._error = ""
+        self._copy_at = clock.now() + HOLD_POLL_S
+        if self._missed[gateway] is missed and (link := self._keepers.get(gateway)):
+            for key in page:
+                link.send(key)
+            del self._missed[gateway]
+            if len(page) == PAGE:
+                self._missed[gateway] = (page[-1].at, page[-1].request), until
 
     async def _restore_a_page(self, keys: Keys, worker: Worker) -> None:
         gateway, offer = next(iter(self._offers.items()))

@@ -4,7 +4,8 @@ A store cannot tell a key that it has lost from a new one, and would bind it to 
 So a gateway logs each `Bound` before the first token leaves, and offers its log on every new link,
 newest first. A loader binds no key until the gateways have had their say. It waits for a silent one
 only briefly, unless it alone may have what the store has lost. A gateway may share the store's
-fate, so the loader also sends each `Bound` to two other gateways.
+fate, so the loader also sends each `Bound` to two other gateways. A gateway that
+links is sent the keys that it has missed.
 
 A store that went back in time lacks only the newest keys. So an offer ends at a page of which
 nothing was ever missing, usually the first. A key that any offer has restored counts as missing.
