@@ -23,3 +23,14 @@ def test_only_a_decode_step_far_over_its_cost_has_stood_still(lane, cost_s, seco
     agent.arrive(1 if lane is Lane.DECODE else 0, lane=lane)
     agent.say(Done(seconds, [[]]))
     assert agent.stage.status(0, leased=True).stalled_s == stalled_s
+
+
+def test_sampling_counts_for_the_schedule_and_not_against_the_host():
+    agent = Follower()
+    agent.stage.recall_cost(0.005, 1e-9, 0)
+    for number in range(1, 7):
+        agent.arrive(number)
+        agent.say(Done(0.085, [[]], sampling_s=0.08))
+    status = agent.stage.status(0, leased=True)
+    assert (status.fixed_s, status.stalled_s) == (pytest.approx(0.005, rel=0.01), 0)
+    assert agent.stage.cost.fixed_s == pytest.approx(0.085, rel=0.01)

@@ -175,11 +175,13 @@ class AgentCore:
         self.out.append(do.Store(known))
         for placement in placements.values():
             self._take_part(*placement, now)
-        states = {each.load.generation: each.states for each in known.loads}
+        loads = {each.load.generation: each for each in known.loads}
         for member in self.members:
             if member.head:
-                state = states[member.id.generation][member.id.ring]
-                member.head.retiring = state is RingState.DRAINING
+                assigned = loads[member.id.generation]
+                member.head.retiring = assigned.states[member.id.ring] is RingState.DRAINING
+                leaving = member.head.retiring or member.id.ring in assigned.resting
+                member.head.closing.assigned(known.sequence, leaving=leaving)
         slowdowns = {(ring, index): factor for ring, index, factor in known.slowdowns}
         for key, slot in self._host.slots.items():
             slot.slowdown = slowdowns.get(key, 1.0)

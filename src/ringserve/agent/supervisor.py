@@ -156,6 +156,9 @@ class Supervisor:
         self.steps: deque[Step] = deque()
         self.overdue_s = 0.0
         self.cost = Cost()
+        self._layers_cost = Cost()
+        """Without logits and sampling. Those follow the traffic, and only the last stage has them,
+        so they would single its host out as slow."""
         self.blocks = 0
         self.pid: int | None = None
         self.seals = Seals(bytearray(seals_bytes(0)))
@@ -240,19 +243,23 @@ class Supervisor:
         """Take what an earlier agent had measured."""
         if row_s and not self.cost.row_s:
             self.cost = Cost(fixed_s, row_s, handover_s)
+            self._layers_cost = Cost(fixed_s, row_s)
             self._timed = True
 
-    def time_step(self, step: Step, seconds: float) -> None:
+    def time_step(self, step: Step, seconds: float, sampling_s: float) -> None:
         first = step.buffers[0].batch
+        layers_s = max(seconds - sampling_s, 1e-6)
         if not first.probe or first.number >= CALIBRATING_BATCHES:
             self._timed = self.cost.row_s > 0
         if self._timed:
             # A prompt's steps differ too much with its length for one to be called late.
             if first.lane is Lane.DECODE:
-                self._stalled_s += _stall_s(seconds, self.cost.of(step.rows))
+                self._stalled_s += _stall_s(layers_s, self._layers_cost.of(step.rows))
             self.cost.observe(step.rows, seconds)
+            self._layers_cost.observe(step.rows, layers_s)
         else:
             self.cost.calibrate(step.rows, seconds)
+            self._layers_cost.calibrate(step.rows, layers_s)
         # An announced decode step may have waited for its rows, which is no cost of this stage.
         if first.lane is Lane.PREFILL or not step.flag:
             self.cost.observe_handover(step.freed_at - step.given_at - seconds)
@@ -306,8 +313,8 @@ class Supervisor:
             self._failures,
             self.error,
             self._bad_model,
-            self.cost.fixed_s if self.cost.row_s else 0,
-            self.cost.row_s,
+            self._layers_cost.fixed_s if self.cost.row_s else 0,
+            self._layers_cost.row_s,
             round(self._stalled_s, 3),
         )
 

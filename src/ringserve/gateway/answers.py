@@ -484,6 +484,7 @@ class Answers:
         ring.unreported_rows += request.rows
         ring.unreported_sessions += 1
         self._router.homes.note(request.conversation.key, ring.id, request.rows)
+        known = self._rings.assignment
         message = Open(
             ring.id,
             request.session,
@@ -501,6 +502,7 @@ class Answers:
             resumed=request.resumed,
             waited_s=max(0, now - request.token_at),
             began=request.began + (now - request.arrived_at),
+            in_service_at=known.sequence if known and not ring.leaving else 0,
         )
         self._out.append(ToHead(ring.head, message))
         self.pacing.count(ring.head, message)

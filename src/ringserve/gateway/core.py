@@ -4,6 +4,7 @@
   on needs the loader only to bind idempotency keys.
 - A ring is broken when its head says so, when the link to its head closes, or when its head has
   sent no report for a lease. Half a lease with no message at all is enough while streams wait.
+  However long the lease is, `SILENT_S` is enough, or a ring's only host would not be replaced.
   Its sessions stay until another ring takes them, so a false alarm costs little.
 - Silence is judged only in `tick`, and only over time in which the gateway itself ran, so that its
   own pause breaks no ring.
@@ -27,6 +28,7 @@ from ringserve.gateway.trials import Trials
 from ringserve.gateway.warming import Warming
 from ringserve.protocol import signing
 from ringserve.protocol.control import (
+    SILENT_S,
     STATUS_S,
     Assignment,
     Bound,
@@ -247,9 +249,9 @@ class Gateway:
         self._review(now)
 
     def _is_silent(self, now: float, view: RingView) -> bool:
-        if view.sessions and now - self._heard_at[view.head] > view.lease_s / 2:
+        if view.sessions and now - self._heard_at[view.head] > min(view.lease_s / 2, SILENT_S):
             return True
-        return now - view.heard_at > view.lease_s
+        return now - view.heard_at > min(view.lease_s, SILENT_S)
 
     def _dial(self, now: float, host: str, address: str | None) -> None:
         self._cut_off(now, host)

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from ringserve.answer import Finish
 from ringserve.backends.interface import Token
-from ringserve.head import survey
+from ringserve.head import closing, survey
 from ringserve.head.admission import Admission
 from ringserve.head.capacity import Capacity
 from ringserve.head.epoch import Epoch, Flight
@@ -107,6 +107,7 @@ class Head:
         self.limits = limits
         self.retiring = False
         """The loader has set the ring to drain."""
+        self.closing = closing.Closing()
         self.out: list[tuple[int, HeadToGateway]] = []
         """Messages for gateways, by the number of the gateway's link."""
         self.notes: list[str] = []
@@ -349,6 +350,8 @@ class Head:
 
     def tick(self, served_s: float, now: float) -> None:
         """`served_s` is how much of the time since the last tick the ring had a lease for."""
+        empty = not (self.work and self.work.sessions)
+        self.closing.tick(served_s if self.serving else 0, empty=empty)
         epoch = self.epoch
         if epoch is None or self._residence is None:
             self._grace_s -= max(served_s, 0)
@@ -391,6 +394,11 @@ class Head:
     # Sessions
 
     def open(self, gateway: int, request: Open, now: float) -> None:
+        if self.closing.refuses(request):
+            self.out.append(
+                (gateway, Ended(self.id, request.session, "overloaded", 1, closing.WHY))
+            )
+            return
         if self._residence is None or not self.serving or self._handed_over:
             # Safeguard: a session that the ring cannot run is told
             self.out.append((gateway, Ended(self.id, request.session, "lost")))
@@ -588,6 +596,7 @@ class Head:
             preempted=totals.preempted + (work.preemptions if work else 0),
             decode_tokens=totals.decode_tokens,
             rows_done=totals.rows_done,
+            closed=self.closing.closed,
         )
         if not (work and work.capacity.plan and self._residence and self._residence.costs):
             return report

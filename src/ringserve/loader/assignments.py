@@ -92,8 +92,8 @@ class Assignments:
         loads = []
         for generation, live in state.live.items():
             if own := [ring for ring in rings if ring.id.generation == generation]:
-                doubted = generation in state.doubted
-                resting = (r.id.ring for r in own if not agent and (doubted or state.rests(r)))
+                doubted = generation in state.doubted and not agent
+                resting = (r.id.ring for r in own if doubted or state.rests(r))
                 assigned = _assigned(live, own, frozenset(resting))
                 assigned = replace(assigned, completion=self._completion(live, agent))
                 outgoing = {ring.id.ring: ring.outgoing.ring for ring in own if ring.outgoing}

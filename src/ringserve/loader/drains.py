@@ -4,7 +4,7 @@
 - A ring that completes no row is waited for until its requests have timed out, and for as long
   again as a standby may need to load.
 - A gateway that is out of contact does not know of the drain, and could keep the ring busy for
-  ever. So what it alone may still run gets `UNHEARD_S`.
+  ever. So what it alone may still run gets `UNHEARD_S`, unless the head says that it has closed.
 - A loader that hears no node at all may be the one that is cut off, so it counts no time.
 """
 
@@ -24,9 +24,10 @@ def is_stuck(review: Review, ring: LiveRing) -> bool:
     gateways = review.fleet.gateways
     busy = [gateway for gateway in gateways.values() if ring.id not in gateway.drained]
     silent = review.state.gateways.keys() - gateways.keys()
-    if silent and not busy and review.waited("unheard", ring.id) >= UNHEARD_S:
-        return True
     report = review.fleet.report(ring)
+    unheard = silent and not busy and not (report and report.closed)
+    if unheard and review.waited("unheard", ring.id) >= UNHEARD_S:
+        return True
     if not report and (silent or any(ring.id in gateway.healthy for gateway in busy)):
         return False  # Only the loader may have lost the head. A gateway ends what stalls.
     still_s = review.waited("still", ring.id, report.rows_done if report else None)

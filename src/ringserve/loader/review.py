@@ -16,9 +16,8 @@ from ringserve.plan.schema import Plan
 from ringserve.protocol.control import Unreachable, Verified, Verify
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Progress
+from ringserve.protocol.sessions import RETURN_S
 
-RETURN_S = 2.0
-"""After a ring's recovery, its streams are back from their gateways within this long."""
 NAMES_SHOWN = 5
 VERIFY_AGAIN_S = 10.0
 """A node that lacked the weights or a link is asked again after this long."""
@@ -130,7 +129,10 @@ class Review:
         report = self.fleet.report(ring)
         # A head that is recovering has no sessions, although its streams wait at the gateways.
         settled = bool(report and report.healthy) and self.waited("settled", ring.id) >= RETURN_S
-        return settled and report is not None and report.running + report.waiting == 0
+        if not (settled and report and self.fleet.agents[ring.ring.head].has(sequence)):
+            return False
+        # The report is old, so it counts only if no request can have begun since.
+        return report.closed is not False and report.running + report.waiting == 0
 
 
 def placement_s(plan: Plan, pin: Pin) -> float:

@@ -63,6 +63,8 @@ class Hello(msgspec.Struct, frozen=True, tag=True):
     """A secret number, by which the dialler can later move the link to a new connection."""
     renews: bool = False
     """This is such a connection."""
+    full_size: bool = False
+    """If both greetings say so, the dialler sends a full-size `Pulse` for the listener to echo."""
 
 
 class Rejected(msgspec.Struct, frozen=True, tag=True):

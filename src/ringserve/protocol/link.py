@@ -5,8 +5,10 @@
   and reads the new one only after the other's. A link that has carried much moves in the same way,
   since `ssl` cannot ask TLS for a new key.
 - A link that stays under an untrusted authority is cut.
-- A dialler gives up a stalled link as soon as the same name answers by another path. Otherwise a
-  host that has changed its address would be gone until TCP gives up.
+- A dialler gives up a stalled link if the same name takes a fresh connection: at once if that is by
+  another path, and otherwise once TCP has had time to try again. Or a new address, a path that
+  drops large packets, or an old kernel's long pause after a cut would last until TCP gives up.
+- A gateway's dial counts only once a full-size probe has passed each way, as a prompt must.
 """
 
 import asyncio
@@ -44,6 +46,7 @@ from ringserve.protocol.handshake import (
     frame,
     split_address,
 )
+from ringserve.protocol.health import Pulse
 from ringserve.protocol.lobby import Lobby
 from ringserve.protocol.trust import Trust
 
@@ -60,12 +63,17 @@ CONNECT_S = 3.0
 """A dial that has no connection by then fails, and its name is looked up afresh by the next."""
 CHECK_S = 2.0
 """How often a node looks whether its credentials have changed."""
+STALL_POLL_S = 0.25
+PROBE_S = 2.0
+"""A dial's full-size probe has this long to come back."""
 MAX_CONNECTIONS = 8
 """Of one link: the newest, and those that are not yet read to their end."""
 REKEY_BYTES = 64 << 30
 """TLS 1.3 allows one AES-GCM key 362 GiB (RFC 8446, section 5.5)."""
 MOVED = LENGTH.pack(0)
 _SILENT = "it took the connection, and then said nothing"
+_SMALL_ONLY = "small packets pass, but a full-size probe does not"
+_PULSE = msgspec.msgpack.Decoder(Pulse)
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -173,6 +181,23 @@ class Link:
             if self._is_stalled() and tcp.hosts_of(fresh) != tcp.hosts_of(self.socket):
                 log.info("%s now answers by another path", self._dialled)
                 self.abort()
+            elif await self._stays_stalled():
+                log.info("%s answers, but the link to it stays stalled", self._dialled)
+                self.abort()
+
+    async def _stays_stalled(self) -> bool:
+        until = clock.now() + tcp.RETRANSMIT_S + STALL_POLL_S
+        while (stalled := self._is_stalled()) and clock.now() < until:
+            await asyncio.sleep(STALL_POLL_S)
+        return stalled
+
+    async def _probe(self, address: str) -> None:
+        self.send(Pulse(0))
+        try:
+            await self.receive(_PULSE, PROBE_S)
+        except LinkError as error:
+            is_late = isinstance(error.__cause__, TimeoutError)
+            raise UnreachableError(address, _SMALL_ONLY if is_late else str(error)) from error
 
     def _check(self, standing: Standing) -> None:
         checking = self._path_check and not self._path_check.done()
@@ -222,6 +247,7 @@ def _watch(identity: Identity, link: Link) -> None:
 async def dial(identity: Identity, address: str, purpose: Purpose, name: str = "") -> Link:
     """Make a link, to the node of that name if one is given, or raise `LinkError`."""
     hello = replace(identity.hello(purpose), link=1 + secrets.randbits(62))
+    hello = replace(hello, full_size=purpose == "sessions")
     link = await _connect(identity, address, hello)
     # Safeguard: a link goes to the node that is meant
     if name and link.peer.name != name:
@@ -270,6 +296,8 @@ async def _connect(identity: Identity, address: str, hello: Hello) -> Link:
                 await writer.start_tls(tls)
                 link.send(hello)
                 await link._greet(identity, hello.purpose)
+                if link.peer.full_size:
+                    await link._probe(address)
             except BaseException:
                 link.abort()
                 raise
@@ -405,10 +433,17 @@ async def _accept(
         link.send(Rejected(str(error)))
         link.close()
         raise
-    link.send(replace(identity.hello(peer.purpose), renews=peer.renews))
+    full_size = peer.full_size and not renewed
+    link.send(replace(identity.hello(peer.purpose), renews=peer.renews, full_size=full_size))
     if renewed:
         renewed._move(link)
         return None
+    if full_size:
+        try:
+            link.send(await link.receive(_PULSE))
+        except BaseException:
+            link.abort()
+            raise
     return link
 
 

@@ -13,6 +13,9 @@ from msgspec import Meta, Struct
 from ringserve.answer import Options
 from ringserve.protocol.fence import Refused, RingId
 
+RETURN_S = 2.0
+"""After a ring's recovery, its streams are back from their gateways within this long."""
+
 
 class Share(Struct, frozen=True, array_like=True):
     """A tenant's claim on each ring. A limit of 0 is no limit."""
@@ -52,6 +55,8 @@ class Open(Struct, frozen=True, tag=True):
     """How much of the time to the first token has gone already."""
     began: float = 0
     """Now, on the loader's clock."""
+    in_service_at: int = 0
+    """The sequence of the gateway's assignment, or 0 if by that the ring drains or rests."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
@@ -154,6 +159,9 @@ class RingReport(Struct, frozen=True, tag=True):
     """The rows that those still lack."""
     mirrored: float = 0
     """The share of the running sessions' cache that the standby holds a copy of."""
+    closed: bool | None = None
+    """It starts no answer for a gateway that has not heard of a drain or a rest. None from a
+    release whose heads never close."""
 
 
 GatewayToHead = Open | Cancel | Confirm | Refused

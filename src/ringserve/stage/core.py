@@ -105,7 +105,7 @@ class StageCore:
                 await io.sleep()
         if step.flag:
             io.set_flag(step.flag)
-        return Done(seconds, tokens)
+        return Done(seconds, tokens, getattr(self._layers, "sampling_s", 0))
 
     def _leased(self) -> bool:
         # The lease is read first, so that a pause between the two readings errs on the safe side.

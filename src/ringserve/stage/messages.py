@@ -117,6 +117,8 @@ class Held(Struct, frozen=True, tag=True, array_like=True):
 class Done(Struct, frozen=True, tag=True, array_like=True):
     seconds: float
     tokens: list[list[Token]]
+    sampling_s: float = 0
+    """How much of that time went on logits and sampling."""
 
 
 class Failed(Struct, frozen=True, tag=True, array_like=True):

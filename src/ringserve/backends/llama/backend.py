@@ -9,6 +9,7 @@ from typing import Annotated, Any
 import numpy as np
 from msgspec import UNSET, Meta, Struct
 
+from ringserve import clock
 from ringserve.backends import folder as files
 from ringserve.backends.interface import Array, Backend, Layout, ModelError, Pin, Plane, Token
 from ringserve.backends.llama.checkpoint import FINAL_NORM, Checkpoint
@@ -39,6 +40,8 @@ class LlamaSlice:
         threads: int,
     ) -> None:
         config = checkpoint.config
+        self.sampling_s = 0.0
+        self._attach_s = 0.0
         self._embedding = weights.get("embedding")
         self._cache = Cache(config, cache)
         head = _part(weights, "head")
@@ -50,7 +53,9 @@ class LlamaSlice:
 
     def attach(self, data: bytes) -> None:
         if self._sampler:
+            started = clock.now()
             self._sampler.attach(data)
+            self._attach_s += clock.now() - started
 
     def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
         # Joined batches share one pass over the weights, which is most of a small batch's cost.
@@ -60,15 +65,20 @@ class LlamaSlice:
         else:
             x = self._embedding[table["token"]].astype(np.float32)
         tokens: list[Token] = []
+        started, layers_s = clock.now(), 0.0
         for start in range(0, len(table), MAX_BATCH_ROWS):
             part = slice(start, start + MAX_BATCH_ROWS)
+            entered = clock.now()
             self._cache.link(table[part])
             x[part] = self._engine.forward(table[part], x[part])
+            layers_s += clock.now() - entered
             chosen = start + np.flatnonzero(table["flags"][part] & SAMPLE)
             if self._sampler and len(chosen):
                 tokens += self._sampler.sample(table[chosen], self.logits(x[chosen]))
         if self._sampler:
             self._sampler.end_step()
+            self.sampling_s = self._attach_s + clock.now() - started - layers_s
+            self._attach_s = 0
         results = []
         for entries, rows in batches:
             rows.view(np.float32)[:] = x[: len(rows)]

@@ -1,0 +1,119 @@
+"""A ring that drains or rests, beside a gateway that has not heard so."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from ringserve.answer import Options
+from ringserve.head import closing
+from ringserve.loader.drains import UNHEARD_S
+from ringserve.protocol.control import RingState
+from ringserve.protocol.operator import Done, Drain, Settled, Wait
+from ringserve.protocol.sessions import Ended, Open
+from tests.gateway.rig import DRAINING, SERVING, Rig, load
+from tests.gateway.test_recovery import begun
+from tests.loader.test_drains import Answering
+from tests.loader.world import plan
+from tests.safeguards.rig import GATEWAY, RING, Leader, assignment
+
+LEAVING = {
+    "drains": {"states": {"east": RingState.DRAINING}},
+    "rests": {"resting": frozenset({"east"})},
+}
+
+
+def tell(agent, sequence, **changes):
+    known = assignment(agent.hosts, RING, sequence=sequence)
+    agent.call("assign", replace(known, loads=(replace(known.loads[0], **changes),)))
+
+
+def takes_all_after_a_while(agent):
+    for _ in range(12):
+        agent.heartbeat()
+        agent.run_stage()
+    return not agent.head.report(True, agent.now).closed
+
+
+def is_taken(agent, session, **fields):
+    tokens = np.arange(4, dtype="<u4").tobytes()
+    request = Open(RING, session, bytes(16), "t", tokens, Options(9), **fields)
+    agent.call("from_gateway", GATEWAY, request)
+    return not agent.take(Ended)
+
+
+@pytest.mark.parametrize("how", LEAVING)
+def test_an_empty_head_that_leaves_closes_only_to_new_requests_of_gateways_that_are_behind(how):
+    agent = Leader()
+    assert takes_all_after_a_while(agent)
+    tell(agent, 5, **LEAVING[how])
+    assert not takes_all_after_a_while(agent)
+    assert not is_taken(agent, 1, in_service_at=4)
+    assert is_taken(agent, 2, in_service_at=4, generated=1)
+    assert is_taken(agent, 3, in_service_at=0)
+    assert is_taken(agent, 4, in_service_at=6)
+    tell(agent, 7)
+    assert is_taken(agent, 5, in_service_at=4)
+
+
+def test_a_head_stays_open_while_it_has_a_session():
+    agent = Leader()
+    tell(agent, 5, **LEAVING["drains"])
+    assert is_taken(agent, 1, in_service_at=4)
+    assert takes_all_after_a_while(agent)
+
+
+def test_a_busy_head_closes_before_the_loader_would_cut_its_answers():
+    door = closing.Closing()
+    door.assigned(5, leaving=True)
+    door.tick(UNHEARD_S - 5, empty=False)
+    assert door.closed
+
+
+def test_a_gateway_says_whether_it_takes_the_ring_to_be_in_service():
+    rig = Rig(load(1, a=SERVING))
+    _, first = begun(rig)
+    rig.assign(load(1, a=DRAINING))
+    rig.hear(Ended(first.ring, first.session, "lost"))
+    rig.report(1, "a")
+    assert [each.in_service_at for each in rig.opens] == [1, 0]
+
+
+class Closing(Answering):
+    """Its heads close once they have heard that their ring leaves, and `may_close`."""
+
+    may_close = False
+
+    def _stages_and_reports(self, node):
+        stages, reports = super()._stages_and_reports(node)
+        closed = {
+            ring_id
+            for assigned, each, ring_id, state in node.rings()
+            if self.may_close and (state == RingState.DRAINING or each.name in assigned.resting)
+        }
+        return stages, tuple(replace(each, closed=each.ring in closed) for each in reports)
+
+
+@pytest.mark.parametrize("how", LEAVING)
+def test_beside_a_silent_gateway_a_ring_is_idle_only_once_its_head_has_closed(how):
+    world = Closing("h1", "g1 g2")
+    world.load(plan("a", {"east": "h1"}))
+    world["g2"].cut_from_loader = True
+    world.run(4)
+    if how == "drains":
+        waiting = world.begin(Wait(world.save(plan("b", {"east": "h1"})).generation))
+    else:
+        waiting = world.begin(Drain(("h1",), force=True))
+    assert world.answer(waiting, 30) is None
+    world.may_close = True
+    assert world.answer(waiting, 10) == (Settled(2) if how == "drains" else Done())
+
+
+def test_a_closed_head_finishes_a_silent_gateway_s_answers_however_long_they_are():
+    world = Closing("h1", "g1 g2")
+    world.load(plan("a", {"east": "h1"}))
+    world["g2"].cut_from_loader = world["h1"].busy = world.may_close = True
+    world.run(4)
+    waiting = world.begin(Wait(world.save(plan("b", {"east": "h1"})).generation))
+    assert world.answer(waiting, UNHEARD_S + 30) is None
+    world["h1"].busy = False
+    assert world.answer(waiting, 10) == Settled(2)

@@ -1,0 +1,113 @@
+"""Links on a path that drops packets. A socket's own filter drops them, so TCP is the real one."""
+
+import asyncio
+import ctypes
+import socket
+import struct
+
+import msgspec
+import pytest
+import uvloop
+from msgspec.structs import replace
+
+from ringserve import credentials
+from ringserve.cluster import Cluster, Settings
+from ringserve.net import tcp
+from ringserve.proof.local import HANG_S
+from ringserve.protocol import link
+from ringserve.protocol.handshake import Identity, LinkError
+
+SO_ATTACH_FILTER = 26
+ANYTHING = msgspec.msgpack.Decoder()
+
+
+def drop_over(sock, size):
+    """Also on the connections that a listener takes later."""
+    load_length, jump_if_greater, keep = 0x80, 0x25, 0x06
+    steps = (load_length, 0, 0, 0), (jump_if_greater, 0, 1, size), (keep, 0, 0, 0), (keep, 0, 0, ~0)
+    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBi", *each) for each in steps))
+    described = struct.pack("HP", len(steps), ctypes.addressof(program))
+    sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, described)
+
+
+class Head:
+    """It echoes what gateways say."""
+
+    def __init__(self, cluster, listener):
+        self.gateway = Identity(cluster, "gateway", "g1")
+        self.address = link.advertised(listener, None)
+        self.listener = listener
+        self.links = []
+
+    async def echo(self, taken):
+        self.links.append(taken)
+        while True:
+            taken.send(await taken.receive(ANYTHING))
+
+    def run(self, work):
+        async def beside():
+            identity = Identity(self.gateway.cluster, "agent", "h1")
+            serving = asyncio.create_task(link.serve(identity, self.listener, self.echo))
+            try:
+                async with asyncio.timeout(HANG_S):
+                    return await work
+            finally:
+                serving.cancel()
+
+        return uvloop.run(beside())
+
+    async def linked(self):
+        made = await link.dial(self.gateway, self.address, "sessions")
+        made.send("hello")
+        assert await made.receive(ANYTHING) == "hello"
+        return made
+
+
+@pytest.fixture
+def head(tmp_path):
+    credentials.issue(tmp_path)
+    Settings("c", ("localhost:7400",)).write(tmp_path)
+    with link.bind("127.0.0.1:0") as listener:
+        yield Head(Cluster(tmp_path), listener)
+
+
+def test_a_gateway_s_dial_fails_if_only_small_packets_pass(head, monkeypatch):
+    monkeypatch.setattr(link, "CONNECT_S", HANG_S)
+    drop_over(head.listener, 5000)
+    [failure] = head.run(link.try_dials(head.gateway, {"h1": head.address}))
+    assert failure.cause == "small packets pass, but a full-size probe does not"
+
+
+@pytest.mark.parametrize("older", ["gateway", "head"])
+def test_a_node_that_knows_no_full_size_dial_still_links(head, monkeypatch, older):
+    connect, check = link._connect, Identity.check
+
+    def without_the_field(identity, peer, certificate, *, dialled):
+        return replace(check(identity, peer, certificate, dialled=dialled), full_size=False)
+
+    def plain_dial(identity, address, hello):
+        return connect(identity, address, replace(hello, full_size=False))
+
+    if older == "gateway":
+        monkeypatch.setattr(link, "_connect", plain_dial)
+    else:
+        monkeypatch.setattr(Identity, "check", without_the_field)
+
+    async def work():
+        (await head.linked()).abort()
+
+    head.run(work())
+
+
+def test_a_link_that_stays_stalled_is_dropped_if_its_host_takes_a_new_connection(head, monkeypatch):
+    """As on a path that drops large packets, or while an old kernel pauses after a cut."""
+
+    async def work():
+        made = await head.linked()
+        drop_over(head.links[0].socket, 5000)
+        made.send(bytes(10_000))
+        with pytest.raises(LinkError, match="closed"):
+            await made.receive(ANYTHING)
+
+    monkeypatch.setattr(tcp, "DEAD_PEER_S", 10 * int(HANG_S))
+    head.run(work())
