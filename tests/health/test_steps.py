@@ -1,9 +1,13 @@
 """Which of a stage's steps its agent reports as having stood still."""
 
+import asyncio
+
 import pytest
+from msgspec.structs import replace
 
 from ringserve.protocol.ring import Lane
-from ringserve.stage.messages import Done
+from ringserve.stage.messages import Done, Run
+from tests.agent.test_stage import RING, Stage
 from tests.safeguards.rig import Follower
 
 
@@ -34,3 +38,14 @@ def test_sampling_counts_for_the_schedule_and_not_against_the_host():
     status = agent.stage.status(0, leased=True)
     assert (status.fixed_s, status.stalled_s) == (pytest.approx(0.005, rel=0.01), 0)
     assert agent.stage.cost.fixed_s == pytest.approx(0.085, rel=0.01)
+
+
+def test_a_stage_that_wakes_late_for_a_step_has_stood_still():
+    stage = Stage()
+    stage.step([0])
+    done = asyncio.run(stage.core.run(Run(RING, 2, [], 1, sent_at=stage.now() - 0.04)))
+    agent = Follower()
+    agent.stage.recall_cost(0.005, 1e-9, 0)
+    agent.arrive(1)
+    agent.say(replace(done, seconds=0.005, tokens=[[]]))
+    assert agent.stage.status(0, leased=True).stalled_s == 0.04

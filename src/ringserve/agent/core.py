@@ -136,8 +136,11 @@ class AgentCore:
         unreachable = tuple(self._unreachable.values())
         sequence = self._stored_sequence
         status = AgentStatus(now, sequence, tuple(stages), rings, self._problem, unreachable)
-        byte_s = {host: cost for host, (_, cost) in self.links.measures.items()}
-        self.out.append(do.ToLoader(replace(status, neighbours=self._watch.report(byte_s))))
+        neighbours = self._watch.report(self._byte_s())
+        self.out.append(do.ToLoader(replace(status, neighbours=neighbours)))
+
+    def _byte_s(self) -> dict[str, float]:
+        return {host: cost for host, (_, cost) in self.links.measures.items()}
 
     def _adopt(self, known: Assignment, now: float) -> None:
         self.known = known
@@ -263,6 +266,7 @@ class AgentCore:
         wire_s = {host: rows * self.links.cost(host, row_bytes)[1] for host, rows in sent.items()}
         if pulse := self._watch.tick(elapsed_s, self._worked, wire_s):
             self.out += (do.ToPeer(host, pulse) for host in self._watch.hosts)
+        self._watch.measured(elapsed_s, self._byte_s())
         sent.clear()
         self._worked = False
 

@@ -10,6 +10,7 @@
 
 from dataclasses import dataclass, field
 
+from msgspec import UNSET
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
@@ -23,6 +24,7 @@ from ringserve.agent.slot import DeviceSlot
 from ringserve.agent.supervisor import Event, State, Supervisor
 from ringserve.head import survey
 from ringserve.head.handover import count_blocks
+from ringserve.health.slowness import Usual
 from ringserve.mirror.feed import Feed, Standby
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Load, StageStatus
@@ -42,6 +44,16 @@ class Host:
     slots: dict[tuple[str, int], DeviceSlot] = field(default_factory=dict)
     connections_up: set[Connection] = field(default_factory=set)
     joins: int = 0
+    pasts: dict[tuple[str, int], tuple[object, Usual]] = field(default_factory=dict)
+    """For each device slot that it has had: the work of the last stage, and what that cost."""
+
+    def usual(self, load: Load, ring: Ring, index: int) -> Usual:
+        """Other weights of the same shape and settings cost the same, so a past outlasts them."""
+        work = replace(load.pin, digests={}, date=UNSET), load.plan.settings, ring.stages[index]
+        before, past = self.pasts.get((ring.name, index), (None, Usual()))
+        usual = Usual(past.least if before == work else 0)
+        self.pasts[ring.name, index] = work, usual
+        return usual
 
 
 class HostedRing:
@@ -67,7 +79,8 @@ class HostedRing:
             self.stages[index].assign(ring_id, load, ring)
             return
         out = self._host.out
-        self.stages[index] = Supervisor(ring_id, load, ring, index, out)
+        usual = self._host.usual(load, ring, index)
+        self.stages[index] = Supervisor(ring_id, load, ring, index, out, usual)
         slot = self._host.slots.setdefault((ring.name, index), DeviceSlot(index, out))
         slot.stages.append(self.stages[index])
         out.append(Log(ring_id, "starting a stage", index))

@@ -191,7 +191,7 @@ class Pipeline:
 
     def _done(self, stage: Supervisor, step: Step, done: Done, now: float) -> None:
         step.freed_at = step.freed_at or now
-        stage.time_step(step, done.seconds, done.sampling_s)
+        stage.time_step(step, done)
         if step.passed_on:
             for buffer in step.buffers:
                 self._buffers.written(buffer, step.flag)

@@ -6,6 +6,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from ringserve import clock
 from ringserve.agent.children import Child
 from ringserve.agent.core import AgentCore
@@ -127,7 +129,8 @@ class Stages:
                 asyncio.get_running_loop().call_soon(self._exited, started)
 
     def run(self, order: RunStep) -> None:
-        self._started[order.ring, order.index].process.send(order.for_stage(self._flags.new))
+        step = replace(order.for_stage(self._flags.new), sent_at=clock.now())
+        self._started[order.ring, order.index].process.send(step)
 
     async def _launch(self, order: StartStage, started: _Started) -> None:
         stage = started.id

@@ -18,11 +18,12 @@ from typing import Literal, Protocol
 
 from ringserve.agent.buffer import Buffer
 from ringserve.agent.instructions import Instruction, KillStage, StartStage
+from ringserve.health.slowness import Usual
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Load, StageStatus
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import CALIBRATING_BATCHES, Lane
-from ringserve.rows import cache_blocks
+from ringserve.rows import PROBE_ROWS, cache_blocks
 from ringserve.schedule.costs import Cost
 from ringserve.stage.messages import Done, NearlyDone, NotStarted
 from ringserve.stage.seals import Seals, seals_bytes
@@ -145,7 +146,13 @@ class Supervisor:
     """Keeps one stage's process running, and times its steps."""
 
     def __init__(
-        self, ring_id: RingId, load: Load, ring: Ring, index: int, out: list[Instruction]
+        self,
+        ring_id: RingId,
+        load: Load,
+        ring: Ring,
+        index: int,
+        out: list[Instruction],
+        usual: Usual,
     ) -> None:
         self.ring_id = ring_id
         """With the newest placement that has named this stage."""
@@ -159,6 +166,7 @@ class Supervisor:
         self._layers_cost = Cost()
         """Without logits and sampling. Those follow the traffic, and only the last stage has them,
         so they would single its host out as slow."""
+        self._usual = usual
         self.blocks = 0
         self.pid: int | None = None
         self.seals = Seals(bytearray(seals_bytes(0)))
@@ -246,15 +254,16 @@ class Supervisor:
             self._layers_cost = Cost(fixed_s, row_s)
             self._timed = True
 
-    def time_step(self, step: Step, seconds: float, sampling_s: float) -> None:
+    def time_step(self, step: Step, done: Done) -> None:
         first = step.buffers[0].batch
-        layers_s = max(seconds - sampling_s, 1e-6)
+        seconds = done.seconds
+        layers_s = max(seconds - done.sampling_s, 1e-6)
         if not first.probe or first.number >= CALIBRATING_BATCHES:
             self._timed = self.cost.row_s > 0
         if self._timed:
             # A prompt's steps differ too much with its length for one to be called late.
             if first.lane is Lane.DECODE:
-                self._stalled_s += _stall_s(layers_s, self._layers_cost.of(step.rows))
+                self._stalled_s += _stall_s(done.late_s + layers_s, self._layers_cost.of(step.rows))
             self.cost.observe(step.rows, seconds)
             self._layers_cost.observe(step.rows, layers_s)
         else:
@@ -273,6 +282,8 @@ class Supervisor:
         if elapsed_s:
             self._busy += (min(1, self._ran_s / elapsed_s) - self._busy) * min(1, elapsed_s)
             self._ran_s = 0
+        if self.loaded and leased and self.cost.row_s:
+            self._usual.tick(elapsed_s, self._layers_cost.of(PROBE_ROWS))
         plan = self.load.plan
         if self.state is State.LOADING:
             too_long = self._age_s > plan.reload.place_s + 2 * self.load.pin.load_s
@@ -316,6 +327,7 @@ class Supervisor:
             self._layers_cost.fixed_s if self.cost.row_s else 0,
             self._layers_cost.row_s,
             round(self._stalled_s, 3),
+            self._usual.least,
         )
 
     def check_invariants(self) -> None:

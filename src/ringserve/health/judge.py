@@ -16,7 +16,7 @@ from collections.abc import Collection, Hashable, Iterator, Sequence
 from dataclasses import dataclass
 
 from ringserve.health.links import Link, links, row_links
-from ringserve.health.slowness import Sample, Slowness
+from ringserve.health.slowness import SAMPLE_S, Sample, Slowness
 from ringserve.health.stalls import Place, Stalls, Words
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import StageStatus
@@ -36,7 +36,6 @@ AS_GOOD_AS_STOPPED = 20
 """Running answers are better computed again than finished this many times slower."""
 SLOW_EXCESS_S = 0.008
 """A busy host can keep any stage waiting for a time slice or two."""
-SAMPLE_S = 0.5
 CALM_S = 15.0
 """After a move, a replay or a cold cache strains every host, so none is called slow."""
 
@@ -185,7 +184,7 @@ class Judge:
         for stage in evidence.stages:
             if stage and stage.row_s and stage.state == "ready":
                 cost_s = stage.fixed_s + PROBE_ROWS * stage.row_s
-                samples[stage.index] = Sample(hosts[stage.index], cost_s, stage.busy)
+                samples[stage.index] = Sample(hosts[stage.index], cost_s, stage.busy, stage.usual_s)
         slow = self._stage_costs.find(samples, self._now)
         self._strained = len(self._stage_costs.lately_slow(samples, self._now)) > 1
         if len({hosts[index] for index in slow}) == 1:
@@ -198,7 +197,7 @@ class Judge:
         for start, end in sorted(row_links(evidence.ring)):
             word = evidence.words.get(start, {}).get(end)
             if evidence.stages and word and word.byte_s:
-                samples[start, end] = Sample(start, word.byte_s, word.busy)
+                samples[start, end] = Sample(start, word.byte_s, word.busy, word.usual_byte_s)
         slow = self._link_costs.find(samples, self._now)
         if self._strained:
             return

@@ -7,11 +7,12 @@
   that any other host's has lately been.
 - A stage's past belongs to its place in the ring, so a standby that is no better is found slow too.
   A link's belongs to its two hosts, since a network may have several speeds.
+- Hosts keep the least of their own costs too, so that a new loader or generation does not take a
+  sick host's for normal.
 """
 
-import math
 from collections.abc import Hashable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from statistics import median
 from typing import Generic, NamedTuple, TypeVar
 
@@ -19,6 +20,7 @@ SLOW_FOR_S = 3.0
 BUSY = 0.4
 """What is just slow holds nothing up if it works for less of the time than this. What is twice as
 slow may work for half of that."""
+SAMPLE_S = 0.5
 SMOOTHING = 0.1
 PEAK_HALF_LIFE_S = 15.0
 
@@ -32,16 +34,41 @@ class Sample(NamedTuple):
     host: str
     cost: float
     busy: float
+    usual: float = 0
+
+
+@dataclass
+class Usual:
+    """What one stage or link costs when it is well."""
+
+    least: float = 0
+    """The least that `smooth` has been, or 0 until that is known."""
+    smooth: float = 0
+    _samples: int = 0
+    _due_s: float = 0
+
+    def add(self, cost: float) -> None:
+        self._samples += 1
+        self.smooth += (cost - self.smooth) * max(SMOOTHING, 1 / self._samples)
+        # The first samples come from a few probes, so they set no record.
+        if self._samples * SMOOTHING > 1:
+            self.lower(self.smooth)
+
+    def lower(self, cost: float) -> None:
+        self.least = min(self.least or cost, cost or self.least)
+
+    def tick(self, elapsed_s: float, cost: float) -> None:
+        self._due_s -= elapsed_s
+        if self._due_s <= 0:
+            self._due_s = SAMPLE_S
+            self.add(cost)
 
 
 @dataclass
 class _Past:
     """What one stage or link has cost."""
 
-    smooth: float = 0
-    usual: float = math.inf
-    """The least that `smooth` has been."""
-    samples: int = 0
+    usual: Usual = field(default_factory=Usual)
     slow_since: float | None = None
     peak: float = 0
     peaked_at: float = 0
@@ -50,13 +77,10 @@ class _Past:
         """The highest ratio at which it has been slow, fading with time."""
         return float(self.peak * 0.5 ** (max(0, now - self.peaked_at) / PEAK_HALF_LIFE_S))
 
-    def ratio(self, cost: float) -> float:
-        self.samples += 1
-        self.smooth += (cost - self.smooth) * max(SMOOTHING, 1 / self.samples)
-        # The first samples come from a few probes, so they set no record.
-        settled = self.samples * SMOOTHING > 1
-        self.usual = min(self.usual, self.smooth) if settled else self.smooth
-        return cost / self.usual
+    def ratio(self, sample: Sample) -> float:
+        self.usual.add(sample.cost)
+        self.usual.lower(sample.usual)
+        return sample.cost / (self.usual.least or self.usual.smooth)
 
 
 class Slowness(Generic[Key]):
@@ -76,7 +100,7 @@ class Slowness(Generic[Key]):
     def find(self, samples: dict[Key, Sample], now: float) -> dict[Key, float]:
         """How many times too costly each slow one is."""
         ratios = {
-            key: self._pasts.setdefault(key, _Past()).ratio(sample.cost)
+            key: self._pasts.setdefault(key, _Past()).ratio(sample)
             for key, sample in samples.items()
         }
         for key, ratio in ratios.items():
@@ -85,7 +109,7 @@ class Slowness(Generic[Key]):
             if is_peak and self._is_slow(samples[key].cost, ratio):
                 past.peak, past.peaked_at = ratio, now
         slow = {}
-        for key, (host, cost, busy) in samples.items():
+        for key, (host, cost, busy, _) in samples.items():
             past = self._pasts[key]
             ratio = ratios[key]
             if ratio >= self._limit:

@@ -13,6 +13,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Literal
 
+from ringserve.health.slowness import Usual
 from ringserve.protocol.health import RESTART_S, Intake, Neighbour, Pulse
 
 IDLE_PULSE_S = 1.0
@@ -44,6 +45,7 @@ class _Peer:
     redial_at_s: float = STUCK_ROWS_S
     rows_stuck: bool = False
     busy: float = 0
+    usual: Usual = field(default_factory=Usual)
 
 
 class Watch:
@@ -120,10 +122,22 @@ class Watch:
         self._pulse_in_s = self._tick_s if self._alert_s > 0 else IDLE_PULSE_S
         return Pulse(self._pulse_in_s)
 
+    def measured(self, elapsed_s: float, byte_s: Mapping[str, float]) -> None:
+        for host, peer in self._peers.items():
+            if cost := byte_s.get(host):
+                peer.usual.tick(elapsed_s, cost)
+
     def report(self, byte_s: Mapping[str, float]) -> tuple[Neighbour, ...]:
         self.has_news = False
         return tuple(
-            Neighbour(host, peer.state, byte_s.get(host, 0), round(peer.busy, 3), peer.stalled_s)
+            Neighbour(
+                host,
+                peer.state,
+                byte_s.get(host, 0),
+                round(peer.busy, 3),
+                peer.stalled_s,
+                peer.usual.least,
+            )
             for host, peer in self._peers.items()
         )
 

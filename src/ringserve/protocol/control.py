@@ -83,7 +83,7 @@ class AssignedLoad(Struct, frozen=True):
     ring_names: tuple[str, ...] = ()
     """Every ring of the whole plan, in order."""
     resting: frozenset[str] = frozenset()
-    """For a gateway: the rings that are drained for maintenance, and take no new request."""
+    """The rings that are drained for maintenance, and take no new request."""
     completion: Completion | None = None
     """Only to be remembered for a loader with an old journal."""
     incoming: dict[str, Ring] = {}
@@ -176,9 +176,11 @@ class StageStatus(Struct, frozen=True):
     """The failure was a `ModelError`."""
     fixed_s: float = 0
     row_s: float = 0
-    """What a step and each of its rows cost. Both are 0 until they have been measured."""
+    """What a step and each of its rows cost, without sampling. Both are 0 until measured."""
     stalled_s: float = 0
     """For how long in all its steps have stood still, which those costs leave out."""
+    usual_s: float = 0
+    """The least that a probe's step has cost here for any length of time, or 0 if unknown."""
 
 
 class Staged(Struct, frozen=True):

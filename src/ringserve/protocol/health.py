@@ -44,3 +44,5 @@ class Neighbour(Struct, frozen=True, array_like=True):
     """The recent share of time that rows on the way there took."""
     stalled_s: float = 0
     """For how long in all rows from there have stood still on their way. It only grows."""
+    usual_byte_s: float = 0
+    """The least that `byte_s` has been for any length of time, or 0 if that is unknown."""

@@ -64,17 +64,21 @@ class StageCore:
         self._io = io
         self._epochs: dict[int, int] = {}
         """The newest of each placement."""
+        self._free_at = 0.0
         self._lost_device = False
         """It was held after an announcement, so another generation may have taken the device."""
 
     async def serve(self) -> None:
         self._io.say(Ready(self._blocks.layout))
         while step := await self._io.next_step():
-            self._io.say(await self.run(step))
+            answer = await self.run(step)
+            self._free_at = self._io.now()
+            self._io.say(answer)
 
     async def run(self, step: Run) -> Done | NotStarted:
         io = self._io
         self._admit(step)
+        late_s = io.now() - max(step.sent_at, self._free_at) if step.sent_at else 0
         if self._lost_device:
             self._lost_device = False
             return NotStarted()
@@ -105,7 +109,7 @@ class StageCore:
                 await io.sleep()
         if step.flag:
             io.set_flag(step.flag)
-        return Done(seconds, tokens, getattr(self._layers, "sampling_s", 0))
+        return Done(seconds, tokens, getattr(self._layers, "sampling_s", 0), late_s)
 
     def _leased(self) -> bool:
         # The lease is read first, so that a pause between the two readings errs on the safe side.

@@ -94,6 +94,8 @@ class Run(Struct, frozen=True, array_like=True):
     flag: int = 0
     """If not 0, the stage announces it `notice_s` into the step, and sets it with the release."""
     notice_s: float = 0
+    sent_at: float = 0
+    """By the machine's clock, or 0 if that is unknown."""
 
 
 class Ready(Struct, frozen=True, tag=True, array_like=True):
@@ -119,6 +121,8 @@ class Done(Struct, frozen=True, tag=True, array_like=True):
     tokens: list[list[Token]]
     sampling_s: float = 0
     """How much of that time went on logits and sampling."""
+    late_s: float = 0
+    """Before that time: for how long the stage was free, and had not yet woken to the step."""
 
 
 class Failed(Struct, frozen=True, tag=True, array_like=True):

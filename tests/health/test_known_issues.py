@@ -1,0 +1,85 @@
+"""What still goes wrong with sick hosts and restarts. The README describes each."""
+
+import os
+
+import pytest
+
+from ringserve.protocol.operator import Wait
+from tests.faults.conftest import start  # noqa: F401
+from tests.faults.scenario import BRISK, EAST, completion
+from tests.faults.test_keeper import LONG, memory_files, seals_end, titled
+from tests.health.test_sick_hosts import HOSTS, RING, UNMOVED, loaded
+from tests.loader.test_drains import Answering
+from tests.loader.test_moves import in_force, lose
+from tests.loader.world import World, plan
+from tests.safeguards import rig
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@known("a head that gets no CPU time cannot be told from one that has stopped")
+def test_a_head_stays_if_it_starves_while_every_host_is_short_of_cpu():
+    world = loaded()
+    for host in HOSTS.split():
+        world[host].step_s = 0.1
+    world.run(10)
+    lose(world, "h1", 2.5)
+    world["h1"].up = True
+    world.run(5)
+    assert in_force(world) == UNMOVED
+
+
+@known("two sick hosts cannot be told from a fault that they share, which must move nothing")
+def test_two_hosts_that_are_slow_at_once_are_left():
+    world = World(f"{HOSTS} h7 h8")
+    world.load(plan("a", RING, "h7 h8"))
+    world.run(6)
+    world["h2"].step_s = world["h3"].step_s = 0.05
+    world.run(30)
+    assert in_force(world) != UNMOVED
+
+
+@known("a link that was always slow cannot be told from a network of mixed speeds")
+def test_a_standby_with_a_slow_link_is_left():
+    world = World(f"{HOSTS} h7 h8")
+    world["h7"].bytes_per_s = 1e8
+    world.load(plan("a", RING, "h7 h8"))
+    world.run(6)
+    lose(world, "h3", 40)
+    assert in_force(world)[1] == "h1 h2 h8 h4"
+
+
+@known("a host whose links were closed or reset is taken to be gone after 5 s of a drain")
+def test_a_drain_waits_for_a_host_whose_links_a_firewall_resets():
+    world = Answering("h1 h2 h3")
+    world.load(plan("a", {"east": "h1 h2"}))
+    world["g1"].busy = world["h1"].busy = True
+    world.begin(Wait(world.save(plan("b", {"east": "h1 h3"}, strategy="swap")).generation))
+    world.run(5)
+    world.hang_up("h2")
+    lose(world, "h2", 20)
+    assert world.states().get(1) == "draining"
+
+
+@known("a node cannot tell its own disk from an old copy, which could revive a retired generation")
+def test_a_restarted_agent_starts_its_stages_with_no_loader():
+    agent = rig.AgentCore("h2", 1, rig.assignment("h1 h2 h3", rig.RING))
+    for tick in range(240):
+        agent.tick(tick * rig.TICK_S)
+    assert agent.rings
+
+
+@known("memory is checked when a stage starts on it, and not at each use")
+def test_memory_that_changes_under_a_running_stage_changes_no_answer(cluster, start):  # noqa: F811
+    run = start(cluster.plan(EAST, stand_in=BRISK))
+    run.ask(completion(LONG, 2, seed=77))
+    [keeper] = titled(cluster, "h2", "keeper")
+    [file] = memory_files(keeper, "ringserve-cache")
+    with file.open("r+b", buffering=0) as opened:
+        at = seals_end(opened)
+        old = os.pread(opened.fileno(), 1 << 16, at)
+        os.pwrite(opened.fileno(), bytes(byte ^ 1 for byte in old), at)
+    run.ask(completion(LONG, 2, seed=77))
+    assert not run.conclude().violations

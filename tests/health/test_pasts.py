@@ -1,0 +1,55 @@
+"""Hosts remember what their stages and links cost, through reloads and loaders' restarts."""
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.health.watch import Watch
+from ringserve.protocol.fence import RingId
+from tests.health.test_sick_hosts import FAULTS, HOSTS, RING
+from tests.loader.test_moves import in_force
+from tests.loader.world import World, plan
+from tests.safeguards import rig
+
+NEWER = RingId(8, 99, "east")
+
+
+@pytest.mark.parametrize(("hosts", "kept_s"), [("h1 h2 h3", 0.005), ("h1 h2", 0)])
+def test_a_stage_s_past_outlasts_a_reload_unless_its_work_changes(hosts, kept_s):
+    agent = rig.Follower()
+    agent.stage.cost.row_s = 0
+    agent.stage.recall_cost(0.005, 1e-9, 0)
+    for _ in range(30):
+        agent.renew()
+        agent.tick()
+    agent.call("assign", rig.assignment(hosts, NEWER, sequence=2, tombstones=rig.RETIRED))
+    status = agent.core.rings[NEWER].stages[1].status(0, leased=True)
+    assert status.usual_s == pytest.approx(kept_s, rel=0.01)
+
+
+def test_a_host_reports_what_a_link_cost_before_it_slowed():
+    watch = Watch(0.25)
+    watch.expect({"h2"}, ())
+    for byte_s in [1e-9] * 30 + [5e-9] * 100:
+        watch.measured(0.25, {"h2": byte_s})
+    assert watch.report({})[0].usual_byte_s == pytest.approx(1e-9)
+
+
+class Remembering(World):
+    """Its hosts report the costs that they had at first."""
+
+    def _stages_and_reports(self, node):
+        stages, reports = super()._stages_and_reports(node)
+        return tuple(replace(each, usual_s=0.01) for each in stages), reports
+
+    def _neighbours(self, node):
+        return (replace(each, usual_byte_s=1e-9) for each in super()._neighbours(node))
+
+
+@pytest.mark.parametrize("fault", ["slow stage", "slow to send"])
+def test_a_new_loader_leaves_a_host_that_slowed_before_it_started(fault):
+    world = Remembering(f"{HOSTS} h7")
+    world.load(plan("a", RING, "h7"))
+    FAULTS[fault](world)
+    world.restart()
+    world.run(10)
+    assert in_force(world) == (1, "h1 h2 h7 h4")
