@@ -111,7 +111,11 @@ class Tokenizer(Protocol):
 
 
 class Slice(Protocol):
-    """Contiguous layers with their cache."""
+    """Contiguous layers with their cache.
+
+    It may have `sampling_s`: the time that its last `run`, with the `attach` calls before it, spent
+    on logits and sampling. That time is no evidence of a slow host.
+    """
 
     def attach(self, data: bytes) -> None:
         """Take the attachment of a batch that is about to run. See `ringserve.attachments`."""
