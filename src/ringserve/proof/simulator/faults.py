@@ -5,7 +5,10 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Literal
 
-from ringserve.loader.records import MoveBegan, Record
+from msgspec.structs import replace
+
+from ringserve.loader.records import MoveBegan, Record, RingsMoved
+from ringserve.plan.schema import Reload
 from ringserve.proof.history import Fault, ReplaceCommand
 from ringserve.proof.simulator.agent import Agent, Disk
 from ringserve.proof.simulator.cluster import Cluster
@@ -13,6 +16,7 @@ from ringserve.proof.simulator.gateway import Gateway
 from ringserve.proof.simulator.loader import Loader
 from ringserve.proof.simulator.world import Action, Process
 from ringserve.protocol import operator
+from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
 
 Role = Literal["loader", "agent", "gateway", "stage", "store"]
@@ -96,7 +100,22 @@ class Faults:
     def narrow_to_rollouts(self, roll_back: Callable[[], None]) -> None:
         """Commands, and the faults that make them fail."""
         kinds = [(kind, self._all_kinds[kind]) for kind in IN_ROLLOUTS]
+        kinds.append(("ambush of a load", self._ambush_load))
         self._kinds = kinds + [("load", self._load), ("rollback", roll_back)] * 3
+
+    def _ambush_load(self) -> Injected:
+        """Lose a host just as stages are to start, when a swap has stopped the old ones."""
+        placings = itertools.count()
+
+        def written(record: Record) -> None:
+            placing = isinstance(record, RingsMoved) and record.state == RingState.PLACING
+            if placing and not self.stopped and not next(placings):
+                self._strike(LOST_HOST, self._lose_host)
+
+        self._cluster.store.on_write.append(written)
+        plan = self._cluster.operator.plan()
+        self._cluster.operator.load(replace(plan, reload=Reload("swap", place_s=3)))
+        return None
 
     def start(self, mean_gap_s: float) -> None:
         if self.stopped:

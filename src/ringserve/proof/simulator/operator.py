@@ -95,14 +95,13 @@ class Operator(Process):
     def load(self, plan: Plan, *, hold: bool = False, rolls_back: int = 0) -> None:
         world = self.world
         began_at = self.world.now
+        rings = tuple(map(self._with_freed_hosts, plan.rings)) if rolls_back else plan.rings
 
         def ended(generation: int | None, answer: say.Answer) -> None:
             error = answer.message if isinstance(answer, say.Failure) else ""
             complete = isinstance(answer, say.Settled) and not answer.held
             world.history.append(
-                LoadCommand(
-                    began_at, world.now, plan.model, plan.rings, generation, complete, error
-                )
+                LoadCommand(began_at, world.now, plan.model, rings, generation, complete, error)
             )
             if generation and isinstance(answer, say.Settled) and answer.held:
                 self.after(world.random.uniform(0, 5), lambda: decide(generation))
@@ -127,6 +126,15 @@ class Operator(Process):
         share = 0.5 if hold else None
         at_least = max(self.generations, default=0) + 1
         self.ask(say.Save(load_id, plan, pin, True, share, at_least, rolls_back), saved)
+
+    def _with_freed_hosts(self, ring: Ring) -> Ring:
+        """Today's ring names the standby in use, but not the host that it freed, its next spare."""
+        if set(ring.standby).isdisjoint(ring.hosts):
+            return ring
+        earlier = (
+            r for plan in self.generations.values() for r in plan.rings if r.name == ring.name
+        )
+        return replace(ring, standby=ring.standby + tuple(h for r in earlier for h in r.hosts))
 
     def roll_back(self, chosen: Callable[[int], None]) -> None:
         """As the command does, with no number."""

@@ -6,7 +6,8 @@
 
 from collections.abc import Iterable
 
-from ringserve.loader.records import LoadSaved, LoadStopped, Record
+from ringserve.loader.records import LoadCompleted, LoadSaved, LoadStopped, Record
+from ringserve.loader.state import UNLOADED
 from ringserve.proof.history import Exchange, LoadCommand, UnloadCommand
 from ringserve.proof.simulator.cluster import Cluster
 from ringserve.protocol.control import BY_LOADER, Load
@@ -20,6 +21,8 @@ class Rollbacks:
         self._world = cluster.world
         self._loads: dict[int, Load] = {}
         self._failed: set[int] = set()
+        self._unloaded: set[int] = set()
+        """Those that no complete load has followed."""
         self._served: dict[int, int] = {}
         """Each rollback that a client has had tokens from, and the journal's sequence by then."""
         self._floors: dict[tuple[str, float], int] = {}
@@ -50,12 +53,27 @@ class Rollbacks:
     def _written(self, record: Record) -> None:
         if isinstance(record, LoadStopped) and record.failed:
             self._failed.add(record.generation)
+            self._require_ring_or_debt(record)
+        if isinstance(record, LoadStopped) and record.outcome == UNLOADED:
+            self._unloaded.add(record.generation)
+        if isinstance(record, LoadCompleted):
+            self._unloaded = {each for each in self._unloaded if each > record.generation}
         if isinstance(record, LoadSaved) and record.load.generation not in self._loads:
             self._loads[record.load.generation] = load = record.load
             self._look()
             self._world.reached["rollback saved"] += bool(load.rolls_back)
             if load.by == BY_LOADER:
                 self._require_not_rejected(load.rolls_back, self._served)
+
+    def _require_ring_or_debt(self, failure: LoadStopped) -> None:
+        """A later load would hide the gap by the time that the cluster has settled."""
+        load = self._loads.get(failure.generation)
+        status = self._cluster.status()
+        if not (load and status) or load.rolls_back or self._unloaded:
+            return
+        if load.follows and load.share is None:
+            serves = any(ring.state == "serving" for ring in status.rings)
+            self._world.require(serves or bool(failure.restores), f"{failure} leaves no ring")
 
     def _require_not_rejected(self, target: int, rollbacks: Iterable[int]) -> None:
         weights = self._loads[target].rolls_back if target in self._loads else 0
