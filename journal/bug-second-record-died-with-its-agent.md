@@ -14,3 +14,6 @@ I first meant to skip those batches, but a record that begins in mid-session wou
 **Test.** `test_the_second_record_of_the_last_stage_is_whole`.
 
 **Cost.** An agent needs a writable `/dev/shm` for its second record, and warns if it has none.
+
+The first form made the file for probes too, so an idle cluster that was killed left it behind, which
+`test_nothing_is_left_not_even_of_a_stopped_host` showed. It is now made at a client's first row.

@@ -9,7 +9,15 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive
 from ringserve.proof.watch import settle, usage
-from tests.faults.scenario import BRISK, COUNTABLE, EAST, KEYLESS, WEST, completion
+from tests.faults.scenario import (
+    BRISK,
+    COUNTABLE,
+    EAST,
+    KEYLESS,
+    WEST,
+    as_block_snapshot,
+    completion,
+)
 
 
 def reload(cluster, seed, *rings, **tables):
@@ -81,6 +89,7 @@ def test_an_old_journal_does_not_revive_what_a_paused_host_still_holds(cluster, 
     time.sleep(4)
     reload(cluster, 2, ring("east", "h1 h9 h3", 12), reload={"drain_s": 1})
     cluster.wipe("loader", old_disk)
+    as_block_snapshot(cluster.node("loader"))
     for node in ("h1", "h3", "h9", "gw1"):
         cluster.pause(node)
     cluster.resume("h2")
@@ -102,6 +111,7 @@ def test_a_restarted_gateway_remembers_what_an_old_journal_and_its_host_forgot(c
     cluster.pause("h2")
     cluster.kill("gw1")
     cluster.wipe("loader", old_disk)
+    as_block_snapshot(cluster.node("loader"))
     for node in ("loader", "h1", "gw1"):
         cluster.restart(node)
     time.sleep(10)
@@ -119,6 +129,7 @@ def test_a_key_that_the_store_lost_comes_back_from_its_gateway(cluster, start):
     reload(cluster, 2)
     cluster.kill("gw1")
     cluster.wipe("loader", old_disk)
+    as_block_snapshot(cluster.node("loader"))
     for node in "gw1", "loader":
         cluster.restart(node)
     settle(cluster)
@@ -133,6 +144,7 @@ def test_an_unload_survives_an_old_journal(cluster, start):
     old_disk = cluster.copy_disk("loader")
     unloaded_at = cluster.unload(1).ended_at
     cluster.wipe("loader", old_disk)
+    as_block_snapshot(cluster.node("loader"))
     cluster.restart("loader")
     run.judge()
     assert generations_since(run, unloaded_at) == set()

@@ -1,8 +1,5 @@
 """What a client sees of resets, slow recoveries, floods and restored disks, on real processes."""
 
-import sqlite3
-from contextlib import closing
-
 import httpx
 
 from ringserve.proof.history import now
@@ -10,7 +7,7 @@ from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.watch import settle
 from ringserve.rows import BLOCK_ROWS
-from tests.faults.scenario import BRISK, EAST, completion
+from tests.faults.scenario import BRISK, EAST, as_block_snapshot, completion
 
 
 def test_a_reset_of_the_gateway_s_link_loses_no_cache(cluster, start, record_property):
@@ -95,9 +92,7 @@ def test_an_id_gets_no_second_answer_when_every_disk_is_put_back(cluster):
     for node, copy in copies:
         cluster.wipe(node, copy)
     (cluster.folder / "highest-generation").write_text("1\n")
-    # A copy of files is noticed. A snapshot of the block device is not, and this stands for one.
-    with closing(sqlite3.connect(cluster.node("loader").state_dir / "journal.sqlite")) as journal:
-        journal.execute("DROP TABLE anchor")
+    as_block_snapshot(cluster.node("loader"))
     for node in cluster.nodes:
         cluster.restart(node)
     settle(cluster)

@@ -57,7 +57,7 @@ def change(kind, completed):
         note(do="unload", generation=generation, result=run("unload", generation))
     if kind == "rollback":
         target, known = rng.choice(completed)
-        saved = run("rollback", target, "--no-wait")
+        saved = run("rollback", target, "--old-hosts", "--no-wait")
     else:
         known = draw("swap" if kind == "swap" else "overlap")
         saved = run("load", plan, "--force", "--no-wait", *["--hold", "30%"] * (kind == "hold"))

@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from ringserve.rows import ENTRY
+from ringserve.rows import ENTRY, PROBE
 from ringserve.usage import record
 from ringserve.usage.record_reader import Label
 
@@ -38,8 +38,11 @@ class Returns:
         if self._record is None:
             if self._waited_bytes > MAX_WAITING_BYTES:
                 return
-            new = list(tables)
+            # Probes and trials are not counted, so they leave no file for a later agent to remove.
+            new = list(filter(_has_clients, tables))
             self._waiting += new
+            if not self._waiting:
+                return
             try:
                 self._record = self._open()
             except OSError as error:
@@ -62,6 +65,10 @@ class Returns:
         except OSError:
             self._name.unlink()
             raise
+
+
+def _has_clients(table: bytes) -> bool:
+    return not (np.frombuffer(table, ENTRY)["flags"] & PROBE).all()
 
 
 def left_by(memory: Path, run: int) -> Iterator[Path]:
