@@ -13,3 +13,7 @@ revokes every key.
 
 **Test.** `tests/gateway/test_tenants.py`. Cost: a change takes 0.6 to 0.7 s, not up to 0.5. A writer that
 pauses for longer cannot be told from one that has finished.
+
+**Later.** A tester of the fix, also a model, showed that `fetch > keys.toml` locked everyone out while the
+command ran (`emptied-keys-file-locks-all-out.py`). A file that is open for writing now waits. Linux tells that only
+to the file's owner or root, so for any other gateway a pause of over 0.6 s still counts as the end.

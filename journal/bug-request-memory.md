@@ -12,3 +12,8 @@ is bounded in that way, and not charged.
 
 **Test.** `tests/gateway/test_large_requests.py`. Cost: `/tokenize` has a limit, and a text of over 262,144
 characters is tokenized twice.
+
+**Later.** A tester of the fix, also a model, showed two bugs in it (`commas-refuse-sessions.py`,
+`full-tenant-loses-finished-answer.py`). Commas inside strings were charged, so 282 of 800 chats with a table got 429.
+And a finished answer was dropped when its tenant had no room. Values are now counted after parsing, outside
+strings. Waiting text is always counted, and only a stream that is still growing 256 KiB behind is dropped.

@@ -16,3 +16,6 @@ uvloop's source it starts to read before a task could call it.
 **Test.** `tests/gateway/test_slow_clients.py`. Cost: the HTTPS path is Python's and no longer uvloop's; its
 speed was not measured. A reader whose own kernel buffers hold over 60 s of its reading still looks like one
 that does not read, and gets an error.
+
+**Later.** A tester of the fix, also a model, showed that each HTTPS connection kept room for its largest
+response (`https-keeps-response-buffers.py`). Bytes now pass through TLS 16 KiB at a time.

@@ -1,11 +1,14 @@
 """Small files: replacing them durably, and noticing that they have changed."""
 
+import fcntl
 import logging
 import os
+import signal
 import tempfile
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from ringserve.errors import RingserveError
@@ -67,6 +70,16 @@ def keep_reading(read: Callable[[], None], every_s: float = REREAD_S) -> None:
                     log.error("a file could not be read again: %s", failure)
 
     threading.Thread(target=repeat, name="reread", daemon=True).start()
+
+
+def check_saved(path: Path) -> None:
+    """Raise if the file is open for writing. Linux tells only its owner, by refusing a lease."""
+    with suppress(OSError), path.open("rb") as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # The usual SIGIO would end this process.
+        try:
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        except BlockingIOError:
+            raise RingserveError(f"{path} is still open for writing") from None
 
 
 class Watch:

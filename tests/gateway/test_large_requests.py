@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import ssl
 from unittest.mock import Mock
 
 import pytest
@@ -15,6 +16,7 @@ from ringserve.gateway import site
 from ringserve.gateway.answers import ANNOUNCE_S
 from ringserve.web.connection import Connection
 from ringserve.web.output import Flusher
+from ringserve.web.tls import Tls
 from tests.gateway.test_slow_clients import Front, serving, until
 from tests.gateway.wire import HELLO, post
 
@@ -57,13 +59,24 @@ def test_one_turn_of_the_loop_parses_only_so_much(monkeypatch):
     asyncio.run(main())
 
 
-def test_a_body_is_charged_for_its_values():
+@pytest.mark.parametrize(
+    ("metadata", "is_dear"), [([{"a": 0}] * 5000, True), ('{"a": 0},' * 4000, False)], ids=range(2)
+)
+def test_a_body_is_charged_for_its_values_and_not_for_commas_in_its_text(metadata, is_dear):
     async def main():
         front = Front()
-        send(front, post({**HELLO, "metadata": [{"a": 0}] * 100_000}))
-        assert front.site._memory.used > 100_000 * 200
+        send(front, request := post({**HELLO, "metadata": metadata}))
+        assert front.opens and (front.site._memory.used > 3 * len(request)) == is_dear
 
     asyncio.run(main())
+
+
+def test_tls_keeps_no_room_for_a_whole_response():
+    tls = Tls(ssl.create_default_context(ssl.Purpose.CLIENT_AUTH))
+    tls._session = Mock()
+    tls.encrypt(bytes(1 << 20))
+    sizes = [len(call.args[0]) for call in tls._session.write.call_args_list]
+    assert sum(sizes) == 1 << 20 and max(sizes) <= 16 << 10
 
 
 def test_a_response_is_charged_until_it_has_left(tmp_path):

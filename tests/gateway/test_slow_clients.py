@@ -16,6 +16,7 @@ from ringserve.gateway.bills import Bills
 from ringserve.gateway.instructions import Begin, Fail, Passed, Text
 from ringserve.gateway.origins import Origins
 from ringserve.gateway.site import Access, Site
+from ringserve.gateway.tenants import BUDGET_BYTES
 from ringserve.proof.local import HANG_S
 from ringserve.web.connection import UNREAD_S, Connection
 from ringserve.web.output import Flusher
@@ -229,5 +230,17 @@ def test_one_long_last_write_waits_for_a_steady_reader_and_is_otherwise_reset(tm
                 await until(lambda: front.pass_time(UNREAD_S + 1) or not front.site.connections)
             rest, clean = await read(sock)
             assert (clean, b"[DONE]" in rest) == (reads, reads)
+
+    uvloop.run(main())
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_full_tenant_loses_a_stream_that_is_far_behind_but_no_finished_answer(tmp_path, stream):
+    async def main():
+        async with asked(tmp_path, False, b"1.1", stream) as (front, sock):
+            front.site._memory.add("default", BUDGET_BYTES)
+            front.make(finish=True)
+            data, _ = await read(sock)
+            assert (b'"finish_reason":"length"' in data) == (not stream)
 
     uvloop.run(main())

@@ -136,3 +136,13 @@ def test_floods_leave_room_for_the_next_tenant():
     assert held == [8000, 1600, 320]
     budget.give_back("a", 8000)
     budget.take("c", 1000)
+
+
+def test_a_file_that_is_still_open_for_writing_changes_nothing(tmp_path):
+    keys = keys_from(tmp_path, b'a = "old"')
+    with (tmp_path / "keys.toml").open("w") as file:
+        look(keys, 3 * SETTLED_LOOKS)
+        assert keys.tenant(b"Bearer old") == "a"
+        file.write('a = "new"')
+    look(keys)
+    assert keys.tenant(b"Bearer new") == "a"

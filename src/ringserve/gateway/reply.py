@@ -8,7 +8,6 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from ringserve.api.errors import ApiError
 from ringserve.api.ids import CompletionId
 from ringserve.api.response import Events, Heading, whole
 from ringserve.gateway.bills import Bills
@@ -19,6 +18,8 @@ from ringserve.web.output import PIECE_BYTES
 
 JSON = b"Content-Type: application/json\r\n"
 EVENTS = b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
+BEHIND_BYTES = 256 << 10
+"""A stream that falls further behind is dropped if its tenant has no room."""
 
 
 @dataclass(slots=True)
@@ -38,9 +39,9 @@ class _Piece:
 
 class Reply:
     def __init__(
-        self, connection: Connection, arrival: Arrival, bills: Bills, hold: Callable[[int], None]
+        self, connection: Connection, arrival: Arrival, bills: Bills, hold: Callable[[int], bool]
     ) -> None:
-        """`hold` is told how many bytes wait, and refuses too many by raising `ApiError`."""
+        """`hold` is told how many bytes wait, and says whether the tenant has room for them."""
         self.connection = connection
         self.arrival = arrival
         self.heading: Heading | None = None
@@ -86,11 +87,9 @@ class Reply:
             if self._events:
                 data = self._events.text(data.decode(), piece.tokens, piece.finish, piece.notes)
             self._write(data, piece.tokens, piece.finish)
-        if not self.finished:
-            try:
-                self._hold(self._waiting_bytes)
-            except ApiError:
-                self._waiting.clear()
+        if not (self.finished or self._hold(self._waiting_bytes)):
+            is_growing = self._waiting and not self._waiting[-1].finish
+            if is_growing and self._waiting_bytes > BEHIND_BYTES:
                 self.connection.transport.abort()  # It is not reading, so no words would reach it.
 
     def _add_to_stream(self, piece: _Piece) -> None:

@@ -52,7 +52,8 @@ TURN_S = 0.02
 PARSE_S = 30.0
 """A body that is not parsed by then is refused, so that a stream's status line is still in time."""
 VALUE_BYTES = 128
-"""About what a JSON value takes once it is decoded."""
+ID_BYTES = 40
+"""About what a JSON value, or a prompt's token id, takes once it is decoded."""
 FREE_HEAD_BYTES = 1024
 """A small request for a page costs no budget, so probes are answered under any load."""
 LOGPROB_BYTES = 80
@@ -74,6 +75,7 @@ LIVE = b"/live"
 METRICS = b"/metrics"
 POSTS = (CHAT, COMPLETIONS, TOKENIZE, DETOKENIZE)
 PAGES = (MODELS, HEALTH, LIVE, METRICS)
+_STRING = re.compile(rb'"(?:[^"\\]++|\\.)*+"')
 _NO_SITE = re.compile(rb"([^.:]*|[0-9.]+|\[.*\]|[^:]*\.localhost)(:[0-9]*)?")
 """A `Host` that is an address, or a name that public DNS cannot give to a web page."""
 
@@ -168,10 +170,13 @@ class Site:
         self._memory.take(exchange.tenant, size)
         exchange.charged_bytes += size
 
-    def _charge_up_to(self, exchange: Exchange, request_bytes: int, response_bytes: int) -> None:
-        """A response is charged for the most that it has held."""
-        if (more := request_bytes + response_bytes - exchange.charged_bytes) > 0:
-            self.charge(exchange, more)
+    def _hold(self, exchange: Exchange, request_bytes: int, response_bytes: int) -> bool:
+        """Charge an answer for the most that has waited. Return whether its tenant had room."""
+        more = max(0, request_bytes + response_bytes - exchange.charged_bytes)
+        has_room = self._memory.has_room(exchange.tenant, more)
+        self._memory.add(exchange.tenant, more)
+        exchange.charged_bytes += more
+        return has_room
 
     def forget(self, exchange: Exchange) -> None:
         self._memory.give_back(exchange.tenant, exchange.charged_bytes)
@@ -321,10 +326,9 @@ class Site:
             raise ApiError("unsupported_media_type", "a compressed body is not supported")
         if len(exchange.body) > INLINE_SIZE or exchange.target in (TOKENIZE, DETOKENIZE):
             self.parse_pool.check_room(tenant)
-        self.charge(exchange, VALUE_BYTES * sum(map(exchange.body.count, (b",", b"[", b"{"))))
         self._parsing[exchange] = connection, (began := clock.now())
         if exchange.target in (TOKENIZE, DETOKENIZE):
-            read = partial(parse_job, exchange.body, detokenize=exchange.target == DETOKENIZE)
+            read = partial(_read_job, exchange)
             self.parse_pool.add(
                 tenant, exchange, read, partial(self._convert, connection, exchange)
             )
@@ -357,12 +361,14 @@ class Site:
                 raise arrival
             if self._core.left:
                 raise stopping()
+            self.charge(exchange, exchange.decoded_bytes)
             request_bytes = exchange.charged_bytes
-            self._charge_up_to(exchange, request_bytes, _logprob_bytes(arrival.ask))
+            if size := _logprob_bytes(arrival.ask):
+                self.charge(exchange, size)
         except ApiError as error:
             self._refuse(connection, error.with_traceback(None), tenant)
             return
-        hold = partial(self._charge_up_to, exchange, request_bytes)
+        hold = partial(self._hold, exchange, request_bytes)
         client = Reply(connection, arrival, self._bills, hold)
         self._clients[arrival.client] = self.connections[connection] = client
         self._core.arrived(clock.now(), replace(arrival, waited_s=waited_s))
@@ -388,6 +394,7 @@ class Site:
         try:
             if isinstance(job, ApiError):
                 raise job
+            self.charge(exchange, exchange.decoded_bytes)
             asked_for = _generation(exchange.headers.get(b"ringserve-generation", b""))
             generation, tokenizer = self._core.router.tokenizer_for(job.model, asked_for)
         except ApiError as error:
@@ -444,15 +451,29 @@ def _methods(path: bytes) -> tuple[bytes, ...]:
 def _read(client: int, exchange: Exchange, share: Share) -> Arrival:
     body = exchange.body
     exchange.body = bytearray()
+    ask = parse(body, chat=exchange.target == CHAT)
+    ids = len(ask.prompt) if isinstance(ask.prompt, tuple) else 0
+    exchange.decoded_bytes = VALUE_BYTES * (_values(body) - ids) + ID_BYTES * ids
     return Arrival(
         client,
         exchange.tenant,
-        parse(body, chat=exchange.target == CHAT),
+        ask,
         time.time(),
         _idempotency_key(exchange.headers.get(b"idempotency-key", b"")),
         _generation(exchange.headers.get(b"ringserve-generation", b"")),
         share,
     )
+
+
+def _read_job(exchange: Exchange) -> Job:
+    job = parse_job(exchange.body, detokenize=exchange.target == DETOKENIZE)
+    exchange.decoded_bytes = VALUE_BYTES * _values(exchange.body)
+    return job
+
+
+def _values(json: bytearray) -> int:
+    """About how many values a valid body has."""
+    return sum(map(_STRING.sub(b"", json).count, (b",", b"[", b"{")))
 
 
 def _logprob_bytes(ask: Ask) -> int:

@@ -19,7 +19,7 @@ from msgspec import Meta, Struct
 
 from ringserve.api.errors import ApiError
 from ringserve.errors import RingserveError
-from ringserve.files import Watch
+from ringserve.files import Watch, check_saved
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.sessions import Share
 
@@ -76,6 +76,7 @@ class ApiKeys:
         def take() -> None:
             if data is None:
                 raise RingserveError(problem)
+            check_saved(self._path)
             self._take(data)
             log.log(
                 logging.INFO if self._tenants else logging.WARNING,
@@ -135,10 +136,16 @@ class Budget:
         self.used = 0
         self._held: Counter[str] = Counter()
 
+    def has_room(self, tenant: str, size: int) -> bool:
+        return self._held[tenant] + size <= GREED * (self._total - self.used - size)
+
     def take(self, tenant: str, size: int) -> None:
-        free = self._total - self.used - size
-        if self._held[tenant] + size > GREED * free:
+        if not self.has_room(tenant, size):
             raise ApiError("overloaded", "the gateway holds too many of this tenant's requests")
+        self.add(tenant, size)
+
+    def add(self, tenant: str, size: int) -> None:
+        """Count what is held already, even past the limit. New requests are then refused."""
         self._held[tenant] += size
         self.used += size
 

@@ -69,6 +69,8 @@ class Exchange:
     error: ApiError | None = None
     tenant: str = ""
     charged_bytes: int = 0
+    decoded_bytes: int = 0
+    """What its body takes as values, once it is parsed."""
     seated: bool = False
     """It counts against its tenant's connections, so its own is not closed to make room."""
 

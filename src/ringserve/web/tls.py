@@ -5,9 +5,11 @@ drops that 30 s after a close. So `connection` keeps the TCP transport, and uses
 """
 
 import ssl
+from collections.abc import Iterator
 from contextlib import suppress
 
 RECORD_BYTES = 16 << 10
+"""Bytes pass in pieces of this size, since a `MemoryBIO` keeps the most room that it ever had."""
 
 
 class Tls:
@@ -22,6 +24,11 @@ class Tls:
 
     def decrypt(self, data: bytes) -> bytes:
         """Afterwards, send `replies`."""
+        return b"".join(map(self._decrypt, _pieces(data)))
+
+    def _decrypt(self, data: bytes) -> bytes:
+        if self.ended:
+            return b""
         self._incoming.write(data)
         pieces = []
         try:
@@ -42,6 +49,9 @@ class Tls:
 
     def encrypt(self, data: bytes) -> bytes:
         """Raises `ssl.SSLError` if the session is broken."""
+        return b"".join(map(self._encrypt, _pieces(data)))
+
+    def _encrypt(self, data: bytes) -> bytes:
         self._session.write(data)
         return self.replies()
 
@@ -51,3 +61,7 @@ class Tls:
             with suppress(ssl.SSLError):  # It would wait for the client's goodbye.
                 self._session.unwrap()
         return self.replies()
+
+
+def _pieces(data: bytes) -> Iterator[bytes]:
+    return (data[at : at + RECORD_BYTES] for at in range(0, len(data), RECORD_BYTES))
