@@ -118,3 +118,156 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [The tenth check](tenth-check.md) | [The eleventh](eleventh-check.md) has what is still open |
 | [The eleventh check](eleventh-check.md) |  |
 | [Why the soaks failed, and what a soak now bounds](soak-levels.md) |  |
+
+## Bugs
+
+One entry for each: who found it, its cause, its fix and its test. The [README](../README.md#known-issues) lists those still open.
+
+- [An amendment did not stop a move that it contradicted](bug-amendment-ignores-a-move.md)
+- [`load --amend` succeeded for a ring that could not start](bug-amendment-reports-success.md)
+- [An amendment changed the model's folder unchecked](bug-amendment-to-wrong-folder.md)
+- [YaRN's attn_factor was applied, though the reference ignores it](bug-attn-factor.md)
+- [`backup` copied a damaged file, and could not finish on a slow link](bug-backup-of-damage.md)
+- [A plug-in's big-endian weights changed their values in a stage](bug-big-endian-weights.md)
+- [A canary was placed on a drained ring](bug-canary-on-drained-ring.md)
+- [`load --hold` changed a share past its guard, with no history](bug-canary-share-unguarded.md)
+- [A canary took conversations that were under way](bug-canary-takes-old-conversations.md)
+- [One generation number named two sets of weights after every disk was put back](bug-copied-disks-reuse-generation.md)
+- [A costly pattern failed in one attempt and passed in another](bug-costly-pattern-depends-on-attempt.md)
+- [A reload of a crowded ring refused every new request](bug-crowded-reload-refuses-everyone.md)
+- [A gateway that is cut off together with a ring goes on using weights that were rolled back or unloaded](bug-cut-off-gateway-old-weights.md)
+- [A damaged `keys.sqlite` was in no `status`, and moving it away gave a key a second answer](bug-damaged-keys-file.md)
+- [A damaged row of the ledger stopped the loader at every start](bug-damaged-ledger-row-stopped-the-loader.md)
+- [A draft call became a real one if text came before the thinking](bug-draft-call-after-text.md)
+- [A drain cut the answers of a gateway that was cut off from the loader](bug-drain-cuts-unheard-gateway.md)
+- [The last ring could be drained without `--force`](bug-drain-of-last-ring-in-a-swap.md)
+- [After a lost journal, `drain` refused a real host](bug-drain-refuses-real-host.md)
+- [`drain` returned while the host still answered](bug-drain-returns-too-early.md)
+- [The hosts of a drained ring were problems in `status`](bug-drained-ring-hosts-are-problems.md)
+- [A drained ring that was switched off counted as recovering](bug-drained-ring-recovers-for-ever.md)
+- [A report of no time closed the books over open gaps](bug-empty-report-closed-the-books.md)
+- [An end token that was not special was sent as text](bug-end-token-text.md)
+- [Exit statuses, `--json` after Ctrl-C and `check` on a host departed from the manual](bug-exit-statuses-and-json.md)
+- [Expiry dropped the usage of long answers, and of a paused loader](bug-expiry-dropped-live-usage.md)
+- [A failed load stranded the generation that served](bug-failed-load-strands-serving-generation.md)
+- [A failed `replace` moved a ring that waited](bug-failed-replace-moves-waiting-ring.md)
+- [The rings of a failed load took all traffic](bug-failed-rollout-takes-all-traffic.md)
+- [Three ways in which a failed swap left nothing to answer](bug-failed-swap-leaves-nothing.md)
+- [After a loader with a fast clock, every report was complete](bug-fast-clock-made-reports-complete.md)
+- [Complete periods gained gaps that had nothing to do with them](bug-final-periods-reopened.md)
+- [Limits of gateways and credentials that stay](bug-gateway-is-trusted.md)
+- [A paused gateway gave new requests to rejected weights](bug-gateway-misses-rollback.md)
+- [A resend by completion id ignored `Ringserve-Generation`](bug-header-ignored-in-resend.md)
+- [Requests that a gateway had held got rejected weights](bug-held-requests-get-rejected-weights.md)
+- [Requests that a gateway had held passed `sessions`](bug-held-requests-pass-limits.md)
+- [Text that the gateway held back and dropped was billed](bug-held-text-billed.md)
+- [`load --hold` gave the new weights all traffic](bug-hold-joins-a-full-load.md)
+- [A ring that was taken for idle still took requests](bug-idle-ring-takes-requests.md)
+- [A loader that was cut off in a drain cut answers that had never paused](bug-isolated-loader-cuts-drain.md)
+- [A flipped bit in the journal was believed](bug-journal-flipped-bit.md)
+- [`load --keep-hosts` gave up with no loader](bug-keep-hosts-does-not-wait.md)
+- [`--keep-hosts` threw the ring's spare away](bug-keep-hosts-drops-the-spare.md)
+- [`usage --keep` could not relieve a full ledger](bug-keep-on-full-ledger.md)
+- [A broken keys file ended all rereading, and a half-saved one locked tenants out](bug-keys-file.md)
+- [One request that lacked room blocked all tenants](bug-lack-of-room-blocks-all.md)
+- [Loads and keys were confirmed that a replica lacked](bug-lagging-replica.md)
+- [A large usage report always failed on PostgreSQL](bug-large-report.md)
+- [A plan within the stated limits could not be reloaded](bug-largest-plan-not-reloadable.md)
+- [A call to the ledger was never given up](bug-ledger-call-hangs.md)
+- [A folder's list of control tokens was ignored](bug-listed-control-tokens.md)
+- [A live move swamped the head](bug-live-move-swamps-head.md)
+- [Under a response format, calls and JSON were confused](bug-llama3-call-escapes-schema.md)
+- [A ring's only host that dropped large packets was never moved](bug-lone-host-drops-large-packets.md)
+- [A ring's only host kept its moved stages when it woke with no loader](bug-lone-host-keeps-stages.md)
+- [A long lease kept a ring's only host from being replaced](bug-lone-host-long-lease.md)
+- [Three formats took invalid text](bug-loose-formats.md)
+- [A lost journal gave a complete report without the runs that it had known](bug-lost-journal-forgot-runs.md)
+- [A key got a second answer while the gateway that had it was silent](bug-lost-key-silent-gateway.md)
+- [With the replica down, loaders used up PostgreSQL's connections](bug-lost-replica-uses-connections.md)
+- [Chats of many short messages froze the gateway](bug-many-messages-freeze-the-gateway.md)
+- [Thousands of tenants nearly stopped the ring](bug-many-tenants-stop-ring.md)
+- [A web page or a proxy could read every tenant's metrics](bug-metrics-foreign-host.md)
+- [A repeated key counted towards minProperties](bug-min-properties-repeats.md)
+- [Lowering `mirror_rows` freed nothing](bug-mirror-stays-large.md)
+- [A live move cut a preempted answer](bug-move-cuts-preempted-answer.md)
+- [A move to a dead host held up the standby](bug-move-holds-up-standby.md)
+- [A move onto a drained host took the last ring out](bug-move-onto-drained-host.md)
+- [`load` succeeded while a host's old machine still answered, if the new one had its DNS name](bug-new-machine-same-address.md)
+- [Shares of the cache did not hold in a live move](bug-no-share-in-live-move.md)
+- [A tokenizer's normalizer could make a control token of a user's text](bug-normalizer-makes-a-token.md)
+- [After a restore, a generation that had been replaced answered again](bug-old-journal-revives-generation.md)
+- [Before Linux 6.15, a ring stayed down long after a cut](bug-old-kernel-after-a-cut.md)
+- [An overlapping oneOf was taken for anyOf in keys](bug-one-of-in-keys.md)
+- [Faults of hosts that stay open, and why](bug-open-in-health.md)
+- [A moment with no free descriptor skipped a usage log for good](bug-passing-errors-taken-for-losses.md)
+- [A pattern's dot and white space were Python's](bug-pattern-dot.md)
+- [A short pause let a load that could not succeed take over](bug-pause-lets-a-load-take-over.md)
+- [A paused leader kept PostgreSQL's ledger locked](bug-paused-leader-locks-ledger.md)
+- [A restored journal gave one placement number to two sets of hosts](bug-placement-number-twice.md)
+- [A plain chat's completion id had two answers across an upgrade](bug-plain-resend-across-upgrade.md)
+- [A plug-in's 64-bit ids changed the prompt](bug-plug-in-ids.md)
+- [A plug-in's tokenizer passed its trial and then ended the gateway](bug-plug-in-random-seed.md)
+- [A plug-in with only load failed if it declared the protocol](bug-plug-in-with-only-load.md)
+- [A prompt could depend on the gateway's random secret](bug-prompt-depends-on-secret.md)
+- [Reasoning did not reach templates that call it thinking](bug-reasoning-as-thinking.md)
+- [A rebuilt ledger changed periods that had been complete](bug-rebuilt-ledger-changed-complete-periods.md)
+- [A refused request stayed `unknown` in usage](bug-refused-stays-unknown.md)
+- [A request that was repeated often froze the head later](bug-repeated-request-freezes-head.md)
+- [`load` succeeded while a replaced gateway still served the old generation](bug-replaced-gateway-not-fenced.md)
+- [A burst of replays dropped the gateway's link, for ever](bug-replays-drop-the-link.md)
+- [Requests took gigabytes against a bound of 512 MiB](bug-request-memory.md)
+- [A resend after a rollback got 429, or the rejected weights](bug-resend-after-rollback.md)
+- [A resend was counted twice once its first sending was forgotten](bug-resend-counted-twice.md)
+- [A resend by the client's own key first ran on the newer generation](bug-resend-runs-on-newer-generation.md)
+- [A resend with another `cache_salt` was answered](bug-resend-with-another-salt.md)
+- [A waiting amendment was made again after a loader's restart](bug-resent-change-is-made-twice.md)
+- [Other writers could use up the journal's reserve](bug-reserve-taken.md)
+- [After a restore, `load` succeeded while a gateway that the journal lacked still answered](bug-restore-forgets-gateway.md)
+- [A restore undid an amendment of the standbys, with every node up](bug-restore-mixes-standbys.md)
+- [Two rings passed a prompt to and fro for ever](bug-rings-pass-a-prompt-round.md)
+- [After a restore, a rollback skipped a load](bug-rollback-after-restore.md)
+- [A rollback did not use the rings that run](bug-rollback-on-wrong-rings.md)
+- [A rollback onto drained hosts stopped all service](bug-rollback-onto-drained-hosts.md)
+- [A rollback or a restoration loaded the wrong weights](bug-rollback-to-rejected-weights.md)
+- [Logits drifted from transformers at long contexts](bug-rotary-rates.md)
+- [A number's bound above 2^53 was rounded outwards](bug-rounded-bounds.md)
+- [A stopping agent could give up rows that it had not logged](bug-rows-after-the-last-entry.md)
+- [Plain traffic got a healthy last host moved](bug-sampling-counts-as-slowness.md)
+- [One schema could crash, block or exhaust a gateway](bug-schema-takes-the-gateway.md)
+- [Costly schemas held up every new schema in the last stage](bug-schemas-block-the-last-stage.md)
+- [The last stage's second record died with its agent, and could kill it](bug-second-record-died-with-its-agent.md)
+- [A low `hung_s` stopped a sound ring](bug-short-hung-s-stops-ring.md)
+- [Requests could be silent without bound](bug-silences-without-bound.md)
+- [Connections that said nothing used up a node's files](bug-silent-connections.md)
+- [Slow commits kept the loader's timers from running out](bug-slow-commits.md)
+- [A new loader or generation took a slow host for normal](bug-slow-host-forgotten.md)
+- [A slow reader's answer was cut, and looked complete behind nginx](bug-slow-readers-cut.md)
+- [`slow` refused `--reason`, though the manual lists it as a change](bug-slow-refuses-reason.md)
+- [A localhost page was refused, and repeated header fields were not counted](bug-small-http-departures.md)
+- [Stages moved to a host that the plan did not name](bug-spare-that-no-plan-names.md)
+- [In a drain, a standby that was in use got a second host's stages](bug-standby-in-use-taken-again.md)
+- [`status --check` exited 3 when no gateway could answer](bug-status-misses-no-service.md)
+- [A schema's mask steers some valid answers](bug-steered-answers.md)
+- [SIGTERM cut answers that clients were still reading](bug-stop-cuts-unsent-answers.md)
+- [A stopping gateway gave up on a request in under a second](bug-stopping-gives-up-early.md)
+- [`load` said "saved", and `backup` succeeded, with the store's files gone](bug-store-files-deleted.md)
+- [One tenant's streams took another's share of prefill](bug-streams-take-prefill.md)
+- [A stage that stuttered was not left](bug-stuttering-stage-stays.md)
+- [A gateway that started while its predecessor stopped never read that one's usage](bug-successor-ignored-its-predecessor.md)
+- [After 50 loads, a failed swap was not undone](bug-swap-not-restored-after-50-loads.md)
+- [A takeover and a stage's restart read the model's folder](bug-takeover-reads-the-folder.md)
+- [A template that edits text let a user forge a turn](bug-template-joins-a-token.md)
+- [Thinking could not be turned off where the model opens it](bug-thinking-off-ignored.md)
+- [A canary made a third generation on a host](bug-three-generations-on-a-host.md)
+- [A panic in the tokenizer ended the gateway](bug-tokenizer-panic.md)
+- [Two floods shut a third tenant out](bug-two-floods-shut-out-third.md)
+- [In a ring of two hosts, a head that refused connections was never suspected](bug-two-hosts-refused-dial.md)
+- [In a ring of two hosts, the sound one was given up](bug-two-hosts-wrong-end.md)
+- [`unload` did not name a host whose former machine still had the stages](bug-two-machines-one-name.md)
+- [A key that was never answered got 410](bug-unanswered-key-gets-410.md)
+- [A request that waited to be parsed had no time limit](bug-unparsed-body-waits.md)
+- [`up` put the old weights back after the upgrade from 0.5.0](bug-up-reloads-after-upgrade.md)
+- [`up v7.toml` served v8 after an interrupted `up v8.toml`](bug-up-serves-interrupted-plan.md)
+- [A failed `up` cut a running cluster off from its loader](bug-up-takes-foreign-folder.md)
+- [Limits of usage that remain](bug-usage-limits-that-remain.md)
+- [A request's wait followed rings that could not answer it](bug-waits-by-other-rings.md)

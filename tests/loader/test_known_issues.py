@@ -14,8 +14,8 @@ from tests.loader.world import Node, World, plan
 EAST = ring("east", "h1 h2", 12)
 
 
-def known(reason, strict=True):
-    return pytest.mark.xfail(strict=strict, raises=AssertionError, reason=reason)
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @known("a gateway and a ring that are cut off together cannot tell that from a loader that is down")
@@ -51,18 +51,6 @@ def test_a_key_has_one_answer_when_the_store_is_lost_with_the_only_gateway(clust
         cluster.restart(node)
     wait_for(lambda: run.ask(completion(seed=1), key="other").generation, "an answer")
     assert run.ask(first.body, key="k").generation in (None, first.generation)
-
-
-@known("the loader binds a key even if its gateway has refused the request meanwhile", strict=False)
-def test_a_key_that_was_never_answered_is_free_after_a_reload(cluster, start):  # noqa: F811
-    tables = {"stand_in": BRISK, "limits": {"queue_s": 1}}
-    run = start(cluster.plan(EAST, **tables))
-    wait_for(lambda: run.ask(completion(seed=1), key="first").generation, "keys to be bound")
-    with cluster.paused("loader"):
-        refused = run.ask(completion(), key="k")
-    wait_for(lambda: run.ask(completion(seed=2), key="next").generation, "keys to be bound")
-    cluster.load(cluster.plan(EAST, model=cluster.model(2), **tables))
-    assert (refused.status, run.ask(refused.body, key="k").status) != (503, 410)
 
 
 @known("a snapshot of a block device looks like a restart")

@@ -1,0 +1,16 @@
+# A key that was never answered got 410
+
+A known limit, reproduced by an independent tester, a model: part `record`, script `k31-unanswered-key-gets-410.py`.
+
+**How it showed.** A keyed request got 503 `store_unavailable` while the loader was paused. After a reload its retry
+got 410.
+
+**Cause.** The loader woke, and bound the key of a request that its gateway had already refused.
+
+**Fix.** A key is now looked up before its request runs, for the sake of resends' bills, and a look binds nothing.
+So a request that finds no store leaves its key free. A key is still bound just before the first token leaves; if
+the store stops in between, or that load ends then, the retry gets 410, as any resend to a load that has gone does.
+
+**Test.** `test_a_key_that_was_never_answered_is_free_after_a_reload`.
+
+**Cost.** One more commit for each request with its own key.
