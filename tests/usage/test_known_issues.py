@@ -15,6 +15,7 @@ from ringserve.usage.spares import MIN_SPARES
 from tests.usage.books import NOW, Books
 from tests.usage.model import part
 from tests.usage.test_billing import RING
+from tests.usage.test_rebuilt import accept_all
 from tests.usage.test_reporting import full, run_stage, story  # noqa: F401
 
 # ruff: noqa: F811
@@ -111,3 +112,24 @@ def test_a_host_cannot_book_rows_to_a_ring_that_it_is_not_in():
     books = Books(InMemory())
     books.report("h6", part("east", 3, (1, 1, 0, 10, NOW)))
     assert books.rows() == 0
+
+
+@known("the digest of an export is in the ledger, the journal and the gateways, and all are lost")
+def test_a_period_stays_the_same_when_its_digest_is_lost_everywhere():
+    books = Books(InMemory(), ["g", "h6"])
+    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW + 1)))
+    books.checkpoint(10)
+    period = {"by": "tenant", "since": NOW, "until": books.now}
+    before = dict(books.journal)
+    first, _ = books.export(**period)
+    books.silent.add("h6")
+    books.now += 1
+    books.journal = before
+    books.db = books.ledger._db = InMemory()
+    books.ledger.open(books.now, has_a_past=True)
+    books.share()
+    books.resend()
+    books.checkpoint(1)
+    accept_all(books)
+    again, gaps = books.export(**period)
+    assert again == first or not all(gap.accepted for gap in gaps)
