@@ -2,6 +2,7 @@
 
 import threading
 from contextlib import suppress
+from unittest.mock import Mock
 
 import pytest
 
@@ -138,7 +139,13 @@ def test_floods_leave_room_for_the_next_tenant():
     budget.take("c", 1000)
 
 
-def test_a_file_that_is_still_open_for_writing_changes_nothing(tmp_path):
+UNSEEN = pytest.mark.xfail(strict=True, reason="Linux tells only a file's owner of its writers")
+
+
+@pytest.mark.parametrize("is_owner", [True, pytest.param(False, marks=UNSEEN)])
+def test_a_file_that_is_still_open_for_writing_changes_nothing(tmp_path, monkeypatch, is_owner):
+    if not is_owner:
+        monkeypatch.setattr("fcntl.fcntl", Mock(side_effect=PermissionError))
     keys = keys_from(tmp_path, b'a = "old"')
     with (tmp_path / "keys.toml").open("w") as file:
         look(keys, 3 * SETTLED_LOOKS)
