@@ -1,6 +1,8 @@
 """What still goes wrong with sick hosts and restarts. The README describes each."""
 
+import gc
 import os
+import weakref
 
 import pytest
 
@@ -83,3 +85,21 @@ def test_memory_that_changes_under_a_running_stage_changes_no_answer(cluster, st
         os.pwrite(opened.fileno(), bytes(byte ^ 1 for byte in old), at)
     run.ask(completion(LONG, 2, seed=77))
     assert not run.conclude().violations
+
+
+@known("a retired head's index of its cache is in a cycle, which only a rare full collection frees")
+def test_a_retired_head_frees_its_index_of_the_cache():
+    agent = rig.Leader()
+    agent.open(1, list(range(200)))
+    agent.finish()
+    cache = weakref.ref(agent.head.work.cache)
+    gc.disable()
+    try:
+        agent.assign(sequence=2, tombstones=rig.RETIRED)
+        agent.call("stage_exited", rig.RING, 0)
+        del agent.head, agent.member, agent.stage
+        agent.out.clear()
+        agent.sent.clear()
+        assert cache() is None
+    finally:
+        gc.enable()

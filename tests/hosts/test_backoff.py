@@ -2,15 +2,13 @@
 
 import socket
 import struct
-import time
 from contextlib import closing
 
 import pytest
 
 from ringserve.net.tcp import RETRANSMIT_S, TCP_RTO_MAX_MS, tune
+from ringserve.proof.local import wait_for
 from tests.hosts.network import Network
-
-CUT_S = 4 * RETRANSMIT_S
 
 
 def retransmission(sock):
@@ -34,8 +32,8 @@ def test_a_cut_does_not_make_tcp_wait_ever_longer():
             tune(sender)
             with network.cut("h1"):
                 sender.sendall(b"lap")
-                time.sleep(CUT_S)
-                tries, pause_s = retransmission(sender)
-            assert tries >= 4
+                # With no limit, the pause after four tries is at least 3.2 s.
+                wait_for(lambda: retransmission(sender)[0] >= 4, "four tries")
+                _, pause_s = retransmission(sender)
             assert pause_s <= RETRANSMIT_S
             assert receiver.recv(3) == b"lap"

@@ -259,6 +259,7 @@ class Head:
     def _end_residence(self) -> None:
         if work := self.work:
             self._totals.preempted += work.preemptions
+            work.part()
             for session in work.sessions.values():
                 self._send_back(session)
         self._residence = None

@@ -221,6 +221,10 @@ class Work:
         """These share a round with this one."""
         self._neighbours |= ((work, now) for work in works if work is not self)
 
+    def part(self) -> None:
+        """It has ended. Whatever still refers to it must not keep all its successors alive too."""
+        self._neighbours.clear()
+
     def claims(self) -> list[Claim]:
         return [
             Claim(
