@@ -2,9 +2,12 @@
 
 from msgspec.structs import replace
 
+from ringserve.api.request import parse
+from ringserve.gateway.requests import Arrival
 from ringserve.plan.schema import Limits
 from ringserve.protocol.control import Current
-from tests.gateway.rig import LIMITS, SERVING, Rig, load, ring_id
+from ringserve.protocol.sessions import Ended, Share
+from tests.gateway.rig import LIMITS, SERVING, Client, Rig, load, ring_id
 
 
 def test_a_canary_s_queue_s_refuses_no_request_of_the_main_generation():
@@ -26,3 +29,13 @@ def test_nobody_waits_for_a_drained_ring_to_recover():
         rig.call("from_loader", Current(rig.now, (ring_id(1, "b"),)))
         rig.wait(1)
     assert client.code == "no_ring"
+
+
+def test_a_tenant_at_its_own_limit_on_some_rings_is_offered_to_all_the_others():
+    rig = Rig(load(1, **dict.fromkeys("abcdef", SERVING)))
+    client = rig.clients[1] = Client(1)
+    ask = parse(b'{"prompt": "hello"}', chat=False)
+    rig.call("arrived", Arrival(1, "t", ask, 0.0, share=Share(sessions=2)))
+    while not client.error:
+        rig.hear(Ended(rig.opens[-1].ring, rig.opens[-1].session, "overloaded", 1))
+    assert len({opened.ring for opened in rig.opens}) == len(rig.opens) == 6

@@ -209,7 +209,10 @@ class Answers:
             )
             request.refusals += 1
             is_late = now - request.offered_at >= ring.generation.limits.queue_s
-            if is_late or request.refusals >= MAX_REFUSALS:
+            # A tenant that is at its own limit on some rings may still have room on any other.
+            share = request.arrival.share
+            rings = len(ring.generation.rings) if share.sessions or share.cache_rows else 0
+            if is_late or request.refusals >= max(MAX_REFUSALS, rings):
                 self.fail(request, refusal)
             else:
                 self._place(now, request, refusal)
