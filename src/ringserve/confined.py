@@ -15,6 +15,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
@@ -39,6 +40,8 @@ class Limits(NamedTuple):
     memory_bytes: int
     """Beyond what the process was born with."""
     stack_bytes: int
+    idle_s: float | None = None
+    """How long it waits for a call."""
 
 
 class EndedError(Exception):
@@ -157,11 +160,14 @@ def run(limits: Limits, function: Callable[..., T], *arguments: object) -> T:
             return result
     if not _may_wait.get():
         raise Postponed
-    process = _origin.fork(limits, function)
+    began = time.monotonic()
     try:
-        result = process.call(function, *arguments)
-    finally:
-        process.close()
+        result = _run_once(limits, function, arguments)
+    except EndedError:
+        if time.monotonic() - began >= limits.seconds:
+            raise
+        # A host that is short of memory kills these processes first, through no fault of the work.
+        result = _run_once(limits, function, arguments)
     with _results_lock:
         _results[key] = result
         while (
@@ -169,6 +175,14 @@ def run(limits: Limits, function: Callable[..., T], *arguments: object) -> T:
         ):
             _results.popitem(last=False)
     return result
+
+
+def _run_once(limits: Limits, function: Callable[..., T], arguments: tuple[object, ...]) -> T:
+    process = _origin.fork(limits, function)
+    try:
+        return process.call(function, *arguments)
+    finally:
+        process.close()
 
 
 @contextmanager
@@ -272,6 +286,7 @@ def _fork(link: socket.socket, new: socket.socket, limits: Limits) -> socket.soc
     with suppress(OSError):  # A host that runs out of memory should lose this process first.
         Path("/proc/self/oom_score_adj").write_text("1000")
     _send(new, (None, None))
+    new.settimeout(limits.idle_s)
     return new
 
 

@@ -14,6 +14,7 @@ import jsonschema
 import numpy as np
 import pydantic
 import pytest
+import regex
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -21,9 +22,11 @@ pytest.importorskip("llguidance")
 from llguidance import LLTokenizer
 
 from ringserve.api.constraints import Constraint, Function
+from ringserve.api.grammar import patterns, spellings
 from ringserve.api.grammar.answers import grammar
 from ringserve.api.grammar.formats import FORMATS
 from ringserve.api.grammar.patterns import matches
+from ringserve.api.grammar.rules import Rules
 from ringserve.backends.interface import PromptError
 from ringserve.backends.llama import matcher as llg
 from ringserve.backends.llama.grammar import allowed_tokens
@@ -335,6 +338,43 @@ def test_what_cannot_be_enforced_is_refused_unless_a_tool_is_not_strict(odd, nam
     matcher = compiled(None, "llama3", functions=(Function("f", schema),), must_call=True)
     assert takes(matcher, '{"name": "f", "parameters": {"b": 1, "a": "x"}}')
     assert not takes(matcher, '{"name": "f", "parameters": {"b": "", "a": "x"}}')
+
+
+@pytest.mark.parametrize("name", ["uri", "email", "date-time"])
+def test_the_most_tools_may_each_have_a_format(name):
+    schema = closed("a", a=TEXT | {"format": name})
+    functions = tuple(Function(f"f{number}", schema, strict=True) for number in range(128))
+    assert takes(compiled(None, "hermes", functions=functions), "No call.")
+
+
+def test_no_format_and_no_common_class_is_tried_on_every_character(monkeypatch):
+    tried, characters = [], patterns._characters
+    monkeypatch.setattr(patterns, "_characters", lambda n: tried.append(n) or characters(n))
+    patterns._members.cache_clear()
+    for pattern in [*FORMATS.values(), r"^[^<>\n]+\s[a-z\d_-]\W\S\.$"]:
+        patterns.translate(Rules(), pattern)
+    assert max(tried) < 1 << 16
+
+
+CLASS_PARTS = [*"^a-z[ ~\x7f\x80é", "[:alpha:]", *(f"\\{c}" for c in r"dDwWsSnth\].-")]
+CLASS_PARTS += [r"\xff", r"\200", r"\u2028", r"\p{L}"]
+
+
+@pytest.mark.parametrize("flags", ["", "s", "i"])
+def test_a_class_has_the_same_members_as_if_every_character_were_tried(monkeypatch, flags):
+    random = Random(flags)
+    classes = ["".join(["[", *random.choices(CLASS_PARTS, k=3), "]"]) for _ in range(15)]
+
+    def spelled(token):
+        try:
+            return spellings._spellings(patterns._members.__wrapped__(token, flags))
+        except regex.error:
+            return None
+
+    tokens = [".", "k", r"\s", r"\S", r"\W", r"[^\d]", r"[^\s<]", *classes]
+    quick = list(map(spelled, tokens))
+    monkeypatch.setattr(patterns, "_last_to_try", lambda *_: 0x10FFFF)
+    assert quick == list(map(spelled, tokens))
 
 
 def test_a_small_schema_with_very_many_combinations_is_refused():

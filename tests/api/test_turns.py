@@ -237,6 +237,22 @@ def of_version_1(folder):
     return Reference(folder, pin=replace(Reference(folder).pin, arithmetic=old))
 
 
+def test_a_generation_of_an_earlier_release_keeps_its_prompts(tmp_path):
+    names = ("reasoning_content", "thinking", "reasoning")
+    printed = "|".join(f"{{{{ messages[-1].{name} }}}}" for name in names)
+    scripted(tmp_path, ["<:>", "<think>"], template=f"{CALLING_TEMPLATES['hermes']}={printed}")
+    old = of_version_1(tmp_path)
+    assert {prompt(old, **body) for body in OFF} == {prompt(old)}
+    said = [[*HI, {"role": "assistant", "content": "No.", name: "X"}] for name in names]
+    assert [prompt(old, chat).rpartition("=")[2] for chat in said] == ["X||", "||", "X||"]
+
+
+@pytest.mark.parametrize("value", [True, {"type": "enabled"}, [{"signature": "x"}]])
+def test_thinking_that_is_no_text_is_not_reasoning(tmp_path, value):
+    model = scripted(tmp_path, ["<:>"])
+    assert prompt(model, [HI[0] | {"thinking": value}]) == prompt(model)
+
+
 def test_an_end_token_has_no_text_even_if_it_is_not_special(tmp_path):
     scripted_model(tmp_path, [["<:>", "ok", "<|eot|>"]])
     edit_json(tmp_path / "generation_config.json", eos_token_id=[260])

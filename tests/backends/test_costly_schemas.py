@@ -254,6 +254,60 @@ def test_a_resumed_answer_meets_a_bound_on_work_just_where_an_unbroken_one_does(
     assert ends == [True, False]
 
 
+def test_a_resumed_answer_makes_no_earlier_mask_again(monkeypatch):
+    monkeypatch.setattr(grammar, "COMPILE_WAIT_S", 600)
+    grammars, text = grammar.Grammars([b"a", b"b"]), 'start: /a{500}/ "b"'
+    grammars._origin.fork(grammar.COMPILING)
+    count = "m.made = []; m._mask = lambda mask=m._mask, made=m.made: made.append(1) or mask()"
+    grammars._origin._process.call(exec, f"import {matcher.__name__} as m; {count}")
+    grammars.start(text)
+    masks = grammars.masks(text, [0] * 500)
+    assert masks.next(2)[0].tolist() == [False, True]
+    assert masks._process.call(eval, f"sys.modules['{matcher.__name__}'].made") == [1]
+
+
+LONG = {"type": "string", "minLength": 500}
+
+
+def watch_masks(monkeypatch, each):
+    """Call `each` with an answer's process after every mask."""
+    next_mask = grammar.Masks.next
+
+    def watched(masks, size):
+        found = next_mask(masks, size)
+        each(masks._process)
+        return found
+
+    monkeypatch.setattr(grammar.Masks, "next", watched)
+
+
+def test_an_answer_outlives_its_processes(model, monkeypatch):
+    body = {"messages": HI, "response_format": with_schema(LONG), "max_tokens": 6, "seed": 1}
+    expected = choice(model, **body)
+    watch_masks(monkeypatch, kill)
+    assert choice(model, **body) == expected
+
+
+def test_the_process_of_an_answer_that_was_cut_off_goes_by_itself(model, monkeypatch):
+    assert grammar.MASKING.idle_s
+    monkeypatch.setattr(grammar, "MASKING", grammar.MASKING._replace(idle_s=1))
+    used = []
+    watch_masks(monkeypatch, used.append)
+    found = choice(model, messages=HI, response_format=with_schema(LONG), max_tokens=3)
+    assert found["finish_reason"] == "length"
+    assert used[-1].done(60)
+    with pytest.raises(confined.EndedError):
+        used[-1].result()
+
+
+def test_a_gateways_work_on_a_schema_outlives_a_killed_process(tmp_path, monkeypatch):
+    limit(monkeypatch, seconds=600)
+    once = f"os.rmdir({str(tmp_path)!r}) or os.kill(os.getpid(), signal.SIGKILL)"
+    assert (
+        prompts.on_schema(eval, f"{once} if Path({str(tmp_path)!r}).exists() else 'done'") == "done"
+    )
+
+
 def test_a_process_ends_with_its_last_user():
     origin = confined.Origin()
     copy = origin.fork(prompts.SCHEMA_LIMITS)

@@ -34,6 +34,10 @@ class _Call(Struct):
     type: Literal["function"] | None = None
 
 
+class _Unread(Struct):
+    pass
+
+
 class Message(Struct):
     role: _Name
     content: str | list[_Part] | None = None
@@ -42,7 +46,8 @@ class Message(Struct):
     tool_calls: list[_Call] | None = None
     tool_call_id: _Name | None = None
     reasoning_content: str | None = None
-    thinking: str | None = None
+    thinking: str | bool | _Unread | list[_Unread] | None = None
+    """Only text is reasoning. Some clients send their settings or signed blocks under this name."""
     reasoning: str | None = None
     function_call: Raw = _ABSENT
     audio: Raw = _ABSENT
@@ -61,11 +66,11 @@ def read_message(message: Message, field: str) -> tuple[str, dict[str, Any]]:
     read: dict[str, Any] = {"role": message.role, "content": "\n".join(texts)}
     if message.name:
         read["name"] = message.name
-    if reasoning := message.reasoning_content or message.thinking or message.reasoning:
-        # Templates know it by any of these names, and `transformers` fills in the first two.
-        read |= {"reasoning_content": reasoning, "thinking": message.thinking or reasoning}
-        if message.reasoning:
-            read["reasoning"] = message.reasoning
+    if reasoning := message.reasoning_content or message.reasoning:
+        read["reasoning_content"] = reasoning
+    for name in ("thinking", "reasoning"):
+        if (text := getattr(message, name)) and isinstance(text, str):
+            read[name] = text
     if message.tool_call_id is not None:
         read["tool_call_id"] = message.tool_call_id
     if message.tool_calls:

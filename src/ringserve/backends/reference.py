@@ -83,10 +83,12 @@ class Reference:
         ending = Ending(options)
         flags = SAMPLE | HAS_SAMPLER if options.sampler else SAMPLE
         sampler = options.sampler and attachment(int(entry["session"]), blocks[0], options.sampler)
+        unsent = sampler
         while True:
             entry["flags"] = flags | MAY_END if ending.may_end else flags
-            [(token, text, ends)] = self._run(table, b"" if ending.count else sampler)
+            [(token, text, ends)] = self._run(table, unsent)
             finish = ending.judge(text, ends)
+            unsent = sampler if finish is Finish.RETRY else b""
             if finish is Finish.RETRY:
                 time.sleep(RETRY_S)
                 continue

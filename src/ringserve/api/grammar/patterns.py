@@ -17,7 +17,7 @@ from ringserve.api.grammar.rules import Rules, SchemaError, either, times
 from ringserve.api.grammar.spellings import Ranges, any_text, one_of
 
 _CLASS_STEPS = 500
-"""What a class costs of a grammar's budget, since it is tried on every character there is."""
+"""What a class costs of a grammar's budget, since it may be tried on every character there is."""
 _ESCAPE = r"\\(?:[pPxu]\{[^}]*\}|[pP].|x..|u[dD][89abAB]..\\u....|u....|.)"
 _TOKEN = re.compile(
     rf"\[\^?(?:\[:\^?\w+:\]|{_ESCAPE}|[^]])*+\]|{_ESCAPE}"
@@ -39,6 +39,8 @@ _CLASSES = {
     r"\u2030-\u205e\u2060-\u2fff\u3001-\ufefe\uff00-\U0010ffff",
 }
 _DOT = r"[^\n\r\u2028\u2029]"
+_NAMES_ONLY_ASCII = re.compile(r"(?a)(?:\\[dDwWsSfnrtv\W]|(?!\[:)[^\\])*+")
+_LAST = 0x10FFFF
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,7 +56,9 @@ _Item = _Group | str
 
 def translate(rules: Rules, pattern: str) -> str:
     try:
-        return _Translation(rules, pattern).terminal()
+        if pattern not in rules.patterns:
+            rules.patterns[pattern] = _Translation(rules, pattern).terminal()
+        return rules.patterns[pattern]
     except (ValueError, regex.error) as error:
         raise SchemaError(f"the pattern {pattern[:100]!r} has {error}") from None
 
@@ -84,7 +88,6 @@ class _Translation:
         rules.spend(len(pattern))
         self._rules = rules
         self._tokens: list[str] = _TOKEN.findall(pattern)[::-1]
-        self._classes: set[str] = set()
 
     def terminal(self) -> str:
         whole = _Group(self._options(""))
@@ -138,10 +141,11 @@ class _Translation:
             return ((ord(token), ord(token)),)
         if re.fullmatch(r"\\[1-9bBkGKRX]", token):
             raise ValueError(f"`{token}`")
-        if token not in self._classes:
-            self._classes.add(token)
+        named = token, "".join(sorted(set(flags)))
+        if named not in self._rules.classes:
+            self._rules.classes.add(named)
             self._rules.spend(_CLASS_STEPS)
-        return _members(token, "".join(sorted(set(flags))))
+        return _members(*named)
 
     def _sequence(self, items: list[_Item], left: str | None, right: str | None) -> str:
         """Write the items between what may pad them, which is None away from the text's ends."""
@@ -180,9 +184,19 @@ class _Translation:
 @functools.lru_cache(1024)
 def _members(token: str, flags: str) -> Ranges:
     """The characters that a class, an escape or a dot matches."""
-    source = _source(token, flags)
-    found = regex.finditer(f"(?V0u{flags})(?:{source})+", _all_characters(), concurrent=True)
-    return tuple((run.start(), run.end() - 1) for run in found)
+    source, last = _source(token, flags), _last_to_try(token, flags)
+    found = regex.finditer(f"(?V0u{flags})(?:{source})+", _characters(last))
+    return tuple((run.start(), _LAST if run.end() > last else run.end() - 1) for run in found)
+
+
+def _last_to_try(token: str, flags: str) -> int:
+    """The class treats all later characters as it does this one.
+
+    Each schema has a new process, with nothing remembered, and to try them all takes long.
+    """
+    if "i" in flags or not (token.isascii() and _NAMES_ONLY_ASCII.fullmatch(token)):
+        return _LAST
+    return 0xFF00 if token == "." or "\\s" in token.lower() else 0x80
 
 
 def _source(token: str, flags: str) -> str:
@@ -204,5 +218,5 @@ def _in_python(found: re.Match[str]) -> str:
 
 
 @functools.cache
-def _all_characters() -> str:
-    return np.arange(0x110000, dtype="<u4").tobytes().decode("utf-32-le", "surrogatepass")
+def _characters(last: int) -> str:
+    return np.arange(last + 1, dtype="<u4").tobytes().decode("utf-32-le", "surrogatepass")

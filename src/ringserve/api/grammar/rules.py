@@ -26,6 +26,10 @@ class Rules:
         self._names: dict[tuple[str, str], str] = {}
         self._count = 0
         self._steps = 0
+        self.patterns: dict[str, str] = {}
+        """Each pattern's terminal. A grammar pays once for it, in however many tools."""
+        self.classes: set[tuple[str, str]] = set()
+        """The classes of characters that it has paid for, with their flags."""
 
     def text(self) -> str:
         return "\n".join(self._lines)

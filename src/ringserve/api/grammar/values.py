@@ -35,7 +35,6 @@ class _Values:
         self._reader = reader
         self._known: dict[tuple[int, ...], str | None] = {}
         """By a shape's key. It is empty while that shape's rule is being written."""
-        self._patterns: dict[str, str] = {}
         self._numbers: dict[tuple[Span, bool], str | None] = {}
 
     def value(self, shape: Shape) -> str | None:
@@ -123,9 +122,7 @@ class _Values:
         return "&".join(demands) or any_text(rules)
 
     def _pattern(self, pattern: str) -> str:
-        if pattern not in self._patterns:
-            self._patterns[pattern] = patterns.translate(self._rules, pattern)
-        return self._patterns[pattern]
+        return patterns.translate(self._rules, pattern)
 
     def _array(self, shape: Shape) -> str | None:
         rules = self._rules

@@ -6,12 +6,14 @@
   it is done the session gets no token, and the head runs its last row again.
 - A grammar that does not compile quickly starts again in lanes of its own, if its session is still
   there. So costly ones wait only for each other, and stop when their sessions have gone.
+- An answer whose process fails resumes in a new one, and ends only if that gives no mask either.
 """
 
 import time
 from collections import OrderedDict
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -35,7 +37,12 @@ COMPILE_WAIT_S = 0.015
 COMPILING = Limits(seconds=30, memory_bytes=1 << 30, stack_bytes=32 << 20)
 """Well above a gateway's, so that what it has let in also compiles with the model's tokens."""
 QUICK = COMPILING._replace(seconds=1, memory_bytes=128 << 20)
-MASKING = COMPILING._replace(seconds=2)
+MASKING = COMPILING._replace(seconds=2, idle_s=15)
+"""A stage is not told of an answer that the head ends, so its process has to go by itself."""
+
+
+class MasksLostError(GrammarError):
+    """An answer's process was killed, or met a bound, where a new one may do better."""
 
 
 def check(grammar: str) -> None:
@@ -45,36 +52,60 @@ def check(grammar: str) -> None:
 
 
 class Masks:
-    """Those of one answer. Each method may raise `GrammarError`."""
+    """Those of one answer. Each method may raise `GrammarError`.
 
-    def __init__(self, process: Process, answer: list[int]) -> None:
-        """`answer` has the tokens so far."""
-        self._process = process
+    What a mask costs depends on what earlier ones left in the lexer's cache. So that no failover
+    decides whether an answer meets a bound, it fails only if its mask can be made neither without
+    the earlier ones, which is quick, nor after all of them.
+    """
+
+    def __init__(self, compiled: Process, answer: list[int]) -> None:
+        """`answer` has the tokens so far. Raises what `Process.fork` does."""
+        self._process = compiled.fork(MASKING)
+        self._skipped: tuple[Process, list[int]] | None = compiled, answer
+        """What it takes to make the earlier masks after all."""
         self._resumed = bool(answer)
         self._wait_s = COMPILE_WAIT_S
+        self._error = GrammarError
+        self._mask: tuple[bytes, bool] | None = None
         self._begin(answer)
 
     def take(self, token: int) -> None:
+        self._error, self._mask = MasksLostError, None
         self._begin([token])
 
     def caught_up(self) -> bool:
         """Whether the first mask can be had with no long wait."""
         wait_s, self._wait_s = self._wait_s, 0
-        return not self._resumed or self._process.done(wait_s)
+        return not self._resumed or (self._process.done(wait_s) and self._receive())
 
     def next(self, size: int) -> tuple[npt.NDArray[np.bool_], bool]:
         """Return the tokens that are allowed, and whether the answer may end here."""
-        try:
-            bits, complete = self._process.result()
-        except EndedError:
-            raise GrammarError(TOO_COSTLY) from None
+        while self._mask is None:
+            self._receive()
+        bits, complete = self._mask
         return allowed_tokens(bits, size), complete
 
-    def _begin(self, tokens: list[int]) -> None:
+    def _begin(self, tokens: list[int], every_mask: bool = False) -> None:
+        with suppress(EndedError):  # Its result will say so.
+            self._process.begin(matcher.advance, tokens, every_mask)
+
+    def _receive(self) -> bool:
+        skipped, self._skipped = self._skipped, None
         try:
-            self._process.begin(matcher.advance, tokens)
-        except EndedError:
-            raise GrammarError(TOO_COSTLY) from None
+            self._mask = self._process.result()
+        except (EndedError, GrammarError) as error:
+            if not skipped:
+                raise self._error(str(error) or TOO_COSTLY) from None
+            self._start_over(*skipped)
+        return self._mask is not None
+
+    def _start_over(self, compiled: Process, answer: list[int]) -> None:
+        try:
+            self._process = compiled.fork(MASKING)
+        except (EndedError, OSError) as error:
+            raise MasksLostError(str(error)) from None
+        self._begin(answer, every_mask=True)
 
 
 class Grammars:
@@ -119,7 +150,7 @@ class Grammars:
         try:
             if process := job.result():
                 self._claimed_until[grammar] = 0
-                return Masks(process.fork(MASKING), answer)
+                return Masks(process, answer)
             # It was stopped, but its session is only slow to come round. This time it runs on.
             self._submit(self._costly_lanes, COMPILING, grammar)
             return None

@@ -44,15 +44,12 @@ def take_grammar(grammar: str) -> None:
     _matcher = compiled(_tokenizer, grammar)
 
 
-def advance(tokens: list[int]) -> tuple[bytes, bool]:
-    """Return the mask after these further tokens, and whether the answer may end there.
-
-    What a mask costs depends on what earlier ones left in the lexer's cache. So an answer that is
-    resumed makes them all again, and meets a bound just where an unbroken one would.
-    """
+def advance(tokens: list[int], every_mask: bool = False) -> tuple[bytes, bool]:
+    """Return the mask after these further tokens, and whether the answer may end there."""
     for token in tokens[:-1]:
         _matcher.consume_token(token)
-        _mask()
+        if every_mask:
+            _mask()
         renew_time()
     if tokens:
         _matcher.consume_token(tokens[-1])

@@ -186,6 +186,8 @@ class Sampler:
             else:
                 session.take(row.token)
             token, ends = self._pick(row, logits.copy(), session)
+        except grammar.MasksLostError:
+            return 0, b"", int(Finish.RETRY)
         except GrammarError as error:
             return _failure(str(error))
         sampling = session.sampling

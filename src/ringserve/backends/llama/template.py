@@ -71,7 +71,10 @@ class ChatTemplate:
         special_tokens: dict[str, str],
         date: str | UnsetType,
         has_think_token: bool,
+        version: int,
     ) -> None:
+        """`version` is the generation's, whose prompts no upgrade may change."""
+        self._version = version
         environment = _environment()
         trees = {name: environment.parse(source) for name, source in sources.items()}
         read = {name for tree in trees.values() for name in meta.find_undeclared_variables(tree)}
@@ -108,7 +111,8 @@ class ChatTemplate:
             self._try(Chat([_QUESTION], variables=dict.fromkeys(_THINKING_SWITCHES, value)))
             for value in (True, False)
         )
-        self._thinks_unasked = on == off and (has_think_token or THOUGHT in self.literals)
+        knows_thinking = has_think_token or THOUGHT in self.literals
+        self._thinks_unasked = version > 1 and on == off and knows_thinking
 
     def frames_turns(self) -> Callable[[str], bool]:
         """Return a test for whether the template writes a token around a user's or tool's text."""
@@ -176,6 +180,12 @@ class ChatTemplate:
             raise PromptError(f"the model's chat template refuses this chat: {error}") from error
 
     def _adapt(self, message: dict[str, Any]) -> dict[str, Any]:
+        if self._version == 1:
+            message = {k: v for k, v in message.items() if k not in ("thinking", "reasoning")}
+        elif reasoning := message.get("reasoning_content") or message.get("thinking"):
+            # Templates know it by either name, and `transformers` fills in both.
+            message = dict(message, reasoning_content=reasoning)
+            message.setdefault("thinking", reasoning)
         silent = not (message["content"] or "tool_calls" in message)
         if message["role"] == "assistant" and silent and self._refuses_silence:
             return message | {"content": " "}
@@ -205,7 +215,9 @@ def load_template(
         elif not sources and configured:
             sources = configured if isinstance(configured, dict) else {"default": configured}
         used = {name: sources[name] for name in FILES if name in sources}
-        return ChatTemplate(used, special_tokens, date, has_think_token) if sources else None
+        if not sources:
+            return None
+        return ChatTemplate(used, special_tokens, date, has_think_token, checkpoint.version)
     except (jinja2.TemplateError, UnicodeDecodeError, KeyError, TypeError) as error:
         problem = f"there is no {error}" if isinstance(error, KeyError) else error
         raise ModelError(
