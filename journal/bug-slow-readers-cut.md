@@ -19,3 +19,9 @@ that does not read, and gets an error.
 
 **Later.** A tester of the fix, also a model, showed that each HTTPS connection kept room for its largest
 response (`https-keeps-response-buffers.py`). Bytes now pass through TLS 16 KiB at a time.
+
+The same tester showed that a cut stream still looked complete behind nginx with an HTTPS upstream
+(`cut-looks-whole-behind-nginx-https.py`): there nginx takes a reset for the end of the body. Under TLS a stream now has
+chunks even in HTTP/1.0, which nginx reads. That departs from RFC 9112, and a client that knows no chunks would see
+their sizes in the text. Refusing such streams would have broken every nginx with default settings. Test:
+`test_under_tls_even_an_http_1_0_stream_has_chunks_to_show_its_end`.

@@ -244,3 +244,13 @@ def test_a_full_tenant_loses_a_stream_that_is_far_behind_but_no_finished_answer(
             assert (b'"finish_reason":"length"' in data) == (not stream)
 
     uvloop.run(main())
+
+
+def test_under_tls_even_an_http_1_0_stream_has_chunks_to_show_its_end(tmp_path):
+    async def main():
+        async with asked(tmp_path, True, b"1.0", True) as (front, sock):
+            front.give(front.opens[0], 0, finish=Finish.LENGTH)
+            data, _ = await read(sock)
+            assert b"Transfer-Encoding: chunked\r\n" in data and data.endswith(b"\r\n0\r\n\r\n")
+
+    uvloop.run(main())

@@ -171,7 +171,9 @@ class Connection(asyncio.Protocol):
 
     def begin_response(self, headers: bytes, length: int | None = None) -> None:
         """Begin a 200, whose body follows by `stream` and `end_stream`."""
-        self._chunked = length is None and not self._queue[0].http_1_0
+        # HTTP/1.0 has no chunks. But nginx, which speaks it by default, reads them, and under TLS
+        # it takes even a reset for a body's end.
+        self._chunked = length is None and bool(self._tls or not self._queue[0].http_1_0)
         if length is not None:
             headers += b"Content-Length: %d\r\n" % length
         elif self._chunked:
