@@ -1,6 +1,7 @@
 """What a model says comes back as it meant it, and can be sent again in the next turn."""
 
 import json
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -245,6 +246,16 @@ def test_a_generation_of_an_earlier_release_keeps_its_prompts(tmp_path):
     assert {prompt(old, **body) for body in OFF} == {prompt(old)}
     said = [[*HI, {"role": "assistant", "content": "No.", name: "X"}] for name in names]
     assert [prompt(old, chat).rpartition("=")[2] for chat in said] == ["X||", "||", "X||"]
+
+
+@pytest.mark.xfail(strict=True, reason="a schema's grammar is that of the gateway's release")
+def test_a_generation_of_an_earlier_release_keeps_its_grammars_or_refuses(tmp_path):
+    scripted_model(tmp_path, [["<:>", '"PT1.5S"']])
+    schema = {"name": "a", "schema": {"type": "string", "format": "duration"}}
+    form = {"type": "json_schema", "json_schema": schema}
+    with suppress(ApiError):
+        found = choice(of_version_1(tmp_path), response_format=form)
+        assert found["message"]["content"] == '"PT1.5S"'
 
 
 @pytest.mark.parametrize("value", [True, {"type": "enabled"}, [{"signature": "x"}]])

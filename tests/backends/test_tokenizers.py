@@ -2,6 +2,8 @@
 
 import datetime
 import json
+import tomllib
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -11,6 +13,7 @@ pytest.importorskip("ml_dtypes")
 
 import tokenizers
 from msgspec.structs import replace
+from packaging.requirements import Requirement
 from tokenizers import AddedToken, decoders, normalizers, pre_tokenizers, processors
 
 from ringserve.backends.features import Chat
@@ -268,3 +271,13 @@ def test_token_texts_give_back_the_bytes(tmp_path, style):
     texts = ours.vocabulary.texts()
     content = " Grüße  🙂\xad\x7f\n☃"
     assert b"".join(texts[token] for token in ours.text(content + "</s>")).decode() == content
+
+
+def test_only_libraries_that_split_text_alike_can_be_installed():
+    project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]
+    needed = map(Requirement, project["optional-dependencies"]["llama"])
+    [allowed] = [each.specifier for each in needed if each.name == "tokenizers"]
+    assert tokenizers.__version__ in allowed and "0.21.0" not in allowed
+    # Unicode 16 made the first a letter, and Unicode 17 the second.
+    split = pre_tokenizers.ByteLevel(add_prefix_space=False).pre_tokenize_str
+    assert [len(split(f"a{letter}")) for letter in "\u1c89\u088f"] == [1, 2]
