@@ -12,4 +12,4 @@ saved.
 
 **Tests.** `test_an_amendment_to_another_folder_is_saved_only_if_every_host_has_it`.
 
-**Cost and misses.** Such an amendment reads the weights once, and needs all the rings' hosts.
+**Cost and misses.** Such an amendment reads the weights once, and needs all the hosts that it names.

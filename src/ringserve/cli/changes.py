@@ -3,7 +3,7 @@
 import argparse
 import secrets
 from pathlib import Path
-from typing import TypedDict
+from typing import Literal, TypedDict
 
 from ringserve.backends.interface import Pin
 from ringserve.cli import options
@@ -73,15 +73,19 @@ def add_plan(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def given_plan(args: argparse.Namespace, *, patient: bool = False) -> tuple[Plan, Pin]:
+def given_plan(
+    args: argparse.Namespace, *, patient: bool = False, amends: bool = False
+) -> tuple[Plan, Pin]:
     plan, pin = read_plan(args.plan, args.manifest)
     if args.keep_hosts:
-        plan = on_running_hosts(plan, running_plan(Client(args.cluster, patient=patient)))
+        client = Client(args.cluster, patient=patient)
+        # An amendment changes the newest load, which may be a canary on hosts of its own.
+        plan = on_running_hosts(plan, running_plan(client, "newest" if amends else "today"))
     return plan, pin
 
 
-def running_plan(client: Client) -> Plan:
-    load = client.call(GetLoad("today"), Fetched).load
+def running_plan(client: Client, which: Literal["newest", "today"] = "today") -> Plan:
+    load = client.call(GetLoad(which), Fetched).load
     if load is None:
         raise RingserveError("nothing has been loaded, so there are no hosts to keep")
     return load.plan

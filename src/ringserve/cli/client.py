@@ -26,6 +26,7 @@ from ringserve.protocol.link import REDIAL_S, Link, dial_loader
 from ringserve.protocol.operator import (
     Change,
     Failure,
+    GetLoad,
     LoaderToOperator,
     OperatorToLoader,
     Progress,
@@ -40,6 +41,7 @@ QUIET_S = 1.0
 PROGRESS_GAP_S = 2.0
 INCURABLE = ("wire version", "another cluster", "credential", "certificate")
 """Words of the handshake's refusals that no amount of waiting will change."""
+OLDER_LOADER = "; a loader of an earlier release hangs up on this command, so upgrade loaders first"
 
 T = TypeVar("T")
 _DECODER = msgspec.msgpack.Decoder(LoaderToOperator)
@@ -99,9 +101,10 @@ class Client:
                     self._report(reply.text)
                 break
             except LinkError as error:
+                why = str(error) + OLDER_LOADER * (request == GetLoad("today"))
                 if not self._patient and clock.now() >= give_up_at:
-                    raise NoLoaderError(f"no loader answers: {error}") from error
-                self._report(f"waiting for a loader: {error}")
+                    raise NoLoaderError(f"no loader answers: {why}") from error
+                self._report(f"waiting for a loader: {why}")
             finally:
                 link.abort()
             await asyncio.sleep(REDIAL_S)

@@ -37,7 +37,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> None:
     if args.amend and args.hold is not None:
         raise OptionError("--amend makes no new generation, so there is none to --hold")
-    plan, pin = changes.given_plan(args, patient=True)
+    plan, pin = changes.given_plan(args, patient=True, amends=args.amend)
     client = Client(args.cluster, patient=True)
     signed = changes.signature(args)
     if args.amend:
@@ -63,7 +63,7 @@ def _follow_restoration(client: Client, args: argparse.Namespace, load: Load) ->
     try:
         client.call(Wait(load.generation), Settled)
     except RingserveError as error:
-        return f"the old weights do not serve either: {error}"
+        return f"loading the old weights again failed too: {error}"
     args.known_so_far["restored_as"] = load.generation
     return (
         f"the weights of generation {load.rolls_back} serve again, as generation {load.generation}"

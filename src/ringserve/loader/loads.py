@@ -227,7 +227,8 @@ def verify_folder(review: Review, request: operator.Amend, link: int) -> Progres
     if not live or live.load.plan.model == request.plan.model or not same_model(pin, live.load.pin):
         return None
     review.state.guard(request)
-    plan = replace(live.load.plan, model=request.plan.model)
+    plan, _ = placements.reconcile(review, request.plan)
+    _check_amendment(review.state, live, plan, pin)
     findings = preflight.ask(review, link, plan, pin, weights=True)
     for host in sorted({host for ring in plan.rings for host in ring.standby}):
         if agent := review.fleet.agents.get(host):
@@ -401,7 +402,9 @@ def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
     generation = request.generation
     if not 1 <= generation <= LARGEST:
         raise RingserveError(f"a generation is a number from 1 to {LARGEST}")
-    if not state.tombstones.covers_generation(generation):
+    kept = state.load(generation)
+    # One that has ended may still be what a restoration would load.
+    if not state.tombstones.covers_generation(generation) or (kept and not kept.unloaded):
         state.guard(request)
         live = state.live.get(generation)
         if live and not live.failed:

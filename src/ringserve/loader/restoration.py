@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from ringserve.errors import RingserveError
 from ringserve.loader import loads, succession
 from ringserve.loader.review import Review
-from ringserve.loader.state import UNLOADED, LiveLoad
+from ringserve.loader.state import LiveLoad
 from ringserve.protocol.control import BY_LOADER
 from ringserve.protocol.operator import GetLoad, Progress, Save
 
@@ -29,11 +29,13 @@ def owed(review: Review, failing: LiveLoad) -> int:
     earlier = [each for each in state.kept() if each.generation < failing.generation]
     in_part = (each for each in earlier if each.served and not each.held)
     old = succession.standing(state, before=failing.generation) or next(in_part, None)
-    if not old or not state.stopped(old) or succession.may_be_replaced(state, old, failing):
+    if not old or not succession.is_displaced(state, old):
+        return 0
+    if succession.may_be_replaced(state, old, failing):
         return 0
     if old.rejected_by and not old.spared:
         old = state.load(old.rejected_by)
-    return old.generation if old and old.outcome != UNLOADED else 0
+    return old.generation if old and not old.unloaded else 0
 
 
 def advance(review: Review) -> bool:
@@ -41,7 +43,7 @@ def advance(review: Review) -> bool:
     state = review.state
     last = next((each for each in state.kept() if not each.held), None)
     old = state.load(last.restores) if last else None
-    if not last or not old:
+    if not last or not old or old.unloaded:
         return False
     fetched = loads.fetch(review, GetLoad(old.generation))
     if fetched.load is None or fetched.unknown_rings:

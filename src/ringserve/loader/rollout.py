@@ -16,7 +16,8 @@ Each review starts again from the journal and the nodes' reports, so a new loade
   maintenance or `dead_rings` excuses it. If only an undrain can help, the load says so at once.
 - Rings that an amendment removed count as old rings.
 - No step that cannot be undone rests on an old ring being unhealthy: it may only be paused.
-- A rollback with nothing else to answer outlasts its deadlines, since nothing would follow it.
+- A rollback with nothing else to answer outlasts its deadlines, since nothing would follow it. It
+  needs no standby, and one ring's error ends it only once the others have started.
 """
 
 import math
@@ -124,6 +125,8 @@ class _Rollout:
         """Some error is a node's failure, and not a deadline."""
         self.tried_s = math.inf if self.can_fail else self._since_tried()
         self.untried: set[RingId] = set()
+        self.starting: set[RingId] = set()
+        """Rings whose turn it is, that would take requests, and that have shown no fault."""
         self.waits: list[str] = []
         self.errors: dict[RingId | None, str] = {}
         """By the ring at fault, if it is one ring."""
@@ -142,6 +145,8 @@ class _Rollout:
         self.journal.move([r for r in removed if r.state < RingState.SERVING], RingState.RETIRED)
         needed = self._needed()
         moving = self._moving(needed)
+        unplaced = (ring for ring in moving if ring.state < RingState.SERVING)
+        self.starting = {ring.id for ring in unplaced if not self.state.rests(ring)}
         # Safeguard: only a healthy ring serves
         ready = [ring for ring in moving if ring.state == RingState.PLACING and self._ready(ring)]
         self._place([ring for ring in moving if ring.state == RingState.WAITING], needed)
@@ -191,7 +196,8 @@ class _Rollout:
         checks = self.review.standby_checks.get(self.live.generation)
         if checks and (unchecked := self.fleet.silent(sorted(checks.idle)) + checks.verifying):
             notes.append(f"{listed('standby', unchecked)} has not verified the weights yet")
-        for host, failure in checks.failed_dials.items() if checks else ():
+        faults = checks.faults if checks and self.last_resort else {}
+        for host, failure in (checks.failed_dials | faults).items() if checks else ():
             notes.append(f"standby {host} could not take over: {failure}")
         return tuple(notes)
 
@@ -235,7 +241,10 @@ class _Rollout:
     def _fail(self, error: str, ring: RingId | None, *source: Hashable) -> None:
         """Note a node's failure. One from before the command counts once it has been retried."""
         failing_s = self.review.waited(self.live.generation, "failing", ring, *source)
-        if failing_s < self.tried_s or self.tried_s >= min(RETRIED_S, self.limit_s):
+        self.starting -= {ring}
+        if self.last_resort and ring and self.starting:
+            self.waits.append(error)
+        elif failing_s < self.tried_s or self.tried_s >= min(RETRIED_S, self.limit_s):
             self.errors.setdefault(ring, error)
             self.faulty = True
 
@@ -421,7 +430,7 @@ class _Rollout:
         """A standby that is silent, or slow to read the whole model, does not hold a load up."""
         checks = self.review.standby_checks.get(self.live.generation)
         checked_before_drain = self.swap and self.live.load.follows and ring.state.has_stages
-        if checks is None or checked_before_drain:
+        if checks is None or checked_before_drain or self.last_resort:
             return True
         faulty = [host for host in ring.ring.standby if host in checks.faults]
         for host in faulty:

@@ -20,7 +20,10 @@ KEPT_PLANS = 50
 UNLOADED = "unloaded"
 KEPT_EVENTS = 1000
 MAX_NOTE_CHARACTERS = 1000
-_CHANGES_OF_TRAFFIC = records.LoadSaved | records.RingsMoved | records.Retired | records.RestingSet
+_CHANGES_OF_TRAFFIC = (
+    records.LoadSaved | records.RingsMoved | records.Retired | records.RestingSet
+    | records.LoadStopped | records.Vouched
+)  # fmt: skip
 
 
 class LiveRing(Struct):
@@ -84,9 +87,16 @@ class LiveLoad(Struct):
     """When the journal was last found to have missed a part of this load's life."""
     took_over: bool = False
     """It has had all new requests. See `succession`."""
+    in_part: bool = False
+    """It had them with only some of its rings, after it was stopped."""
+    outlasted: int = 0
+    """It was seen to serve on after every load up to this number had ended."""
     was_held: bool = False
-    dropped: bool = False
-    """It was unloaded while it served."""
+    unloaded: bool = False
+    """An operator has unloaded it, in whatever state."""
+    retired_serving: bool = False
+    ended_unseen: bool = False
+    """The journal has missed its end, and so perhaps its takeover."""
     rejected_by: int = 0
     """The latest rollback that was to undo it."""
     spared: bool = False
@@ -95,6 +105,11 @@ class LiveLoad(Struct):
     @property
     def complete(self) -> bool:
         return self.completion is not None
+
+    @property
+    def dropped(self) -> bool:
+        """It was unloaded while it served."""
+        return self.unloaded and self.retired_serving
 
     @property
     def settled(self) -> bool:
@@ -297,8 +312,11 @@ class State(Struct):
                 self._raise_numbers(record.highest_generation, record.next_generation)
                 self.lost = self.lost and record.next_generation < int(entry.at)
             case records.LoadSaved():
-                missed = record.remembered and record.load.generation not in self.live
+                is_new = record.load.generation not in self.live
+                missed = record.remembered and is_new
                 self._save(record)
+                if is_new and not missed:
+                    self._note_survivors()
                 if missed:
                     self._note_loss(entry.at)
                     self._doubt(self.live[record.load.generation], entry.at)
@@ -374,6 +392,10 @@ class State(Struct):
             case records.Noted():
                 self.events.append(record.event)
                 del self.events[:-KEPT_EVENTS]
+                # No other record tells of the unload of a load that had failed or ended.
+                kept = self.load(record.event.generation or 0)
+                if kept and record.event.action == "unload":
+                    kept.unloaded = True
             case _:
                 assert_never(record)
         if isinstance(record, _CHANGES_OF_TRAFFIC):
@@ -391,13 +413,37 @@ class State(Struct):
                 if live.load.rolls_back:
                     self.rollback = live.generation
             older_serves |= bool(live.within(RingState.SERVING))
+        self._note_takeover_in_part()
+
+    def _note_takeover_in_part(self) -> None:
+        """A load that was stopped part way has taken over too, if it is all that is left."""
+        answering = {ring.id.generation for ring in self.answering()}
+        if len(answering) != 1 or self.doubted:
+            return
+        live = self.live[answering.pop()]
+        later = (each for each in self.live.values() if each.generation > live.generation)
+        overtaken = any(not each.held and not self.stopped(each) for each in later)
+        overtaken |= live.generation < self.rollback
+        if self.stopped(live) and not (live.took_over or overtaken):
+            live.took_over = live.in_part = True
+
+    def _note_survivors(self) -> None:
+        """A load that serves was not replaced by any that has ended, even an unknown one."""
+        unended = [generation for generation, live in self.live.items() if not self.stopped(live)]
+        for generation, live in self.live.items():
+            if live.within(RingState.SERVING) and generation not in self.doubted:
+                live.outlasted = min((g - 1 for g in unended if g > generation), default=0)
 
     def _stop(self, live: LiveLoad, record: records.LoadStopped) -> None:
         live.outcome = record.outcome
         live.failed = record.failed
         live.restores = record.restores
         unloaded = record.outcome == UNLOADED
-        live.dropped = unloaded and bool(live.within(RingState.SERVING))
+        older = (ring for ring in self.rings() if ring.id.generation < live.generation)
+        left_serving = any(ring.state == RingState.SERVING for ring in older)
+        if unloaded and left_serving and live.generation == self.rollback:
+            # Earlier releases gave such rings the traffic back. An upgrade must not stop them.
+            self.rollback = 0
         for other in self.live.values():
             if other.rejected_by == live.generation and not self.stopped(other):
                 other.spared = record.failed
@@ -537,6 +583,11 @@ class State(Struct):
     def _retire(self) -> None:
         for move in sorted(self.tombstones.moves):
             self._retire_placements(move)
+        for generation, live in self.live.items():
+            if self.tombstones.covers_generation(generation):
+                live.retired_serving = bool(live.within(RingState.SERVING))
+                behind = live.missed_at or any(last > generation for _, last in self.missed)
+                live.ended_unseen = bool(behind) and not live.outcome
         for ring in list(self.rings()):
             if not self.tombstones.covers_ring(ring.id.generation, ring.id.ring):
                 continue

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from ringserve.errors import RingserveError
 from ringserve.loader import catching_up
 from ringserve.loader.review import Review
-from ringserve.loader.state import UNLOADED, LiveLoad, State
+from ringserve.loader.state import LiveLoad, State
 from ringserve.plan.schema import Plan, Ring
 from ringserve.protocol.control import RingState
 
@@ -23,13 +23,24 @@ def standing(state: State, before: int = 0) -> LiveLoad | None:
 
 
 def may_be_replaced(state: State, load: LiveLoad, later: LiveLoad | None) -> bool:
-    """Whether a load that the journal lacks may have taken over between the two."""
-    if load.generation < state.rollback < (later.generation if later else state.next_generation):
+    """Whether a load may have taken over between the two without the journal's knowing."""
+    until = later.generation if later else state.next_generation
+    if load.generation < state.rollback < until:
         return True
     if (later and later.load.follows == load.generation) or load.within(RingState.SERVING):
         return False
-    return state.lacks_between(
-        load.generation, later.generation if later else state.next_generation
+    since = max(load.generation, load.outlasted)
+    between = (each for each in state.kept() if since < each.generation < until)
+    return state.lacks_between(since, until) or any(each.ended_unseen for each in between)
+
+
+def is_displaced(state: State, load: LiveLoad) -> bool:
+    """Whether a ring that served has left service. A load can be stopped without that."""
+    unknown = (name for name in load.ring_names if name not in load.rings)
+    return (
+        not load.within(RingState.SERVING)
+        or any(ring.served and ring.state >= RingState.DRAINING for ring in load.planned())
+        or any((load.generation, name) in state.tombstones.rings for name in unknown)
     )
 
 
@@ -45,15 +56,18 @@ def previous(review: Review) -> int:
     in_doubt = state.doubted and catching_up.unheard(state, review.fleet)
     if in_doubt or may_be_replaced(state, current, None):
         raise _unclear(f"the journal may lack a load after generation {current.generation}")
+    last = next(state.kept())
+    if last.load.rolls_back and last.failed and not last.unloaded:
+        return last.load.rolls_back
     if _is_being_replaced(state, current):
         rollback = state.load(current.rejected_by)
         if rollback and not current.spared:
             return rollback.load.rolls_back
-        if current.outcome == UNLOADED:
+        if current.unloaded:
             raise _unclear(f"generation {current.generation} served last, but was unloaded")
         return _unless_rejected(current)
     if current.load.rolls_back:
-        if state.stopped(current):
+        if current.unloaded or not (current.failed or current.within(RingState.SERVING)):
             raise _unclear(f"generation {current.generation} was a rollback, and was unloaded")
         return current.load.rolls_back
     earlier = standing(state, before=current.generation)
@@ -71,7 +85,7 @@ def _is_being_replaced(state: State, current: LiveLoad) -> bool:
     live = [each for each in later if each.generation in state.live]
     if any(each.within(RingState.SERVING) or not state.stopped(each) for each in live):
         return True
-    displaced = state.stopped(current) and not current.dropped
+    displaced = is_displaced(state, current) and not current.dropped
     return displaced and any(not each.held for each in later)
 
 
@@ -93,17 +107,20 @@ def today(state: State) -> tuple[LiveLoad, Plan] | None:
 
     A ring that has never served is left out, since its hosts may be why a rollback is wanted.
     """
-    newest = standing(state) or state.newest or next(state.kept(), None)
+    whole = (each for each in state.kept() if each.took_over and not each.in_part)
+    newest = next(whole, None) or state.newest or next(state.kept(), None)
     if newest is None:
         return None
     rings = {ring.name: ring for ring in in_service(state, newest)}
-    for live in state.live.values():
-        serving = live.within(RingState.SERVING)
+    for live in reversed(list(state.kept())):
+        serving = tuple(ring.ring for ring in live.within(RingState.SERVING))
+        if live.in_part:
+            serving = in_service(state, live)
         if serving and live.generation > newest.generation and not live.held:
             taken = {host for ring in serving for host in ring.hosts}
             staying = {r.id.ring for r in state.rings() if r.state == RingState.SERVING}
             rings = {n: r for n, r in rings.items() if n in staying or taken.isdisjoint(r.hosts)}
-            rings |= {ring.id.ring: ring.ring for ring in serving}
+            rings |= {ring.name: ring for ring in serving}
             newest = live
     return newest, replace(newest.load.plan, rings=tuple(rings.values()))
 
@@ -111,7 +128,7 @@ def today(state: State) -> tuple[LiveLoad, Plan] | None:
 def in_service(state: State, load: LiveLoad) -> tuple[Ring, ...]:
     """The rings that the load has, or had last, on the hosts that do their work now."""
     whole = load.completion.plan.rings if load.completion else load.load.plan.rings
-    names = {ring.name for ring in whole}
+    names = set() if load.in_part else {ring.name for ring in whole}
     rings = [ring for ring in load.planned() if ring.served or ring.id.ring in names]
     rings += (r for r in load.within(RingState.SERVING) if r.id.ring not in load.ring_names)
     # A retired ring has missed the moves since. One within this load is another ring's.

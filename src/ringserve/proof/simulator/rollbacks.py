@@ -6,8 +6,7 @@
 
 from collections.abc import Iterable
 
-from ringserve.loader.records import LoadCompleted, LoadSaved, LoadStopped, Record
-from ringserve.loader.state import UNLOADED
+from ringserve.loader.records import LoadCompleted, LoadSaved, LoadStopped, Noted, Record
 from ringserve.proof.history import Exchange, LoadCommand, UnloadCommand
 from ringserve.proof.simulator.cluster import Cluster
 from ringserve.protocol.control import BY_LOADER, Load
@@ -54,8 +53,8 @@ class Rollbacks:
         if isinstance(record, LoadStopped) and record.failed:
             self._failed.add(record.generation)
             self._require_ring_or_debt(record)
-        if isinstance(record, LoadStopped) and record.outcome == UNLOADED:
-            self._unloaded.add(record.generation)
+        if isinstance(record, Noted) and record.event.action == "unload":
+            self._unloaded |= self._loads.keys() & {record.event.generation or 0}
         if isinstance(record, LoadCompleted):
             self._unloaded = {each for each in self._unloaded if each > record.generation}
         if isinstance(record, LoadSaved) and record.load.generation not in self._loads:
