@@ -67,6 +67,7 @@ def test_a_body_is_charged_for_its_values_and_not_for_commas_in_its_text(metadat
         front = Front()
         send(front, request := post({**HELLO, "metadata": metadata}))
         assert front.opens and (front.site._memory.used > 3 * len(request)) == is_dear
+        assert not is_dear or front.site._memory.used > 200 * len(metadata)
 
     asyncio.run(main())
 

@@ -27,3 +27,13 @@ def test_a_gateway_that_never_saw_the_rollback_gives_the_rejected_weights_nothin
     rig = Rig(load(2, a=SERVING, b=SERVING))
     rig.assign(load(2, a=DRAINING, b=SERVING), retired=[3], rollback=3)
     assert generations(rig) == set()
+
+
+def test_nor_does_one_that_saw_the_rollback_serve_and_then_go():
+    rejected, serving = load(2, a=DRAINING, b=SERVING), load(3, a=SERVING)
+    rig = Rig(rejected)
+    assert generations(rig) == {2}
+    rig.assign(rejected, replace(serving, load=replace(serving.load, rolls_back=1)), rollback=3)
+    assert generations(rig) == {3}
+    rig.assign(rejected, retired=[3], rollback=3)
+    assert generations(rig) == set()

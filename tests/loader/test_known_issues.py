@@ -5,7 +5,7 @@ import pytest
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import RingState
-from ringserve.protocol.operator import Forget, GetHistory, Unload
+from ringserve.protocol.operator import Drain, Failure, Forget, GetHistory, Undrain, Unload
 from tests.faults.conftest import start  # noqa: F401
 from tests.faults.scenario import BRISK, completion
 from tests.loader.test_catching_up import open_to_requests
@@ -77,3 +77,48 @@ def test_the_history_outlives_the_journal():
         world.load(plan(model))
     world.lose_journal()
     assert [row.generation for row in world.ask(GetHistory()).loads] == [1, 2]
+
+
+def while_the_nodes_are_away(world, request):
+    for node in world.nodes.values():
+        node.up = False
+    world.run(4)
+    if isinstance(answer := world.ask(request), Failure):
+        pytest.fail(answer.message)
+    for node in world.nodes.values():
+        node.up = True
+
+
+@known("only the journal had the command")
+def test_an_unload_that_no_node_had_heard_outlives_the_journal():
+    world = World("h1", "g1")
+    world.load(plan("a", {"east": "h1"}))
+    while_the_nodes_are_away(world, Unload(1))
+    world.lose_journal()
+    world.run(30)
+    assert not open_to_requests(world["g1"])
+
+
+@known("only the journal had the command")
+def test_an_undrain_that_no_node_had_heard_outlives_the_journal():
+    world = World("h1 h2", "g1")
+    world.load(plan("a", {"east": "h1", "west": "h2"}))
+    world.ask(Drain(("h1",)))
+    while_the_nodes_are_away(world, Undrain(("h1",)))
+    world.lose_journal()
+    world.run(30)
+    assert not any(ring.drained for ring in world.status().rings)
+
+
+@known("a snapshot of a block device looks like a restart, so the name looks mistyped")
+def test_a_snapshot_of_the_journal_drains_a_host_that_joined_later_and_is_away():
+    world = World("h1", "g1")
+    world.load(plan("a", {"east": "h1"}))
+    snapshot = world.term, list(world.disk)
+    world.nodes["h2"] = Node("agent", "h2", incarnation=2, port=2)
+    world.run(4)
+    world["h2"].up = False
+    world.term, world.disk = snapshot
+    world.restart()
+    world.run(30)
+    assert not isinstance(world.ask(Drain(("h2",))), Failure)

@@ -270,9 +270,14 @@ def judge_bills(usage):
     unbounded = [gap for gap in report["gap_details"] if not gap["cause"].startswith("host")]
     for seen in answered:
         began = first_sent.get(seen["key"] or seen["id"], seen["sent"])
-        if any((gap["since"] or 0) <= seen["end"] and began <= gap["until"] for gap in unbounded):
-            continue
         line = billed.get((seen["generation"], seen["id"]), defaultdict(int))
+        if any((gap["since"] or 0) <= seen["end"] and began <= gap["until"] for gap in unbounded):
+            if seen.get("done"):
+                counts["bills in a gap that were checked"] += 1
+                prompt, completion = seen["reference"][2:]
+                fits = line["prompt_tokens"] <= prompt and line["completion_tokens"] <= completion
+                require(fits, "5: a bill in a gap is no lower bound", line, seen)
+            continue
         if seen.get("done"):
             counts["bills that were checked"] += 1
             got = [line[each] for each in ("prompt_tokens", "completion_tokens", "tenant")]

@@ -326,6 +326,16 @@ def test_a_stage_moves_to_a_standby_only_after_a_fault(moved):
     assert rules(moved | {"fault": Fault(19, 40, "pause", "agent", "h2")}) == set()
 
 
+def test_a_host_of_the_plan_takes_anothers_stage_only_after_it_was_given_up(moved):
+    moved["load 2"] = replace(moved["load 2"], rings=(ring("east", "h1 h2", 4, standby="h3"),))
+    moved["fault"] = Fault(19, 40, "pause", "agent", "h2")
+    moved["second fault"] = Fault(41, 49, "pause", "agent", "h1")
+    on_h2 = StageProcess(2, "east", 0, "h2", 40)
+    assert rules(moved | {"late list": Processes(50, (on_h2, MOVED[1]))}) == set()
+    del moved["moving"]
+    assert (3, "misplaced stage") in rules(moved | {"late list": Processes(50, (on_h2, NEW[1]))})
+
+
 @pytest.mark.parametrize(
     ("stages", "rule"),
     [

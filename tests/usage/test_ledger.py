@@ -76,6 +76,15 @@ def test_two_loads_of_one_number_and_two_generations_are_booked_apart(books):
     assert lines == [(1, "solo", 5), (1, "solo#bad", 7), (2, "solo", 3)]
 
 
+def test_a_request_that_no_gateway_reported_has_a_line_in_each_generation_that_ran_it(books):
+    rings = ((ring_id("solo", 2), RINGS["solo"]),)
+    books.report("h6", part("solo", 0, (1, 1, 0, 5, NOW)), rings=rings)
+    books.report("h6", part("solo", 0, (1, 2, 0, 3, NOW), generation=2))
+    lines = books.ask(by="request")[0]
+    found = [(e["generation"], e["id"], e["rows"], e["completion_tokens"]) for e in lines]
+    assert sorted(found) == [(1, request_id(1).hex(), 5, 0), (2, request_id(1).hex(), 3, 0)]
+
+
 def test_rows_name_the_host_that_ran_them(books):
     books.report("h3", part("east", 3, (1, 1, 0, 5, NOW)))
     moved = ring_id("east", placement=1), ring("east", "h1 h1 h6 h3", [3, 3, 3, 3])

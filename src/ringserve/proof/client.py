@@ -49,8 +49,8 @@ class Request:
         return "\r\n".join([*lines, "", ""]).encode() + content
 
 
-EARLY_HEAD_S = 30.0
-"""A stream that waits longer for its first token may get its headers first, with no generation."""
+EARLY_HEAD_S = 39.0
+"""A stream with no token gets its headers after 40 s, with no generation. Clocks drift a little."""
 
 
 class _Message(msgspec.Struct, gc=False):

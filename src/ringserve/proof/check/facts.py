@@ -1,8 +1,10 @@
 """What follows from a history, worked out once for all the promises."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import cached_property
 from typing import TypeVar
 
 from ringserve.proof.history import (
@@ -68,16 +70,29 @@ class Facts:
     def spare_hosts(self, generation: int, ring: str, at: float) -> set[str]:
         """Where the ring's stages may have moved to by then.
 
-        That is a host that an operator gave to `replace`, or once there has been a fault, one that
-        the plan names: a host that has recovered becomes a standby. Nothing else may move a stage.
+        That is a host that an operator gave to `replace`, or once there has been a fault, one of
+        the ring's standbys. A host of the plan becomes one only after its own stages have moved to
+        such a host. Nothing else may move a stage.
         """
         at += self.slack.skew_s
         hosts = {each.new for each in self.replaces if each.at <= at}
         if self.faults and self.faults[0].at <= at:
             rings = (r for load in self.loads if load.generation == generation for r in load.rings)
             for each in (each for each in rings if each.name == ring and each.standby):
-                hosts.update(each.standby, each.hosts)
+                hosts.update(each.standby)
+                for (index, host), since in self._first_seen[generation, ring].items():
+                    if since <= at and host in hosts and index < len(each.stages):
+                        hosts.add(each.stages[index].host)
         return hosts
+
+    @cached_property
+    def _first_seen(self) -> dict[tuple[int, str], dict[tuple[int, str], float]]:
+        """For a generation and ring: when each stage was first listed on each host, in order."""
+        seen: dict[tuple[int, str], dict[tuple[int, str], float]] = defaultdict(dict)
+        for listing in self.lists:
+            for stage in listing.stages:
+                seen[stage.generation, stage.ring].setdefault((stage.index, stage.host), listing.at)
+        return seen
 
     def retirement(self, generation: int) -> LoadCommand | UnloadCommand | None:
         """The command that first reported the generation's end."""

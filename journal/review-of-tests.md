@@ -1,0 +1,81 @@
+# A review of the tests that were replaced or made less strict
+
+Done by a model that wrote none of them. It read every line that this release took out of the tests and of
+`proof/`, the [ten tests that 0.6.0 made less strict](tenth-check.md#tests-that-this-release-replaced), and
+the simulator's excuses.
+
+Four checks are stricter again, and none then failed. Three of the simulator's excuses covered broken
+promises that had no test and no known issue. Each has a test now, which is expected to fail.
+
+## Replaced in this release
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `test_a_wrong_line_of_a_request_is_caught` | Yes. Its seed no longer has an unreported request in two generations | For the checker, yes. But the lines are planted, and none of 1,000 seeds had real ones. `test_ledger.py` now asks the real ledger for them |
+| `test_an_id_gets_no_second_answer_when_every_disk_is_put_back` | Its set-up was: a copy of files no longer brings a number back | Yes |
+| Four tests of an old journal in `test_disks.py` | No. The old forms still pass | Stricter: the loader is not told that its journal is old. Other tests in the file keep the plain copy |
+| `tests/outside/operate.py` | Yes. Its judge expects the old hosts, which takes `--old-hosts` | Yes. A rollback on today's hosts is left to the loader's tests and the simulator |
+| `test_rings_that_never_drained_serve_again_if_the_rollback_is_unloaded` | Yes. It required rejected weights to return | It left out a gateway that saw the rollback serve. That has a test now |
+| `test_a_head_takes_no_new_request_from_a_gateway_that_missed_the_rollback` | Yes. It let in a resumed request that had no token | Stricter |
+| `test_a_cut_does_not_make_tcp_wait_ever_longer` | Yes. It counted tries in a fixed sleep | Yes. Without the socket's limit it fails, with a pause of 3.3 s |
+| `test_a_body_is_charged_for_its_values`, itself new | No | No: 200 bytes a value had become about 30. It asks for 200 again |
+
+`test_rare_runs` leaves out the new last act, which only keeps those runs as they were. The safeguard of a
+load's completion names another test; this review read that change, and did not run it.
+
+One rule is wider. A simulated rollback whose standby is in use may use any host that an earlier plan gave
+that ring, where only the freed host should do. It stays, since the history does not say which host that
+is. The other changes follow the code or add cases. No seed was changed.
+
+## The ten of 0.6.0
+
+| Test | Verdict |
+|---|---|
+| Rows that a lost disk had passed on | Harmless. Nothing promises a gap's size, and the rows must still be exact |
+| A late report, and lost gateways | Harmless. A gap is promised there, and the bills must still be exact |
+| `tests/outside/judge.py` | **Stricter again.** Inside a gap it passed any bill, even one that was too high. A whole answer's bill must now be a lower bound. A forged extra token passed before, and is caught |
+| `/health` after a restart on other bytes | Harmless. About 4 s is promised |
+| A killed agent's stages | Harmless. Each must be dead or adopted, and `test_keeper.py` requires adoption |
+| A replaced machine's totals | Harmless. A complete report up to now is still required before the kill, and the kill rightly leaves a gap |
+| The history checker's hosts | **Stricter again.** A host of the plan may take another's stage only after its own were seen on a spare. Seeds 0 to 999 pass, and so does a second takeover on real processes |
+| The history checker's client | **Stricter again.** It excused a missing generation header after 30 s, but gateways send early headers only after 40 s. It is 39 s now |
+| The simulator | The excuse for a changed period had already gone. The lost `undrain` is [below](#the-simulators-excuses) |
+| A passing overload | It stays. The longest wait is 9.98 s, and 42 of 940 are over 8 s. That is slower than 0.5.0, but is the rule: a late prompt lets others pass for `queue_s`, 10 s |
+
+## The simulator's excuses
+
+Each is judged from what really happened. The new tests are in `tests/loader/test_known_issues.py`, and
+each passes if the journal is left alone.
+
+| Excuse | What it covers |
+|---|---|
+| An unload, or a fence, lost with the journal | **An unload that no node had heard is undone, and the generation serves again.** New test |
+| An undrain lost with the journal | **The host is drained again.** New test |
+| An undrain of a host that an old journal lacks | **After a block snapshot, a real host that is away is refused as unknown.** New test, with `drain` |
+| A ring lost with the journal; an unload with a host that it never knew | The stated limit of a lost journal: it knows only what nodes remember |
+| An unload or a fence with two machines of one name | A known issue, with its test |
+| A canary left by its operator | Harmless: a held load waits for a decision |
+| A closed period that is refused since it changed | Allowed only after a loss, and a refusal is what is promised. It came in 40 of 1,000 runs |
+
+No run loses both the journal and agents' disks. With both kinds of fault offered in every run, seeds 0 to
+299 passed. That was not kept, since it would change every seed's story.
+
+## Seed 844101770200, "a stage on two hosts"
+
+**It was the simulator's mistake.** The seed fails on `40ec680` and on 0.5.0. On the first, stages of ring
+`west` cannot start on h3, which has other weights, so the loader moves them to h2:
+
+| Time | What happens |
+|---|---|
+| 24.577 s | The hand-over is journaled. h3's two processes are `outgoing` |
+| 24.677 s | The loader has decided to retire the old placement, and shows them as `stopping`. The record is not committed yet. The simulator looks, and calls the cluster settled |
+| 24.697 s | The record is committed |
+| 24.701 s | h3 stops both processes |
+
+No request was open, and a live move has a process on both hosts by design. The simulator waited for
+`incoming` and `outgoing`, but not for `stopping`. With only the line of `5218619` added to `40ec680`, the
+same story passes. That line hides nothing: a stage that stays `stopping` fails the run after 150 s.
+
+The seed's passing never showed this. It already passed on the commit before `5218619`, with another
+story, and today it has no move at all. Any seed in `test_rare_runs` may have lost its story in the same
+way, so a bug needs a test of its own.
