@@ -118,12 +118,15 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [The tenth check](tenth-check.md) | [The eleventh](eleventh-check.md) has what is still open |
 | [The eleventh check](eleventh-check.md) |  |
 | [Why the soaks failed, and what a soak now bounds](soak-levels.md) |  |
+| [A review of tests that were made less strict](review-of-tests.md) |  |
 
 ## Bugs
 
 One entry for each: who found it, its cause, its fix and its test. The [README](../README.md#known-issues) lists those still open.
 
 - [An amendment did not stop a move that it contradicted](bug-amendment-ignores-a-move.md)
+- [`--amend --keep-hosts` moved a canary](bug-amendment-moves-canary.md)
+- [An amendment from another folder could not move off a dead host](bug-amendment-needs-dead-host.md)
 - [`load --amend` succeeded for a ring that could not start](bug-amendment-reports-success.md)
 - [An amendment changed the model's folder unchecked](bug-amendment-to-wrong-folder.md)
 - [YaRN's attn_factor was applied, though the reference ignores it](bug-attn-factor.md)
@@ -132,6 +135,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A canary was placed on a drained ring](bug-canary-on-drained-ring.md)
 - [`load --hold` changed a share past its guard, with no history](bug-canary-share-unguarded.md)
 - [A canary took conversations that were under way](bug-canary-takes-old-conversations.md)
+- [Ordinary schemas timed out once each had a process of its own](bug-cold-schemas.md)
 - [One generation number named two sets of weights after every disk was put back](bug-copied-disks-reuse-generation.md)
 - [A costly pattern failed in one attempt and passed in another](bug-costly-pattern-depends-on-attempt.md)
 - [A reload of a crowded ring refused every new request](bug-crowded-reload-refuses-everyone.md)
@@ -149,14 +153,18 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [An end token that was not special was sent as text](bug-end-token-text.md)
 - [Exit statuses, `--json` after Ctrl-C and `check` on a host departed from the manual](bug-exit-statuses-and-json.md)
 - [Expiry dropped the usage of long answers, and of a paused loader](bug-expiry-dropped-live-usage.md)
+- [An exported period changed when its digest was lost with the store and the only gateway's disk](bug-export-digest-lost-everywhere.md)
 - [A failed load stranded the generation that served](bug-failed-load-strands-serving-generation.md)
+- [A failed load that had all traffic was passed over](bug-failed-load-with-all-traffic.md)
 - [A failed `replace` moved a ring that waited](bug-failed-replace-moves-waiting-ring.md)
 - [The rings of a failed load took all traffic](bug-failed-rollout-takes-all-traffic.md)
 - [Three ways in which a failed swap left nothing to answer](bug-failed-swap-leaves-nothing.md)
 - [After a loader with a fast clock, every report was complete](bug-fast-clock-made-reports-complete.md)
 - [Complete periods gained gaps that had nothing to do with them](bug-final-periods-reopened.md)
+- [48 strict tools with a `uri` field were refused](bug-formats-in-many-tools.md)
 - [Limits of gateways and credentials that stay](bug-gateway-is-trusted.md)
 - [A paused gateway gave new requests to rejected weights](bug-gateway-misses-rollback.md)
+- [A rollback that failed on its second ring could not be repeated](bug-half-failed-rollback.md)
 - [A resend by completion id ignored `Ringserve-Generation`](bug-header-ignored-in-resend.md)
 - [Requests that a gateway had held got rejected weights](bug-held-requests-get-rejected-weights.md)
 - [Requests that a gateway had held passed `sessions`](bug-held-requests-pass-limits.md)
@@ -186,6 +194,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [With the replica down, loaders used up PostgreSQL's connections](bug-lost-replica-uses-connections.md)
 - [Chats of many short messages froze the gateway](bug-many-messages-freeze-the-gateway.md)
 - [Thousands of tenants nearly stopped the ring](bug-many-tenants-stop-ring.md)
+- [Mask processes outlived their answers, and a killed one blamed the schema](bug-mask-processes.md)
 - [A web page or a proxy could read every tenant's metrics](bug-metrics-foreign-host.md)
 - [A repeated key counted towards minProperties](bug-min-properties-repeats.md)
 - [Lowering `mirror_rows` freed nothing](bug-mirror-stays-large.md)
@@ -193,6 +202,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A move to a dead host held up the standby](bug-move-holds-up-standby.md)
 - [A move onto a drained host took the last ring out](bug-move-onto-drained-host.md)
 - [`load` succeeded while a host's old machine still answered, if the new one had its DNS name](bug-new-machine-same-address.md)
+- [Long after a restore, a failed swap was not undone](bug-no-restoration-after-restore.md)
 - [Shares of the cache did not hold in a live move](bug-no-share-in-live-move.md)
 - [A tokenizer's normalizer could make a control token of a user's text](bug-normalizer-makes-a-token.md)
 - [After a restore, a generation that had been replaced answered again](bug-old-journal-revives-generation.md)
@@ -213,6 +223,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A rebuilt ledger changed periods that had been complete](bug-rebuilt-ledger-changed-complete-periods.md)
 - [A refused request stayed `unknown` in usage](bug-refused-stays-unknown.md)
 - [A request that was repeated often froze the head later](bug-repeated-request-freezes-head.md)
+- [A failed rollback, repeated, went one load further back](bug-repeated-rollback-goes-further.md)
 - [`load` succeeded while a replaced gateway still served the old generation](bug-replaced-gateway-not-fenced.md)
 - [A burst of replays dropped the gateway's link, for ever](bug-replays-drop-the-link.md)
 - [Requests took gigabytes against a bound of 512 MiB](bug-request-memory.md)
@@ -224,10 +235,13 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Other writers could use up the journal's reserve](bug-reserve-taken.md)
 - [After a restore, `load` succeeded while a gateway that the journal lacked still answered](bug-restore-forgets-gateway.md)
 - [A restore undid an amendment of the standbys, with every node up](bug-restore-mixes-standbys.md)
+- [Agents' memory rose with every reload](bug-retired-heads-stay-in-memory.md)
 - [Two rings passed a prompt to and fro for ever](bug-rings-pass-a-prompt-round.md)
 - [After a restore, a rollback skipped a load](bug-rollback-after-restore.md)
+- [On an upgraded journal, a rollback loaded the current weights again](bug-rollback-on-upgraded-journal.md)
 - [A rollback did not use the rings that run](bug-rollback-on-wrong-rings.md)
 - [A rollback onto drained hosts stopped all service](bug-rollback-onto-drained-hosts.md)
+- [After a restore, a rollback skipped a load that the backup had as a canary](bug-rollback-skips-load-seen-held.md)
 - [A rollback or a restoration loaded the wrong weights](bug-rollback-to-rejected-weights.md)
 - [Logits drifted from transformers at long contexts](bug-rotary-rates.md)
 - [A number's bound above 2^53 was rounded outwards](bug-rounded-bounds.md)
@@ -243,8 +257,10 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A new loader or generation took a slow host for normal](bug-slow-host-forgotten.md)
 - [A slow reader's answer was cut, and looked complete behind nginx](bug-slow-readers-cut.md)
 - [`slow` refused `--reason`, though the manual lists it as a change](bug-slow-refuses-reason.md)
+- [Streams under a schema were silent for 25 s after a kill](bug-slow-resumed-masks.md)
 - [A localhost page was refused, and repeated header fields were not counted](bug-small-http-departures.md)
 - [Stages moved to a host that the plan did not name](bug-spare-that-no-plan-names.md)
+- [A standby's fault ended a restoration](bug-standby-ends-restoration.md)
 - [In a drain, a standby that was in use got a second host's stages](bug-standby-in-use-taken-again.md)
 - [`status --check` exited 3 when no gateway could answer](bug-status-misses-no-service.md)
 - [A schema's mask steers some valid answers](bug-steered-answers.md)
@@ -260,14 +276,18 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Thinking could not be turned off where the model opens it](bug-thinking-off-ignored.md)
 - [A canary made a third generation on a host](bug-three-generations-on-a-host.md)
 - [A panic in the tokenizer ended the gateway](bug-tokenizer-panic.md)
+- [Gateways with different versions of `tokenizers` gave different prompts](bug-tokenizers-version.md)
 - [Two floods shut a third tenant out](bug-two-floods-shut-out-third.md)
 - [In a ring of two hosts, a head that refused connections was never suspected](bug-two-hosts-refused-dial.md)
 - [In a ring of two hosts, the sound one was given up](bug-two-hosts-wrong-end.md)
 - [`unload` did not name a host whose former machine still had the stages](bug-two-machines-one-name.md)
 - [A key that was never answered got 410](bug-unanswered-key-gets-410.md)
+- [The loader restored weights that were unloaded](bug-unloaded-weights-restored.md)
 - [A request that waited to be parsed had no time limit](bug-unparsed-body-waits.md)
 - [`up` put the old weights back after the upgrade from 0.5.0](bug-up-reloads-after-upgrade.md)
 - [`up v7.toml` served v8 after an interrupted `up v8.toml`](bug-up-serves-interrupted-plan.md)
 - [A failed `up` cut a running cluster off from its loader](bug-up-takes-foreign-folder.md)
+- [An upgraded gateway changed a running generation's prompts](bug-upgrade-changed-prompts.md)
+- [An upgrade could stop the ring that an unloaded rollback had left](bug-upgrade-drains-ring-after-unloaded-rollback.md)
 - [Limits of usage that remain](bug-usage-limits-that-remain.md)
 - [A request's wait followed rings that could not answer it](bug-waits-by-other-rings.md)
