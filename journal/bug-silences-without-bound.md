@@ -32,9 +32,6 @@ are computed again each time. A slow ring refuses prompts that it used to read i
 A ring that needs over three minutes to read its waiting rows again now ends the last of those streams with an error, where they used to
 resume late. Only refusing most of a slow ring's work beforehand would prevent that.
 
-## What is left
-
-Answers that outgrow the forecast so far that reading the paused ones takes over about two minutes are still ended, with no fault.
-On the model, 218 answers that grew to seven times the cache had silences of 149 s, and four on a ring of 50 rows/s had 200 s
-(`test_a_slow_ring_takes_no_answers_whose_turns_would_outlast_the_gateways_patience`, expected to fail). Only admission by `max_tokens`
-could rule it out. By arithmetic, that would hold the brief's ring to about 340 chats that give none.
+The limit at the gateway, the refusal of long prompts and the turns of one token each broke something that had worked.
+[bug-longest-silence-cuts-sound-requests.md](bug-longest-silence-cuts-sound-requests.md), [bug-turns-thrash.md](bug-turns-thrash.md) and
+[bug-long-prompt-shuts-out-short-ones.md](bug-long-prompt-shuts-out-short-ones.md) say what replaced them.

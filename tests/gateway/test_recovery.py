@@ -167,16 +167,15 @@ def test_a_key_s_generation_wins_over_the_ring_that_has_the_cache():
     assert [opened.ring.generation for opened in rig.opens] == [2, 1]
 
 
-def test_steady_progress_is_no_stall():
+@pytest.mark.parametrize("old_head", [False, True])
+def test_steady_progress_is_no_stall(old_head):
     rig = Rig(load(1, a=SERVING))
     client, forgotten = rig.ask(), rig.ask()
     opened = rig.opens[0]
-    for index in range(10):
-        for _ in range(3):
-            rig.wait(LIMITS.stall_s / 2)
-            rig.hear(Progress(opened.ring, [opened.session]))
-        assert (client.code, forgotten.code) == (None, "stalled")
-        rig.give(opened, index)
+    for _ in range(10):
+        rig.wait(LIMITS.stall_s / 2)
+        rig.hear(Progress(opened.ring, [opened.session], None if old_head else [opened.session]))
+    assert (client.code, forgotten.code) == (None, "stalled")
     rig.wait(LIMITS.stall_s + 1)
     assert client.code == "stalled"
 
@@ -187,10 +186,22 @@ def test_no_progress_excuses_more_than_the_longest_silence(tokens):
     client, opened = begun(rig, tokens)
     for _ in range(179):
         rig.wait(1)
-        rig.hear(Progress(opened.ring, [opened.session]))
+        rig.hear(Progress(opened.ring, [opened.session], []))
     assert client.code is None
     rig.wait(2)
     assert client.code == "stalled"
+
+
+def test_a_prompt_that_is_read_and_lost_again_and_again_is_ended():
+    rig = Rig(load(1, a=SERVING))
+    client = rig.ask()
+    for _ in range(12):
+        opened = rig.opens[-1]
+        rig.wait(LIMITS.stall_s / 2)
+        rig.hear(Progress(opened.ring, [opened.session], [opened.session]))
+        rig.hear(Ended(opened.ring, opened.session, "lost"))
+        rig.report(1, "a")
+    assert client.code == "stalled" and len(rig.opens) > 8
 
 
 def test_a_head_s_reason_for_a_refusal_reaches_the_client():

@@ -45,6 +45,7 @@ class Request:
     tokens: list = field(default_factory=list)
     times: list = field(default_factory=list)
     progress: list = field(default_factory=list)
+    advances: list = field(default_factory=list)
     cached: int = 0
     finished: bool = False
     ended: str = ""
@@ -53,6 +54,11 @@ class Request:
     @property
     def longest_gap(self):
         return max(np.diff(self.times), default=0)
+
+    def longest_standstill(self, now):
+        """What a gateway holds against the longest silence."""
+        moments = sorted([self.arrived, *self.times, *self.advances])
+        return max(np.diff(moments if self.finished else [*moments, now]))
 
     @property
     def on_time(self):
@@ -289,6 +295,8 @@ class Pipeline:
             case Progress():
                 for session in message.sessions:
                     self.requests[session].progress.append(self.now)
+                for session in message.advancing:
+                    self.requests[session].advances.append(self.now)
             case Tokens():
                 for session, index, token, _, finish in message.tokens:
                     request = self.requests[session]

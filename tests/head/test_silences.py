@@ -1,4 +1,4 @@
-"""Whatever a running ring has taken gets a token within the longest silence, or is refused."""
+"""Whatever a running ring has taken advances within the longest silence, or is refused."""
 
 from random import Random
 
@@ -26,12 +26,71 @@ def test_a_long_prompt_that_has_started_is_read_in_time_beside_a_crowd():
     assert long.finished
 
 
-def test_a_prompt_that_the_ring_could_not_read_in_time_is_refused_at_once():
+def test_an_idle_slow_ring_reads_a_prompt_for_longer_than_the_longest_silence():
     ring = Pipeline(1, row_s=0.01)
-    too_long, long = ring.ask(30_000, 2), ring.ask(9000, 2)
-    assert too_long.ended == "overloaded"
-    ring.run(SILENCE_S)
+    long = ring.ask(30_000, 2)
+    ring.run(330)
+    assert long.finished and long.longest_standstill(ring.now) < 10
+
+
+def test_a_prompt_with_time_to_spare_does_not_stand_still_without_room():
+    ring = Pipeline(1, step_s=0.1, row_s=0.01, cache_rows=32_000)
+    long = ring.ask(30_000, 2)
+    ring.run(250)
+    other = ring.ask(3000, 5000, options=FIXED, tenant="b")
+    ring.run_dry()
+    assert long.finished and other.finished and ring.head.report(True, 0).preempted
+    assert long.longest_standstill(ring.now) < SILENCE_S
+
+
+@pytest.mark.parametrize(("tenant", "rows"), [("t", 20), ("other", 120)])
+def test_a_long_prompt_shuts_out_no_short_ones(tenant, rows):
+    ring = Pipeline(1, step_s=0.005, row_s=0.0024)
+    long = ring.ask(30_000, 5)
+    ring.run(3)
+    short = ring.offer(1, 60, rows, 5, tenant=tenant)
+    ring.run(200)
     assert long.finished
+    assert all(each.finished and each.times[0] - each.arrived < 10 for each in short)
+
+
+def test_a_pressed_prompt_leaves_its_own_tenants_short_ones_a_part():
+    ring = Pipeline(1, step_s=0.005, row_s=0.0024)
+    long = ring.ask(30_000, 5)
+    ring.run(3)
+    ring.head.work.sessions[long.session].pressed = True
+    short = ring.offer(1, 40, 20, 5)
+    ring.run(SILENCE_S)
+    assert long.finished and all(each.finished for each in short)
+
+
+def test_answers_that_take_turns_do_more_than_replay():
+    ring = Pipeline(1, step_s=0.03, row_s=0.0033, cache_rows=33_000)
+    large = ring.ask(31_000, 600, options=FIXED, tenant="a")
+    while not large.times:
+        assert not large.ended
+        ring.run(1)
+    others = [ring.ask(7000, 1000, options=FIXED, tenant=tenant) for tenant in "bcd"]
+    ring.run(420)
+    assert all(each.finished for each in (large, *others))
+    assert all(each.longest_standstill(ring.now) < SILENCE_S for each in (large, *others))
+
+
+def test_replays_that_outlast_the_longest_silence_are_all_said_to_advance():
+    ring = Pipeline(1, row_s=0.01)
+    replays = [ring.replay(2000, 5) for _ in range(20)]
+    ring.run_dry()
+    assert max(each.times[0] - each.arrived for each in replays) > 3 * SILENCE_S
+    assert all(each.finished and each.longest_standstill(ring.now) < SILENCE_S for each in replays)
+
+
+def test_a_prompt_that_only_waits_is_not_said_to_advance():
+    ring = Pipeline(2, step_s=0.1, cache_rows=4000)
+    ring.ask(3000, 900, options=FIXED)
+    ring.run(5)
+    waiting = ring.ask(3000, 5, resumed=True)
+    ring.run(30)
+    assert waiting.progress and not waiting.advances
 
 
 def test_a_short_answer_whose_prompt_will_find_no_room_is_refused_at_once():
@@ -91,15 +150,14 @@ def test_taking_turns_changes_no_answer(seed, tmp_path, monkeypatch):
     assert ring.head.report(True, 0).preempted
 
 
-@pytest.mark.xfail(strict=True, reason="admission does not bound the rows that must be read again")
 def test_a_slow_ring_takes_no_answers_whose_turns_would_outlast_the_gateways_patience():
     ring = Pipeline(1, step_s=0.1, row_s=0.02, cache_rows=8000)
     ring.offer(1, 20, 5, 7000, 5)
     ring.run(30)
     requests = [ring.ask(5, 7000) for _ in range(4)]
     ring.run(3000)
-    silences = (ring.now - each.times[-1] for each in requests if each in ring.running)
-    assert max(*silences, *(each.longest_gap for each in requests)) < 180
+    assert not any(each.ended for each in requests)
+    assert max(each.longest_standstill(ring.now) for each in requests) < SILENCE_S
 
 
 @pytest.mark.parametrize("stages", [1, 4])

@@ -10,7 +10,8 @@
   has given a token, the request returns to its cache there.
 - A request is stalled only if neither its head nor a recovery shows progress. A recovery has a
   limit of its own, so a stage that crashes at every start cannot hold a stream for ever.
-- Whatever the rings say, no request goes without a token for longer than the longest silence.
+- No request stands still for longer than the longest silence. Only a token counts against that, or
+  work of which there is only so much: its own rows, and those of sessions that are due before it.
 - A request that may still start over does not stall with its ring while another load is on its way.
 """
 
@@ -57,6 +58,8 @@ ANNOUNCE_S = 40.0
 """A stream with no token yet gets its status line after this long. Proxies give up at 50 or 60 s.
 Until then a refusal can be a real HTTP error."""
 BIND_AGAIN_S = 1.0
+MAX_REREADS = 3
+"""After more losses with no token between them, reading the same rows again is no advance."""
 
 
 class Answers:
@@ -180,10 +183,14 @@ class Answers:
                 self._release(now, request, draft)
 
     def progress(self, now: float, message: Progress) -> None:
+        advancing = set(message.sessions if message.advancing is None else message.advancing)
         for session in message.sessions:
             request = self._sessions.get(session)
             if request and request.ring and admits(request.ring.id, message.ring):
                 request.progress_at = now
+                made, losses = request.losses
+                if session in advancing and (losses <= MAX_REREADS or made != request.made):
+                    request.advanced_at = now
 
     def ended(self, now: float, message: Ended) -> None:
         request = self._sessions.get(message.session)
@@ -302,7 +309,8 @@ class Answers:
             if now - request.arrived_at > ANNOUNCE_S and not (draft and draft.flowing):
                 self._announce(request)
             idle_s = now - max(request.token_at, request.progress_at)
-            if now - request.token_at > longest_s and not (draft and draft.finish):
+            still_s = now - max(request.token_at, request.advanced_at)
+            if still_s > longest_s and not (draft and draft.finish):
                 error = ApiError("stalled", f"no ring gave a token for {longest_s:.0f} s")
                 self.fail(request, error if draft else self._no_ring(request))
             elif draft is None and request.tokenizing:
@@ -530,6 +538,8 @@ class Answers:
         """End the request's session, if it has one. Its draft will go on in another."""
         if request.ring and request.draft:
             request.offered_at = 0
+            made, losses = request.losses
+            request.losses = request.made, losses + 1 if made == request.made else 1
             if cancel:
                 ring = request.ring
                 self._out.append(ToHead(ring.head, Cancel(ring.id, request.session)))

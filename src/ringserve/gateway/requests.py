@@ -89,6 +89,10 @@ class Request:
     """When it arrived, on the loader's clock. It is set with the first session."""
     progress_at: float = 0
     """When its head last said that the ring is working towards its next token."""
+    advanced_at: float = 0
+    """When its head last said that its own rows were read, or that its turn had come nearer."""
+    losses: tuple[int, int] = (0, 0)
+    """How many tokens it had when it last lost a session, and how many it has lost with those."""
     id: bytes = field(init=False)
     prompts: dict[int, Prompt] = field(default_factory=dict)
     """By load id."""

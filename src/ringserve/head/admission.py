@@ -13,10 +13,10 @@ ring has now, so a flood gets no other tenant refused. What fits depends on the 
 A backlog is forgotten once it has cleared and refusals have stopped. An answer that has begun is
 never refused for load.
 
-Gateways end whatever has been silent for too long. So a prompt is refused if it could not be read
-in that time, and a session that has started is *pressed* once its share may no longer be enough. It
-then goes ahead of all prefill and most streams, and in a full cache it takes its turn from running
-answers. journal/admission.md has the measurements.
+Gateways end whatever has stood still for too long. So a session that has started is *pressed* once
+its share may no longer be enough. It then has what it needs ahead of all prefill and most streams,
+and in a full cache it takes its turn from running answers. journal/admission.md has the
+measurements.
 """
 
 import math
@@ -54,6 +54,13 @@ FEW_RIVALS = 8
 """So many tenants' queues get no other tenant refused, however slow the ring seems."""
 PRESSED_SPEED = 0.6
 """Of the ring's top speed: what sessions that are pressed are sure to get."""
+LEADING_SPEED = 0.75
+"""Of the same: what they get as a rule, with all of each step's prefill."""
+MOST_PRESSED_SHARE = 7 / 8
+"""Of a step's prefill, while other sessions wait."""
+LONG_PROMPT_SPEED = 0.4
+"""Of the top speed. A prompt that this would not read in the longest silence is given longer. It is
+under half, so that one huge prompt takes nothing from the share of a second tenant."""
 
 
 @dataclass(slots=True)
@@ -121,20 +128,6 @@ class Admission:
         backlog.first_refusal = min(backlog.first_refusal, self._served_s)
         backlog.last_refusal = self._served_s
         return max(1, wait_s / 2)
-
-    def is_too_long(self, session: Session, limits: Limits) -> bool:
-        """Whether a new prompt could not be read, by its tenant's share, in the longest silence."""
-        waiting, capacity = self._work.waiting, self._work.capacity
-        rows = session.unsent_rows
-        # Short prompts always run, or a cost that is far too high would never be corrected.
-        if rows <= MAX_BATCH_ROWS or not session.refusable:
-            return False
-        rows_per_s = max(capacity.prefill_rows_per_s, PRESSED_SPEED * capacity.most_rows_per_s)
-        spare_rows = limits.silence_s * rows_per_s - rows
-        if waiting.rows <= spare_rows:
-            return False
-        own_rows = waiting.rows_of(session.tenant) + rows
-        return waiting.rows_beside(session.tenant, own_rows) > spare_rows
 
     def _has_too_many_rivals(self, session: Session, limits: Limits) -> bool:
         """A tenant with no queue has the next turn, but so do thousands of others."""
@@ -214,6 +207,7 @@ class Admission:
             tenant.is_behind = work.waiting.silent_since(tenant) < long_ago
             backlog = self._backlogs.get(tenant.name)
             tenant.flooded = bool(backlog and backlog.overloaded and work.waiting.rows_of(tenant))
+        work.spend_turns(served_s)
         self._press(limits)
         if work.has_replays:
             # All that a recovery holds up is one burst, which starts to wait when that is over.
@@ -229,7 +223,8 @@ class Admission:
     def _press(self, limits: Limits) -> None:
         """Find the last session that would be late, and press it and all that are due before it."""
         waiting = self._work.waiting
-        rows_per_s = PRESSED_SPEED * self._work.capacity.most_rows_per_s
+        top_speed = self._work.capacity.most_rows_per_s
+        rows_per_s = PRESSED_SPEED * top_speed
         long_ago = self._served_s - limits.longest_wait_s
 
         def counts(session: Session) -> bool:
@@ -239,14 +234,27 @@ class Admission:
             is_large = session.unsent_rows > MAX_BATCH_ROWS or session.silent_since < long_ago
             return bool(session.attempt) and is_large and session.priority is not Priority.WARMING
 
-        begun = list(filter(counts, waiting))
+        def counted_from(session: Session) -> float:
+            rows = 0 if session.ending.count else len(session.tokens) - session.cached
+            extra_s = rows / (LONG_PROMPT_SPEED * top_speed) - USABLE * limits.silence_s
+            # However much time it has left, it must not stand still for the longest silence.
+            latest = max(session.silent_since, session.read_at) + session.unsent_rows / rows_per_s
+            return min(session.silent_since + max(0, extra_s), latest)
+
+        since = {each: counted_from(each) for each in filter(counts, waiting)}
         # Those of one loss go shortest first.
-        begun.sort(key=lambda each: each.silent_since + each.unsent_rows / rows_per_s)
-        ends_at, count = self._served_s, 0
+        begun = sorted(since, key=lambda each: since[each] + each.unsent_rows / rows_per_s)
+        rows = count = 0
+        needed_speed = 0.0
         for place, session in enumerate(begun, 1):
-            ends_at += session.unsent_rows / rows_per_s
-            if ends_at > session.silent_since + USABLE * limits.silence_s:
+            rows += session.unsent_rows
+            left_s = since[session] + USABLE * limits.silence_s - self._served_s
+            speed = rows / left_s if left_s > 0 else math.inf
+            needed_speed = max(needed_speed, speed)
+            if speed > rows_per_s:
                 count = place
+        share = needed_speed / (LEADING_SPEED * top_speed)
+        self._work.pressed_share = min(share, MOST_PRESSED_SHARE)
         for place, session in enumerate(begun):
             session.pressed |= place < count
             session.has_turn = session.pressed and session.silent_since < long_ago

@@ -378,7 +378,7 @@ class Head:
         work = epoch.work
         if self._served_s < self._progress_at + min(PROGRESS_S, self.limits.stall_s / 4):
             return
-        self._progress_at = self._served_s
+        since, self._progress_at = self._progress_at, self._served_s
         # The rows that bring room may all be those of the head before.
         awaits_room = work.predecessor_sessions and not epoch.in_flight
         # Safeguard: a ring that completes no rows reports no progress
@@ -386,11 +386,18 @@ class Head:
             return
         self._progress_rows = self._totals.rows_done
         silent: defaultdict[int, list[int]] = defaultdict(list)
+        advancing: defaultdict[int, list[int]] = defaultdict(list)
+        # Only so much is ahead of one that is pressed: some rows, and the turns that follow them.
+        line_moves = work.served_pressed or bool(work.turns)
+        work.served_pressed = False
         for session in work.sessions.values():
             if session.made == session.progress_mark:
                 silent[session.gateway].append(session.id)
+                if session.read_at >= since or (session.pressed and line_moves):
+                    advancing[session.gateway].append(session.id)
             session.progress_mark = session.made
-        self.out += ((gateway, Progress(self.id, ids)) for gateway, ids in silent.items())
+        for gateway, ids in silent.items():
+            self.out.append((gateway, Progress(self.id, ids, advancing[gateway])))
 
     # Sessions
 
@@ -416,22 +423,15 @@ class Head:
             return
         if retry_after_s := admission.judge(session, self.limits, self._trip_s, now):
             self._refuse(session, retry_after_s)
-        elif admission.is_too_long(session, self.limits):
-            why = (
-                f"the ring could not read this prompt within {self.limits.silence_s:.0f} s; try "
-                "again later, shorten it, or have the operator raise `limits.stall_s`"
-            )
-            self._refuse(session, max(1, self.limits.queue_s), why)
         else:
             work.add(session)
             self._note_conversation(session)
 
-    def _refuse(self, session: Session, retry_after_s: float, why: str = "") -> None:
+    def _refuse(self, session: Session, retry_after_s: float) -> None:
         if self.work and session.request.purpose == "client":
             self._totals.refused += 1
             self.work.refused_rows += session.unsent_rows
-        ended = Ended(self.id, session.id, "overloaded", retry_after_s, why)
-        self.out.append((session.gateway, ended))
+        self.out.append((session.gateway, Ended(self.id, session.id, "overloaded", retry_after_s)))
 
     def cancel(self, request: Cancel) -> None:
         work = self.work
@@ -523,6 +523,7 @@ class Head:
         earliest, latest = now + gap_s - MOST_LEAD_S, now + gap_s + MOST_LEAD_S
         for session, _, end in flight.spans:
             if end < len(session.tokens):
+                session.read_at = self._served_s
                 work.rows_returned(session, end)
                 continue
             token, text, ends = next(sampled)

@@ -8,7 +8,7 @@
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Container
 from operator import attrgetter
 
 from ringserve.head.cache import KvCache
@@ -65,11 +65,15 @@ class Room:
         expected += self._tenants.in_cache.of(tenant).blocks * BLOCK_ROWS
         return bool(expected <= self._share_blocks(tenant) * BLOCK_ROWS)
 
-    def victim(self) -> Session | None:
+    def victim(self, spared: Container[Session] = ()) -> Session | None:
         """The newest session of the tenant that holds most of the cache for its weight."""
-        holders = (t for t in self._tenants if not all(each.pressed for each in t.started))
+
+        def may_pause(session: Session) -> bool:
+            return not (session.pressed or session in spared)
+
+        holders = (tenant for tenant in self._tenants if any(map(may_pause, tenant.started)))
         richest = max(holders, key=self.weighted_blocks, default=None)
-        sessions = (each for each in richest.started if not each.pressed) if richest else ()
+        sessions = filter(may_pause, richest.started) if richest else ()
         return max(sessions, key=attrgetter("opened_at"), default=None)
 
     def weighted_blocks(self, tenant: Tenant, more: int = 0) -> float:

@@ -4,6 +4,7 @@ A session keeps its id for the gateway. Stages know it by its `attempt`, which c
 positions are run again: usage records count each attempt's positions once, in rising order.
 """
 
+import math
 import struct
 from array import array
 from collections import deque
@@ -139,6 +140,8 @@ class Session:
         """By its share alone it might stay silent too long, so it goes first until its token."""
         self.has_turn = False
         """It is pressed, and has waited so long that running answers give up their blocks to it."""
+        self.read_at = -math.inf
+        """When some of its prefill last returned, by the same clock."""
         self.lacks_room = False
         """Its turn has come, and it could not start."""
         self.replay_rows = 0

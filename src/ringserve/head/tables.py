@@ -21,6 +21,15 @@ def rows_of(spans: Sequence[Span]) -> int:
     return sum(end - start for _, start, end in spans)
 
 
+def joined(spans: Sequence[Span]) -> list[Span]:
+    """One span for each session, so that its rows are next to each other in a batch."""
+    whole: dict[Session, Span] = {}
+    for span in spans:
+        session, _, end = span
+        whole[session] = session, whole.get(session, span)[1], end
+    return list(whole.values())
+
+
 def cut(spans: list[Span], most: int) -> list[list[Span]]:
     """Divide a step's rows into batches of at most `most`, in order."""
     if rows_of(spans) <= most:

@@ -153,7 +153,7 @@ class Timetable:
         assert busiest.costs
         plan = self._planner.plan(busiest.costs, busiest.limits, workload, now)
         for work in (epoch.work for epoch in epochs):
-            work.capacity = Capacity.of(plan, workload.waiting_rows, work.waiting.rows)
+            work.capacity = Capacity.of(plan, workload.waiting_rows, work.rows_to_plan)
             work.meet((epoch.work for epoch in epochs), now)
         return Round(plan, _order(epochs, last, plan), self._planner.hops_s, last, now)
 
@@ -215,7 +215,7 @@ def _workload(epochs: Sequence[Epoch], last: Round | None) -> Workload:
         streams += filter(None, (work.predecessor_sessions for work in works))
     return Workload(
         streams,
-        waiting_rows=sum(work.waiting.rows for work in works),
+        waiting_rows=sum(work.rows_to_plan for work in works),
         flying_rows=sum(epoch.prefill_rows for epoch in epochs),
         leads_s=last.leads_s if last else [],
         yields=all(work.draining for work in works),

@@ -15,10 +15,11 @@ A session with rows to send is in exactly one queue:
 - An answer that has begun is never dropped for room. When no block is left, the newest session of
   the tenant that holds most is preempted: it gives up its blocks, waits, and is computed again. So
   each tenant's oldest session always advances. One that has waited long takes its turn from others.
+  What was computed again then runs for a time, or the ring would do nothing but compute again.
 """
 
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from operator import attrgetter
 
 import numpy as np
@@ -31,7 +32,7 @@ from ringserve.head.pool import Pool
 from ringserve.head.rests import resting_shares
 from ringserve.head.room import Room, Shortage
 from ringserve.head.session import Priority, Session, Tenant
-from ringserve.head.tables import Span, rows_of
+from ringserve.head.tables import Span, joined, rows_of
 from ringserve.head.tenants import Tenants, merged
 from ringserve.head.waiting import Waiting
 from ringserve.protocol.ring import Claim, Lane
@@ -42,8 +43,8 @@ CATCH_UP_ROWS = 2 * BLOCK_ROWS
 """An interrupted session that lacks no more than this goes ahead of all prefill."""
 LATE_SHARE = 0.5
 """A late prompt takes at most this much of the room while others wait."""
-UNPRESSED_SHARE = 8
-"""Beside sessions that are pressed, other tenants get one row of prefill in so many."""
+TURN = 1.5
+"""A preempted answer's turn, in times that the ring at top speed needs to compute it again."""
 FLOOD_ROWS = 2**31
 MET_S = 5.0
 """Another head shares the devices for this long after their last round together."""
@@ -71,6 +72,12 @@ class Work:
         self.decoding = 0
         """How many sessions are `streaming`."""
         self.preemptions = 0
+        self.turns: dict[Session, float] = {}
+        """Those that were computed again, and for how long each still keeps its blocks."""
+        self.pressed_share = 1.0
+        """What admission finds that the pressed sessions need, of each step's prefill."""
+        self.served_pressed = False
+        """Some of their rows have left since the head last reported progress."""
         self.flooded = False
         """Admission finds some tenant overloaded."""
         self.refused_rows = 0
@@ -129,6 +136,7 @@ class Work:
             if session in queue:
                 queue.remove(session)
         self._set_streaming(session, False)
+        self.turns.pop(session, None)
         if session in session.tenant.started:
             del session.tenant.started[session]
             self._leaving.add(session)
@@ -183,6 +191,13 @@ class Work:
         return self.all_replaying or self.is_pressed or any(not s.lacks_room for s in behind)
 
     @property
+    def rows_to_plan(self) -> int:
+        """Those that wait, unless for a turn to end. Slowing its streams would only waste it."""
+        waiting = self.waiting
+        is_held = self.turns and not waiting.started and any(each.lacks_room for each in waiting)
+        return 0 if is_held else waiting.rows
+
+    @property
     def has_rests(self) -> bool:
         return self._resting > 0
 
@@ -208,8 +223,10 @@ class Work:
 
         This is decided for a whole step, or a tenant's own prompts would swell its last one.
         """
-        replaying = self._leading_tenants()
-        return lambda session: session.tenant not in replaying or self.is_owed(session)
+        plan = self.capacity.plan
+        # A tenant's pressed prompt shuts out its new ones only if their streams would not fit.
+        held = self._leading_tenants() if plan and plan.crowded else set(self.waiting.replaying)
+        return lambda session: session.tenant not in held or self.is_owed(session)
 
     def rides(self, session: Session) -> bool:
         """While some tenant rests, prefill steps are rare. Others' short prompts avoid them."""
@@ -312,15 +329,16 @@ class Work:
         shortage = Shortage(self.room)
         served: set[Tenant] = set()
         if first := next(iter(self.waiting.pressed), None):
-            others = self.waiting.rows - self.waiting.rows_of(first.tenant)
-            most = rows - min(others, rows // UNPRESSED_SHARE)
+            own = (each for each in self.waiting.pressed if each.tenant is first.tenant)
+            others = self.waiting.rows - sum(each.unsent_rows for each in own)
+            most = rows - min(others, int(rows * (1 - self.pressed_share)))
             spans = self._take_pressed(most, lane, shortage)
             rows -= rows_of(spans)
             if rows_of(spans) == most:
                 served = {session.tenant for session, _, _ in spans}
 
         def suits(session: Session) -> bool:
-            if session.tenant in served or (only and not only(session)):
+            if (session.pressed and session.tenant in served) or (only and not only(session)):
                 return False
             return self._may_go(session, lane, shortage)
 
@@ -334,6 +352,8 @@ class Work:
                 rows -= session.sent - spans[-1][1]
             else:
                 shortage.note(session)
+        if served:  # What the others have left.
+            spans = joined(spans + self._take_pressed(rows, lane, shortage))
         return spans
 
     def _take_pressed(self, rows: int, lane: Lane, shortage: Shortage) -> list[Span]:
@@ -347,6 +367,7 @@ class Work:
                 # Its tenant is not charged, or it would have nothing for long afterwards.
                 spans.append(self._take(session, rows, lane))
                 self.waiting.served(session, 0)
+                self.served_pressed = True
                 rows -= session.sent - spans[-1][1]
             else:
                 shortage.note(session)
@@ -458,17 +479,32 @@ class Work:
                 session = self._needs_block.popleft()
                 (self.catching_up if session.attachment else self.ready).append(session)
             elif not self._leaving:
-                self._preempt(self.room.victim() or self._needs_block[0])
+                victim = self.room.victim(self.turns) or self.room.victim()
+                self._preempt(victim or self._needs_block[0])
             else:
                 return  # Blocks will come free when their rows are back.
         if self.cache.held > self._most_kept:
             self._free(lambda: self.cache.held - self._most_kept, lambda owner: True)
 
-    def _free(self, lacking: Callable[[], int], must_give: Callable[[Tenant], bool]) -> int:
+    def spend_turns(self, served_s: float) -> None:
+        """A turn counts only while its answer streams, and no pressed session slows it."""
+        if not self.is_pressed:
+            spent = (
+                (session, left_s if session in self.waiting else left_s - served_s)
+                for session, left_s in self.turns.items()
+            )
+            self.turns = {session: left_s for session, left_s in spent if left_s > 0}
+
+    def _free(
+        self,
+        lacking: Callable[[], int],
+        must_give: Callable[[Tenant], bool],
+        spared: Container[Session] = (),
+    ) -> int:
         """Preempt until no blocks will be `lacking`. Return how many could not be found."""
         coming = sum(len(session.blocks) for session in self._leaving)
         while (blocks := lacking() - coming) > 0:
-            victim = self.room.victim()
+            victim = self.room.victim(spared)
             if victim is None or not must_give(victim.tenant):
                 return blocks
             self._preempt(victim)
@@ -511,6 +547,8 @@ class Work:
             session.cached = session.sent
         elif not session.made:  # While it was preempted, another prompt may have got further.
             session.cached += max(0, session.sent - session.reached)
+        if session.priority is Priority.PREEMPTED:
+            self.turns[session] = TURN * session.unsent_rows / self.capacity.most_rows_per_s
         session.begin_attempt(self._seats.take())
         session.tenant.started[session] = None
         self.forecast.add(session)
@@ -524,7 +562,7 @@ class Work:
             return session.has_turn or is_greedy
 
         # Preempting frees blocks, and evicts none, so the prefix stays.
-        if blocks := self._free(lambda: self.cache.lacking(session, prefix), must_give):
+        if blocks := self._free(lambda: self.cache.lacking(session, prefix), must_give, self.turns):
             self.asked_blocks = max(self.asked_blocks, blocks + SLACK_BLOCKS)
 
     # Sharing the stages with another head

@@ -104,6 +104,9 @@ class Progress(Struct, frozen=True, tag=True):
 
     ring: RingId
     sessions: list[int]
+    advancing: list[int] | None = None
+    """Those whose own rows were read, or whose turn has come nearer. Their longest silence starts
+    again. None from a release that does not schedule for that silence, which means all."""
 
 
 class RingReport(Struct, frozen=True, tag=True):
