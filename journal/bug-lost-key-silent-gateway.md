@@ -30,3 +30,8 @@ it was bound (`excused-gateway-has-no-copy.py`). The first script's `--lost` has
 added later. A gateway that links is now sent the keys since the newest in its log, 500 at a time:
 `test_a_gateway_that_links_is_sent_the_keys_that_it_has_missed`. A new gateway so starts with a day of all keys, at 57
 bytes each.
+
+A second tester, also a model, had that gateway link only after the loss (`late-gateway-excuses-keys.py`). It now
+stands in for another only if it had heard of the newest load:
+`test_a_gateway_that_missed_the_last_load_has_no_copies_of_the_keys_before_it`. That is judged when it first joins a
+loader, so another restart of the loader undoes it.

@@ -30,3 +30,9 @@ ring's hosts or every other gateway. With two dead hosts, `forget` and `replace`
 (`restore-with-two-dead-hosts-refuses-every-repair.py`): `forget` now writes such a host off, and an amendment
 vouches. A copy that `rsync` put back went unnoticed (`rsync-restore-goes-unnoticed.py`): each load and retirement
 now rewrites the anchor, which costs one more commit. Each has a test in the same file.
+
+A second tester, also a model, showed that one host is too few: a load needs only one of the ring's hosts too, and
+they may differ (`unfenced-host-vouches.py`). It now takes all of them:
+`test_a_host_that_a_later_load_did_not_fence_does_not_vouch_for_a_backup`. The looser rule stays for PostgreSQL,
+where a promotion loses nothing unless the replica had stopped being synchronous. A restored dump cannot be told
+from a promotion there, and so has the looser rule too.

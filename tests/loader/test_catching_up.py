@@ -31,10 +31,10 @@ from tests.loader.world import PIN, UNIX_TIME, Node, World, plan, why
 ON_H1 = plan("a", {"east": "h1"})
 
 
-def restore(world, disk):
+def restore(world, disk, promoted=False):
     """As the store does with a backup."""
     last = msgspec.msgpack.decode(disk[-1], type=Entry).sequence
-    lost = Entry(last + 1, UNIX_TIME + world.now, JournalLost())
+    lost = Entry(last + 1, UNIX_TIME + world.now, JournalLost(promoted))
     world.disk = [*disk, msgspec.msgpack.encode(lost)]
     world.restart()
 
@@ -211,10 +211,36 @@ def test_a_standby_serves_with_no_operator_when_a_host_is_lost_with_the_store():
     world = World("h1 h2 h3", "g1 g2")
     world.load(plan("a", {"east": "h1 h2"}, "h3"))
     set_up(world, False, "h2", "g2")
-    restore(world, world.disk)
+    restore(world, world.disk, promoted=True)
     world.run(20)
     assert world.placed() == {(1, "east", "h1"), (1, "east", "h3")}
     assert open_to_requests(world["g1"]) == {1}
+
+
+def test_a_host_that_a_later_load_did_not_fence_does_not_vouch_for_a_backup():
+    world = World("h1 h2 h3", "g1 g2")
+    world.load(plan("a", {"east": "h1 h2"}, "h3"))
+    backup = list(world.disk)
+    set_up(world, False, "h2", "h3", "g2")
+    assert world.load(plan("b", {"east": "h1"}, drain_s=1)).generation == 2
+    for node in world.nodes.values():
+        node.up = not node.up
+    restore(world, backup)
+    world.run(20)
+    assert open_to_requests(world["g2"]) == set()
+
+
+def test_a_gateway_that_missed_the_last_load_has_no_copies_of_the_keys_before_it():
+    world = World("h1", "g1 g2")
+    world["g1"].incarnation, world["g2"].incarnation = 2, 3
+    world.load(ON_H1)
+    backup = list(world.disk)
+    world["g2"].up = False
+    world.load(plan("b", {"east": "h1"}))
+    world["g1"].up, world["g2"].up = False, True
+    restore(world, backup)
+    world.run(10)
+    assert "g1" in world.core.sole_keepers()
 
 
 def test_dead_hosts_that_a_ring_uses_can_be_written_off():

@@ -4,9 +4,10 @@ Silence does not show that nothing happened. A load that the journal has missed 
 the live ones, so those take no new request until one of three things shows otherwise:
 
 - Every known node has reported, or has been forgotten.
-- A gateway has run on through the loss with a ring open, and the ring answers it, or one of the
-  ring's hosts or every other gateway has reported. A later load would have had to fence one of
-  those. So a cluster that only lost its store, or a host with it, waits for nothing.
+- A gateway has run on through the loss with a ring open, and the ring answers it or all the ring's
+  hosts have reported. A later load would have had to fence that gateway or one of those hosts.
+  After a promotion one host or every gateway will do: a synchronous replica has lost nothing, and
+  a host that dies with the primary must need no operator.
 - The operator loads or amends that plan.
 
 Unloads, takeovers and new loads go on meanwhile. Keys are held back by `protocol.keys.Hold`.
@@ -55,9 +56,10 @@ def open_rings(known: Assignment | None, incarnation: int) -> frozenset[RingId]:
 
 def _has_a_witness(state: State, fleet: Fleet) -> bool:
     every_gateway = all(fleet.heard.get(("gateway", name)) for name in state.gateways)
+    enough = any if state.promoted else all
     return any(
-        every_gateway
-        or any(fleet.heard.get(("agent", host)) for host in ring.hosts)
+        (state.promoted and every_gateway)
+        or enough(fleet.heard.get(("agent", host)) for host in ring.hosts)
         or (ring.id in gateway.healthy and not gateway.has(0))
         for gateway in fleet.gateways.values()
         for ring in state.rings()
@@ -111,7 +113,8 @@ def _doubt(absent: list[str]) -> str:
 def sole_keepers(review: Review) -> list[str]:
     """The gateways that may have the only copy of a key which the store lost with its journal.
 
-    A gateway in contact has another's keys if it has run for as long as that could bind any.
+    A gateway in contact has another's keys if it has run for as long as that could bind any, and
+    had heard of the newest load, so that it was sent the keys of older ones.
     """
     state = review.state
     oldest_kept = review.journal.unix_time - RETENTION_S
@@ -119,7 +122,10 @@ def sole_keepers(review: Review) -> list[str]:
         return []
     first = state.load(1)
     no_keys_before = max(oldest_kept, first.load.saved_at if first else 0)
-    runs = (state.runs.get(node.hello.incarnation) for node in review.fleet.gateways.values())
+    newest = max((g for g, live in state.live.items() if live.missed_at), default=0)
+    fleet = review.fleet
+    informed = (node for name, node in fleet.gateways.items() if fleet.first_knew[name] >= newest)
+    runs = (state.runs.get(node.hello.incarnation) for node in informed)
     running_since = {run.name: run.since for run in runs if run}
     found = []
     for name in (name for name in state.gateways if ("gateway", name) not in state.word_given):

@@ -277,6 +277,8 @@ class Loader:
             self._close(now, earlier.link)
         if node.role == "agent":
             self.fleet.hung_up_at.pop(node.name, None)
+        if node.role == "gateway":
+            self.fleet.first_knew.setdefault(node.name, known.highest_generation if known else 0)
         node.joined = True
         node.came_with = catching_up.open_rings(known, node.hello.incarnation)
         self._news = True

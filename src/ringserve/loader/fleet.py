@@ -143,6 +143,8 @@ class Fleet:
         self.gateways = self.nodes["gateway"]
         self.heard: dict[tuple[NodeRole, str], bool] = {}
         """Every node that has joined in this term, and whether it remembered anything."""
+        self.first_knew: dict[str, int] = {}
+        """The highest generation that each gateway knew of when it first joined in this term."""
         self.caught_up: set[str] = set()
         """Hosts that have obeyed this loader. Others may run what the journal never knew of."""
         self.rivals: dict[tuple[NodeRole, str], float] = {}

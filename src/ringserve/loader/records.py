@@ -23,6 +23,9 @@ class TermBegan(Struct, frozen=True, tag=True):
 class JournalLost(Struct, frozen=True, tag=True):
     """After `recover` or a restore: the cluster has a past that this journal has not seen."""
 
+    promoted: bool = False
+    """The store is a PostgreSQL replica, which has most likely missed nothing."""
+
 
 class NumbersRaised(Struct, frozen=True, tag=True):
     highest_generation: int

@@ -174,6 +174,8 @@ class State(Struct):
     lost: bool = False
     """The journal was lost, and no generation has been numbered since."""
     lost_at: float = 0
+    promoted: bool = False
+    """The last loss was only a replica's promotion."""
     word_given: frozenset[tuple[NodeRole, str]] = frozenset()
     doubted: frozenset[int] = frozenset()
     """Generations that a load which the journal has missed may have replaced."""
@@ -299,7 +301,7 @@ class State(Struct):
                 pass
             case records.JournalLost():
                 self.lost = True
-                self._note_loss(entry.at)
+                self._note_loss(entry.at, promoted=record.promoted and not self.doubted)
                 for live in self.live.values():
                     self._doubt(live, entry.at)
             case records.WordGiven():
@@ -491,8 +493,9 @@ class State(Struct):
             if ring.state != RingState.WAITING and (role == "gateway" or name in ring.all_hosts):
                 ring.strays |= {(role, name)}
 
-    def _note_loss(self, at: float) -> None:
+    def _note_loss(self, at: float, *, promoted: bool = False) -> None:
         self.lost_at = at
+        self.promoted = promoted
         self.word_given = frozenset()
 
     def _doubt(self, live: LiveLoad, at: float) -> None:

@@ -37,6 +37,7 @@ TABLES = (
     "CREATE TABLE snapshots (sequence BIGINT, term BIGINT, format BIGINT NOT NULL,"
     " state BYTEA NOT NULL, PRIMARY KEY (sequence, term))",
 )
+PROMOTED = "a promoted replica, or a copy"
 APPEND = "INSERT INTO journal VALUES (?, ?, ?)"
 ENTRY = msgspec.msgpack.Decoder(Entry)
 log = logging.getLogger(__name__)
@@ -127,7 +128,7 @@ class Store:
         database = self._database
         copied = self._has_moved()
         if not database.has_table("backup"):
-            copy = "a copy of its folder" if database.path else "a promoted replica, or a copy"
+            copy = "a copy of its folder" if database.path else PROMOTED
             return copy if copied else ""
         [(taken_at,)] = database.execute("SELECT MAX(taken_at) FROM backup")
         database.execute("DROP TABLE backup")
@@ -159,7 +160,10 @@ class Store:
         [(last,)] = database.execute("SELECT COALESCE(MAX(sequence), 0) FROM journal")
         now = time.time()
         event = Event(now, "restore", detail=f"the store is {source}")
-        for sequence, record in ((last + 1, JournalLost()), (last + 2, Noted(event))):
+        for sequence, record in (
+            (last + 1, JournalLost(source == PROMOTED)),
+            (last + 2, Noted(event)),
+        ):
             entry = checksums.encode_entry(Entry(sequence, now, record))
             database.execute(APPEND, (sequence, term, entry))
         log.warning("%s, so the loader catches up from the nodes", event.detail)
