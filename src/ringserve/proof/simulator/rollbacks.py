@@ -54,7 +54,10 @@ class Rollbacks:
             self._failed.add(record.generation)
             self._require_ring_or_debt(record)
         if isinstance(record, Noted) and record.event.action == "unload":
-            self._unloaded |= self._loads.keys() & {record.event.generation or 0}
+            # Loads from before this act count too, but a number that no load has does not.
+            written = self._cluster.store.records()
+            saved = {each.load.generation for each in written if isinstance(each, LoadSaved)}
+            self._unloaded |= saved & {record.event.generation or 0}
         if isinstance(record, LoadCompleted):
             self._unloaded = {each for each in self._unloaded if each > record.generation}
         if isinstance(record, LoadSaved) and record.load.generation not in self._loads:
