@@ -15,6 +15,7 @@ from ringserve.errors import RingserveError
 
 REREAD_S = 0.5
 LOOK_S = 0.1
+WRITER_S = 5.0
 SETTLED_LOOKS = 7
 """A file that has looked the same so often is no longer being saved. That is under a second."""
 
@@ -72,16 +73,6 @@ def keep_reading(read: Callable[[], None], every_s: float = REREAD_S) -> None:
     threading.Thread(target=repeat, name="reread", daemon=True).start()
 
 
-def check_saved(path: Path) -> None:
-    """Raise if the file is open for writing. Linux tells only its owner, by refusing a lease."""
-    with suppress(OSError), path.open("rb") as file:
-        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # The usual SIGIO would end this process.
-        try:
-            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-        except BlockingIOError:
-            raise RingserveError(f"{path} is still open for writing") from None
-
-
 class Watch:
     """Takes up a changed file once it has settled, since a half-saved one may well be valid."""
 
@@ -101,6 +92,19 @@ class Watch:
             except RingserveError as error:
                 if self._looks == SETTLED_LOOKS:
                     log.error("keeping the old %s: %s", self._what, error)
+
+    def check_saved(self, path: Path) -> None:
+        """Raise if the file is open for writing. Linux tells only its owner, by refusing a lease.
+
+        A writer may never close it, so only an empty file is waited for beyond `WRITER_S`.
+        """
+        with suppress(OSError), path.open("rb") as file:
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # SIGIO would end this process.
+            try:
+                fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            except BlockingIOError:
+                if self._looks * LOOK_S < WRITER_S or not file.read(1):
+                    raise RingserveError(f"{path} is still open for writing") from None
 
 
 def sync_folder(folder: Path) -> None:

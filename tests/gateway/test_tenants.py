@@ -1,14 +1,16 @@
 """API keys, and each tenant's share of memory."""
 
+import os
 import threading
 from contextlib import suppress
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 
 from ringserve.api.errors import ApiError
 from ringserve.errors import RingserveError
-from ringserve.files import SETTLED_LOOKS, keep_reading
+from ringserve.files import LOOK_S, SETTLED_LOOKS, WRITER_S, keep_reading
 from ringserve.gateway.tenants import ApiKeys, Budget
 from ringserve.proof.local import HANG_S
 from ringserve.protocol.sessions import Share
@@ -153,3 +155,24 @@ def test_a_file_that_is_still_open_for_writing_changes_nothing(tmp_path, monkeyp
         file.write('a = "new"')
     look(keys)
     assert keys.tenant(b"Bearer new") == "a"
+
+
+@pytest.mark.parametrize(("written", "key"), [('a = "new"', b"new"), ("", b"old")])
+def test_a_writer_that_never_closes_the_file_delays_only_an_empty_one_for_good(
+    tmp_path, written, key
+):
+    keys = keys_from(tmp_path, b'a = "old"')
+    with (tmp_path / "keys.toml").open("w") as file:
+        print(written, end="", file=file, flush=True)
+        look(keys, round(WRITER_S / LOOK_S) + SETTLED_LOOKS)
+        assert keys.tenant(b"Bearer " + key) == "a"
+
+
+def test_keys_from_a_pipe_are_read_once_and_kept():
+    reader, writer = os.pipe()
+    with open(reader), open(writer, "w") as file:
+        file.write('a = "k"')
+        file.close()
+        keys = ApiKeys(Path(f"/dev/fd/{reader}"))
+        look(keys, 3 * SETTLED_LOOKS)
+    assert keys.tenant(b"Bearer k") == "a"

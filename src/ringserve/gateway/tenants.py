@@ -19,7 +19,7 @@ from msgspec import Meta, Struct
 
 from ringserve.api.errors import ApiError
 from ringserve.errors import RingserveError
-from ringserve.files import Watch, check_saved
+from ringserve.files import Watch
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.sessions import Share
 
@@ -51,6 +51,8 @@ class ApiKeys:
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._is_a_file = path.is_file()
+        """A pipe has its keys only once, and would then read as empty."""
         self._take(data := self._read())
         if not self.shares:
             raise RingserveError(f'{path} names no tenant; write tenant = "key"')
@@ -67,6 +69,8 @@ class ApiKeys:
 
     def refresh(self) -> None:
         """Call every `files.LOOK_S`. This blocks, and may run beside the other methods."""
+        if not self._is_a_file:
+            return
         data, problem = None, None
         try:
             data = self._read()
@@ -76,7 +80,7 @@ class ApiKeys:
         def take() -> None:
             if data is None:
                 raise RingserveError(problem)
-            check_saved(self._path)
+            self._watch.check_saved(self._path)
             self._take(data)
             log.log(
                 logging.INFO if self._tenants else logging.WARNING,

@@ -5,7 +5,7 @@ import ssl
 from pathlib import Path
 
 from ringserve.errors import RingserveError
-from ringserve.files import LOOK_S, Watch, check_saved, keep_reading, stamp
+from ringserve.files import LOOK_S, Watch, keep_reading, stamp
 
 log = logging.getLogger(__name__)
 
@@ -35,7 +35,7 @@ class _Certificate:
         found = self._stamps()
 
         def take() -> None:
-            check_saved(self._certificate)
+            self._watch.check_saved(self._certificate)
             context = self._read()
             if self._stamps() != found:
                 raise RingserveError(f"{self._certificate} is still being saved")
