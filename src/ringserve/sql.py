@@ -42,14 +42,18 @@ NOT_SYNCHRONOUS = (
     "synchronous_standby_names is empty, so a commit waits for no replica, and a failover could "
     "lose it; name the replica there"
 )
-LAGGING = f"a replica is connected, but {NOT_SYNCHRONOUS}"
+LAGGING = (
+    f"a replica is connected, but {NOT_SYNCHRONOUS} (if it only archives the log, grant "
+    "pg_read_all_stats to the loader's role, which can then tell)"
+)
 NO_REPLICA = "an earlier commit is still waiting for the synchronous replica"
 REPLICAS = (
     "SELECT COUNT(*) FROM pg_stat_replication WHERE application_name NOT IN"
-    " ('pg_basebackup', 'pg_receivewal') AND NOT EXISTS"
+    " ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup')"
+    " AND (state IS NULL OR replay_lsn IS NOT NULL) AND NOT EXISTS"
     " (SELECT 1 FROM pg_replication_slots WHERE active_pid = pid AND slot_type = 'logical')"
 )
-"""Those that could be promoted."""
+"""Those that could be promoted. An archiver replays nothing, but a plain role sees only names."""
 OUR_SESSIONS = "FROM pg_stat_activity WHERE datname = current_database() AND usename = session_user"
 
 # Without an adapter, each `bytes` that is bound costs a failed search for one.

@@ -11,13 +11,16 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from ringserve import clock
 from ringserve.gateway import key_log
 from ringserve.gateway.key_keeper import KeyKeeper
 from ringserve.gateway.key_log import KeyLog
 from ringserve.loader.keys import Keys, KeyService
+from ringserve.loader.shell import Leadership
 from ringserve.protocol.control import Bind, Bound, Restore, Restored
 from ringserve.protocol.keys import MAX_HOLD_S, MIN_HOLD_S, PAGE, RETENTION_S, Hold, Offer, copy_to
 from ringserve.sql import Database, FileGoneError
+from tests.loader.world import World
 
 COUNT, AT = 4 * PAGE + 7, time.time()
 
@@ -220,3 +223,21 @@ def test_a_gateway_that_links_is_sent_the_keys_that_it_has_missed(tmp_path, had)
     copies = [key for key in sent if isinstance(key, Bound)]
     assert {key.request for key in (*logged, *copies)} == {n.to_bytes(16) for n in range(COUNT)}
     assert not any(key.question or key.new for key in copies)
+
+
+def test_keys_are_dated_on_the_clock_of_usage_whatever_the_machines_says(tmp_path):
+    core = World().core
+    sent = []
+
+    async def ask():
+        service = Leadership(core, 1, tmp_path)._keys
+        service._hold.holds = lambda _: False
+        running = asyncio.create_task(service.run())
+        service.ask(Mock(send=sent.append), Bind(1, bytes(16), bytes(16), 1))
+        while not (sent or running.done()):
+            await asyncio.sleep(0.01)
+        running.cancel()
+
+    before = core.unix_time(clock.now())
+    asyncio.run(ask())
+    assert before <= sent[0].at <= core.unix_time(clock.now())

@@ -2,6 +2,7 @@
 
 import asyncio
 import sqlite3
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -63,6 +64,26 @@ def test_a_replica_that_lags_binds_no_key_and_is_known_for_old_once_promoted():
                 state = reopened(replica.url(url.rpartition("/")[2]))
                 assert state.lost and not state.agents
                 assert ["promoted replica" in event.detail for event in state.events] == [True]
+
+
+@pytest.mark.parametrize(("name", "role"), [("barman_receive_wal", "plain"), ("any", "stats")])
+def test_an_archiver_of_the_log_is_no_replica(request, name, role):
+    server = request.getfixturevalue("postgres")
+    server.execute(f"CREATE ROLE {role} LOGIN" + " IN ROLE pg_read_all_stats" * (role == "stats"))
+    url = server.url("postgres")
+    (folder := server._root / name).mkdir()
+    folder.chmod(0o777)
+    argv = [server._bin / "pg_receivewal", "-D", folder, "-d", f"{url}?application_name={name}"]
+    streams = f"SELECT 1 FROM pg_stat_replication WHERE application_name = '{name}'"
+    with subprocess.Popen(argv, **server._user) as archiver:
+        try:
+            wait_for(lambda: server.execute(f"{streams} AND state = 'streaming'"), "the archiver")
+            database = Database(url.replace("ringserve@", f"{role}@"), "keys")
+            with closing(database), database.transaction():
+                assert not database.weakness()
+        finally:
+            archiver.kill()
+    wait_for(lambda: not server.execute(streams), "the archiver to have gone")
 
 
 def test_while_a_replica_lags_no_plan_is_saved_but_unload_succeeds():

@@ -111,3 +111,38 @@ def test_details_that_expire_while_a_report_reads_them_are_a_gap(books, monkeypa
     for _ in work.steps():
         books.ledger.expire(books.now)
     assert "expired" in str(work.answer().gaps)
+
+
+def test_a_further_resend_reopens_no_period_that_has_the_last_one(books):
+    send(books, 1)
+    pass_minutes(books, 20)
+    exports = []
+    for session in 2, 3:
+        send(books, session, first_sent=NOW)
+        hour = books.now // 3600 * 3600
+        period = {"since": hour, "until": hour + 3600}
+        books.checkpoint(hour + 3600 - books.now)
+        assert "resent" in books.gaps(**period)
+        books.ledger.accept(books.ask(**period)[1].gaps[0].id, books.now)
+        assert not books.gaps(**period)
+        exports.append((period, books.ask("tenant", **period)))
+        books.checkpoint(10)
+        assert all(books.ask("tenant", **period) == first for period, first in exports)
+    assert (bill(books), books.gaps()) == ([(10, 3, 1)], "")
+
+
+def test_details_that_expired_on_a_fast_clock_keep_no_new_request_out_and_let_no_resend_in(books):
+    books.checkpoint(6 * 3600)
+    first_sent = books.now
+    send(books, 1)
+    pass_minutes(books, 20)
+    books.now -= 6 * 3600
+    _, (gap,) = books.ledger.follow_clock(lambda: books.now)
+    books.ledger.accept(gap.id, books.now)
+    books.now += 1
+    books.answer(2)
+    books.checkpoint(1)
+    assert (bill(books), books.gaps()) == ([(20, 6, 2)], "")
+    send(books, 2, first_sent)
+    books.checkpoint(1)
+    assert bill(books) == [(20, 6, 2)] and "resent" in books.gaps()

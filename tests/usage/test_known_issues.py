@@ -15,6 +15,7 @@ from ringserve.usage.spares import MIN_SPARES
 from tests.usage.books import NOW, Books
 from tests.usage.model import part
 from tests.usage.test_billing import RING
+from tests.usage.test_expiry import pass_minutes, send
 from tests.usage.test_rebuilt import accept_all
 from tests.usage.test_reporting import full, run_stage, story  # noqa: F401
 
@@ -133,3 +134,21 @@ def test_a_period_stays_the_same_when_its_digest_is_lost_everywhere():
     accept_all(books)
     again, gaps = books.export(**period)
     assert again == first or not all(gap.accepted for gap in gaps)
+
+
+@known("whether a resend is left out depends on what had expired, which is in no log")
+def test_a_rebuilt_ledger_gives_a_period_that_left_a_resend_out():
+    books = Books(InMemory())
+    send(books, 1)
+    pass_minutes(books, 20)
+    send(books, 2, first_sent=NOW)
+    books.checkpoint(3600 - 1200)
+    accept_all(books)
+    period = {"by": "tenant", "since": NOW, "until": books.now}
+    lines, gaps = books.export(**period)
+    if not all(gap.accepted for gap in gaps):
+        pytest.fail("the export was not complete")
+    books.now += 1
+    books.lose_ledger()
+    books.checkpoint(1)
+    assert books.export(**period)[0] == lines

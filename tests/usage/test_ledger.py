@@ -16,7 +16,7 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import Closed
 from ringserve.rows import tenant_id
 from ringserve.sql import Database, StoreError
-from ringserve.usage import booking, forgotten, ledger, search
+from ringserve.usage import booking, forgotten, ledger, search, tables
 from ringserve.usage.booking import Arrival
 from ringserve.usage.log import DAY_S, Disk
 from ringserve.usage.record_reader import FIRST, RecordReader
@@ -540,6 +540,18 @@ def test_what_a_dead_run_left_does_not_make_its_gap_longer_after_a_loss_of_the_l
     books.lose_ledger()
     books.checkpoint(10)
     assert (books.rows(**period), books.gaps(**period), books.rows()) == (0, "", 10)
+
+
+def test_only_a_restart_since_the_upgrade_puts_older_exports_in_doubt(db):
+    restore(db, Path(__file__).with_name("format-3"))
+    with db.transaction():
+        tables.add_gap(db, "", tables.RESTORED, None, NOW, NOW + 1)
+    books = Books(db, nodes=())
+    books.now += 5000
+    assert "cannot show" not in books.gaps(until=NOW + 0.5)
+    with db.transaction():
+        tables.add_gap(db, "", tables.RESTORED, None, NOW, books.now)
+    assert "cannot show" in books.gaps(until=NOW + 0.25)
 
 
 def test_a_ledger_of_the_third_format_gives_the_same_exports_and_books_on(db):

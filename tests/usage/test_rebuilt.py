@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from ringserve.protocol.usage import NEVER, Closed, Run
 from ringserve.sql import StoreError
-from ringserve.usage import exports, ledger, search
+from ringserve.usage import exports, ledger, search, tables
 from tests.postgres import postgres  # noqa: F401
 from tests.usage.books import NOW, Books, ended, replace_time
 from tests.usage.model import part
@@ -174,3 +174,15 @@ def test_a_damaged_total_is_in_no_report(books, column):
     books.answer(2)
     with pytest.raises(StoreError, match="damaged row"):
         books.ask("tenant")
+
+
+def test_accepting_that_the_clock_went_back_is_not_later_taken_for_a_restore(books):
+    books.checkpoint(100)
+    assert not books.gaps()
+    books.share()
+    books.now -= 50
+    _, (gap,) = books.ledger.follow_clock(lambda: books.now)
+    books.ledger.accept(gap.id, books.now)
+    books.checkpoint(60)
+    with books.db.transaction():
+        assert not tables.last_restart(books.db)

@@ -1,8 +1,10 @@
 """The ledger's service on a store that is stuck, full or impatient, and on a slow link."""
 
 import asyncio
+import sqlite3
 import threading
 import time
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
@@ -13,7 +15,7 @@ from ringserve.loader import reserve
 from ringserve.loader.shell import Leadership
 from ringserve.protocol.usage import Query
 from ringserve.sql import StoreError
-from ringserve.usage import service
+from ringserve.usage import backup, service
 from ringserve.usage.ledger import Ledger
 from ringserve.usage.search import Search
 from tests.loader import world as fleet
@@ -88,5 +90,24 @@ def test_a_report_is_sent_no_faster_than_it_is_read(story, monkeypatch):  # noqa
         async with world.loader() as ledger:
             await ledger._search(link, Query())
         assert sum(link.batches) == 5000 and max(link.batches) <= 250
+
+    story(tell)
+
+
+def test_a_damaged_total_fails_the_backup_and_stays_in_status_once_a_report_has_met_it(story):  # noqa: F811
+    async def tell(world):
+        path = world.folder / "store" / "ledger.sqlite"
+        async with world.agent() as reporter, world.loader():
+            await run_stage(reporter, [(1, 1, 0, 5)])
+            assert await world.usage() == (5, "")
+        backup._copy(path).close()
+        with closing(sqlite3.connect(path, isolation_level=None)) as file:
+            file.execute("UPDATE usage_totals SET amount = amount + 64")
+        with pytest.raises(sqlite3.DatabaseError, match="stamp"):
+            backup._copy(path)
+        async with world.loader() as ledger:
+            with pytest.raises(RingserveError, match="damaged row"):
+                await world.usage()
+            assert [each.kind for each in ledger.problems()] == ["ledger_down"]
 
     story(tell)

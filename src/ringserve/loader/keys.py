@@ -184,7 +184,10 @@ class KeyService:
         *,
         lost: bool,
         needed: Callable[[], Collection[str]] = tuple,
+        unix_time: Callable[[], float] = time.time,
     ) -> None:
+        """`unix_time` is the clock that dates usage, with which a key's time is compared."""
+        self._unix_time = unix_time
         self._location = location
         self._hold = Hold(gateways, lost=lost, needed=needed)
         self._keepers: dict[str, Link] = {}
@@ -214,7 +217,7 @@ class KeyService:
         if self._keepers.get(gateway) is not link:
             newest = (max((key.at for key in page.keys if _storable(key)), default=0), b"")
             place, _ = self._missed.get(gateway, (newest, 0))
-            self._missed[gateway] = min(place, newest), time.time()
+            self._missed[gateway] = min(place, newest), self._unix_time()
             self._wanted.set()
         self._keepers[gateway] = link
         self._hold.heard(clock.now(), gateway, page)
@@ -256,7 +259,7 @@ class KeyService:
             else:
                 batch = self._waiting[:BATCH]
                 binds = [bind for bind, _ in batch]
-                answers = await worker.call(partial(keys.bind, binds, time.time()))
+                answers = await worker.call(partial(keys.bind, binds, self._unix_time()))
                 self._error = ""
                 del self._waiting[: len(batch)]
                 self._hand_out([link for _, link in batch], answers)
@@ -271,7 +274,7 @@ class KeyService:
     async def _copy_a_page(self, gateway: str, keys: Keys, worker: Worker) -> None:
         """Send a gateway the keys that were bound while it was away, or before it existed."""
         place, until = missed = self._missed[gateway]
-        page = await worker.call(partial(keys.page_after, place, until, time.time()))
+        page = await worker.call(partial(keys.page_after, place, until, self._unix_time()))
         self._error = ""
         self._copy_at = clock.now() + HOLD_POLL_S
         if self._missed[gateway] is missed and (link := self._keepers.get(gateway)):
@@ -284,7 +287,7 @@ class KeyService:
     async def _restore_a_page(self, keys: Keys, worker: Worker) -> None:
         gateway, offer = next(iter(self._offers.items()))
         page, link = offer
-        if missing := await worker.call(partial(keys.restore, page.keys, time.time())):
+        if missing := await worker.call(partial(keys.restore, page.keys, self._unix_time())):
             log.warning("gateway %s offered %d keys that the store once lost", gateway, missing)
         self._error = ""
         if self._offers[gateway] is offer:

@@ -52,7 +52,11 @@ class Leadership:
         self.core = core
         self.term = term
         self._keys = KeyService(
-            location, lambda: core.state.gateways, lost=core.state.lost, needed=core.sole_keepers
+            location,
+            lambda: core.state.gateways,
+            lost=core.state.lost,
+            needed=core.sole_keepers,
+            unix_time=lambda: core.unix_time(clock.now()),
         )
         self._ledger = LedgerService(Database(location, "ledger", PATIENT_MS), core)
         self._links: dict[int, Link] = {}

@@ -19,6 +19,7 @@ from ringserve.loader import checksums
 from ringserve.protocol.link import Link
 from ringserve.protocol.usage import Backup, Piece
 from ringserve.sql import StoreError
+from ringserve.usage.tables import STAMP
 
 PIECE_BYTES = 64 << 10
 """The command takes a message that is slow to arrive for silence, so each is small."""
@@ -83,3 +84,7 @@ def _check(copy: sqlite3.Connection) -> None:
     if copy.execute("PRAGMA table_info(journal)").fetchall():
         for (entry,) in copy.execute("SELECT CAST(entry AS BLOB) FROM journal"):
             checksums.checked_entry(entry)
+    has_stamps = any(row[1] == "stamp" for row in copy.execute("PRAGMA table_info(usage_totals)"))
+    damaged = f"SELECT 1 FROM usage_totals AS t WHERE stamp != {STAMP}"
+    if has_stamps and copy.execute(damaged).fetchone():
+        raise sqlite3.DatabaseError("a total does not match its stamp")

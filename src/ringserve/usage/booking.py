@@ -37,7 +37,7 @@ from ringserve.rows import tenant_id
 from ringserve.sql import Database
 from ringserve.usage import older
 from ringserve.usage.accounting import RANKED, Claim, Counts, Orphan, Request
-from ringserve.usage.gaps import NO_OUTCOMES, last_restart
+from ringserve.usage.gaps import NO_OUTCOMES
 from ringserve.usage.log import LENGTH
 from ringserve.usage.runs import Account, read_accounts, write_accounts
 from ringserve.usage.tables import (
@@ -49,6 +49,7 @@ from ringserve.usage.tables import (
     decode_request,
     encode,
     find_ring,
+    last_restart,
     put_ring,
     read_repeats,
     stamp,
@@ -112,9 +113,11 @@ class _Dating(NamedTuple):
 class Booking:
     """The work of one transaction. Grouping by request saves most of its reads and writes."""
 
-    def __init__(self, db: Database, horizon: float) -> None:
+    def __init__(self, db: Database, horizon: float, now: float) -> None:
         self._db = db
-        self._horizon = horizon or -math.inf
+        self._expired_through = horizon or -math.inf
+        # No details of the last minutes expire, so a later horizon is that of a faster clock.
+        self._horizon = min(self._expired_through, now - LONG_S)
         ((self._closed,),) = db.execute("SELECT closed FROM usage_ledger")
         self._forgot_at = last_restart(db)
         self._accounts: dict[int, Account] = {}
@@ -406,7 +409,7 @@ class Booking:
         orphan = request.orphan
         if orphan is None:
             began, at, first_sent = min(news.resends)
-            may_be_gone = first_sent <= max(self._horizon + LONG_S, self._forgot_at)
+            may_be_gone = first_sent <= max(self._expired_through + LONG_S, self._forgot_at)
             known_since = min([request.first, *(each.began for each in request.attempts)])
             if not may_be_gone or known_since < began:
                 return
@@ -414,12 +417,16 @@ class Booking:
         orphan.began = min([orphan.began, *(began for began, _, _ in news.resends)])
         if news.began < orphan.began:
             orphan.until = min(orphan.until, news.first)
-        sql = "DELETE FROM usage_orphans WHERE request = ? AND generation = ? AND since = ?"
-        self._db.execute(sql, (*key, orphan.since))
         request.orphan = orphan if orphan.since < orphan.until else None
-        if request.orphan:
-            times = orphan.since, min(orphan.until, request.latest)
-            row = *key, int(orphan.since // (24 * HOUR_S)), *times
+        # A stretch that ended in a closed period stays as it is, and a later resend begins another.
+        own = "FROM usage_orphans WHERE request = ? AND generation = ? AND since >= ?"
+        stretches = self._db.execute(f"SELECT since, until {own}", (*key, orphan.since))
+        since, until = max(stretches, default=(orphan.since, NEVER))
+        if until < self._closed:
+            since = news.first
+        self._db.execute(f"DELETE {own}", (*key, since))
+        if since < orphan.until:
+            row = *key, int(since // (24 * HOUR_S)), since, min(orphan.until, request.latest)
             self._db.execute("INSERT INTO usage_orphans VALUES (?, ?, ?, ?, ?)", row)
 
     def _count(self, request: Request, generation: int, since: float, sign: int) -> None:

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from ringserve.protocol.usage import NEVER, Run
 from ringserve.sql import Database
-from ringserve.usage import gaps
 from ringserve.usage.runs import FORGOTTEN, Account, all_accounts, write_accounts
+from ringserve.usage.tables import last_restart
 
 MAX_ENDED_RUNS = 500
 """In the journal, where they tell a ledger that is lost whose logs it needs."""
@@ -21,7 +21,7 @@ def drop(
     db: Database, accounts: dict[int, Account], journaled: set[int], ended: set[int], now: float
 ) -> list[int]:
     """Return the runs that the journal may drop, and update the one that stands for them."""
-    forgot_at = gaps.last_restart(db)
+    forgot_at = last_restart(db)
     old = sorted(ended & journaled, key=lambda number: (_end(accounts[number]), number))
     dropped = old[:-MAX_ENDED_RUNS]
     account = accounts.get(FORGOTTEN)

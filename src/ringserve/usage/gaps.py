@@ -12,19 +12,12 @@ from msgspec.structs import replace
 from ringserve.protocol.usage import NEVER, Gap
 from ringserve.sql import Database
 from ringserve.usage.runs import Account, make_gap, read_accounts, write_accounts
+from ringserve.usage.tables import NEW_LEDGER, RESTORED, last_restart
 
-NEW_LEDGER = "the ledger was lost, and the logs have not shown that they reach back to its start"
 NO_OUTCOMES = "tokens and results were lost with the gateways' memory, before nodes kept logs"
-RESTORED = "the ledger is a restored backup, and not every gateway has reported since"
 CLOCK = "the loader's clock went back, so usage of this time may be dated in another period"
 UNPROVEN = "the ledger was lost, and cannot show that it gives what was exported of this time"
 ORPHANS = "requests were resent whose first sending the ledger no longer has, and are not counted"
-
-
-def last_restart(db: Database) -> float:
-    """When the ledger last began empty or as a backup, or 0."""
-    sql = "SELECT MAX(until) FROM usage_gaps WHERE cause IN (?, ?)"
-    return db.execute(sql, (NEW_LEDGER, RESTORED))[0][0] or 0
 
 
 def behind(db: Database, now: float) -> list[tuple[Account, Gap]]:
@@ -54,8 +47,9 @@ def doubts(db: Database) -> list[Gap]:
     """They say nothing of a total. Each is accepted once, for all of its time."""
     sql = "SELECT day, since, until FROM usage_gaps WHERE cause = ? ORDER BY day"
     found = [make_gap(row, CLOCK, *row[1:]) for row in db.execute(sql, (CLOCK,))]
-    ((unproven,),) = db.execute("SELECT unproven FROM usage_ledger")
-    if until := min(unproven, forgot_at := last_restart(db)):
+    ((unproven, old_restart),) = db.execute("SELECT unproven, old_restart FROM usage_ledger")
+    forgot_at = last_restart(db)
+    if forgot_at != old_restart and (until := min(unproven, forgot_at)):
         found.append(make_gap((UNPROVEN, forgot_at), UNPROVEN, 0, until))
     accepted = {name for (name,) in db.execute("SELECT gap FROM usage_accepted")}
     return [replace(gap, accepted=gap.id in accepted) for gap in found]

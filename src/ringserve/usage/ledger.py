@@ -5,14 +5,22 @@ replaced while it was paused, cannot make a count wrong.
 """
 
 import math
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 from ringserve.protocol.usage import NEVER, Booked, Gap, Run
 from ringserve.sql import Database
 from ringserve.usage import exports, forgotten, gaps, rewind, tables
 from ringserve.usage.booking import Arrival, Booking
 from ringserve.usage.runs import FORGOTTEN, UNWITNESSED, Account, read_accounts, write_accounts
-from ringserve.usage.tables import HOUR_S, LONG_S, add_gap, transaction
+from ringserve.usage.tables import (
+    HOUR_S,
+    LONG_S,
+    NEW_LEDGER,
+    RESTORED,
+    add_gap,
+    last_restart,
+    transaction,
+)
 
 RETENTION_S = 7 * 24 * HOUR_S
 MAX_REQUESTS = 30_000_000
@@ -42,14 +50,14 @@ class Ledger:
             if has_a_past and not db.has_table("usage_ledger"):
                 tables.create(db)
                 # Safeguard: a ledger that is missing is noticed
-                add_gap(db, "", gaps.NEW_LEDGER, None, 0, now)
+                add_gap(db, "", NEW_LEDGER, None, 0, now)
                 if not journal_at:
                     write_accounts(db, [_unwitnessed(0, now)])
             if db.path and db.has_table("backup") and db.has_table("usage_ledger"):
                 ((taken_at,),) = db.execute("SELECT MIN(taken_at) FROM backup")
                 tables.upgrade(db)
                 # Safeguard: a restored ledger is noticed
-                add_gap(db, "", gaps.RESTORED, None, taken_at - HOUR_S, now)
+                add_gap(db, "", RESTORED, None, taken_at - HOUR_S, now)
                 if journal_at <= taken_at:
                     write_accounts(db, [_unwitnessed(taken_at, now)])
                 db.execute("DROP TABLE backup")
@@ -81,7 +89,7 @@ class Ledger:
                     account.run = account.run.merge(run)
                     changed.append(account)
             write_accounts(db, changed + _witness(accounts.values()))
-            forgot_at = gaps.last_restart(db)
+            forgot_at = last_restart(db)
             ended = {n for n, a in accounts.items() if a.whole or a.is_written_off(forgot_at)}
             ended.discard(FORGOTTEN)
             wanted = {n for n, a in accounts.items() if n not in ended and a.run.since < NEVER}
@@ -98,9 +106,12 @@ class Ledger:
         known_unproven = min(mark.idle_since, marked) if mark else 0
         gaps.note_unproven(self._db, known_unproven)
         ((closed, unproven),) = self._db.execute("SELECT closed, unproven FROM usage_ledger")
+        # Accepting a clock's gap takes `closed` back, but not the journal's mark.
+        rewinds = (gap for gap in gaps.doubts(self._db) if gap.cause == gaps.CLOCK and gap.accepted)
+        is_void = any(gap.since < marked <= gap.until for gap in rewinds)
         # Safeguard: an old copy of the ledger is noticed
-        if now >= marked > max(closed, gaps.last_restart(self._db)):
-            add_gap(self._db, "", gaps.RESTORED, None, closed, now)
+        if now >= marked > max(closed, last_restart(self._db)) and not is_void:
+            add_gap(self._db, "", RESTORED, None, closed, now)
         if closed <= marked and min(unproven, marked) <= known_unproven:
             return []
         return [Run(MARK, "mark", "", 0, unproven, max(closed, marked))]
@@ -110,9 +121,10 @@ class Ledger:
             known = read_accounts(self._db, runs)
         return Booked({run: known[run].position if run in known else 0 for run in runs})
 
-    def book(self, arrivals: Iterable[Arrival]) -> list[Booked]:
+    def book(self, arrivals: Sequence[Arrival]) -> list[Booked]:
         with transaction(self._db) as horizon:
-            booking = Booking(self._db, horizon)
+            now = min((arrival.at for arrival in arrivals), default=NEVER)
+            booking = Booking(self._db, horizon, now)
             replies = [booking.take(arrival) for arrival in arrivals]
             booking.write()
         return replies
@@ -133,7 +145,7 @@ class Ledger:
 
     def _expires_before(self, now: float) -> float:
         db = self._db
-        catching_up = gaps.last_restart(db) > now - CATCH_UP_S
+        catching_up = last_restart(db) > now - CATCH_UP_S
         silent = (a for a, gap in gaps.behind(db, now) if gap.cause == a.silence)
         heard = max(min((each.booked_through for each in silent), default=now), now - AWAITED_S)
         latest = heard - MIN_RETENTION_S

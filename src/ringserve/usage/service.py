@@ -35,6 +35,7 @@ from ringserve.usage.booking import Arrival
 from ringserve.usage.exports import Export
 from ringserve.usage.ledger import Ledger
 from ringserve.usage.search import Collected, Search
+from ringserve.usage.tables import DamageError
 
 GATHER_S = 0.25
 """Reports wait this long to share a commit, unless a backlog waits or all of them have come."""
@@ -108,11 +109,15 @@ class LedgerService:
         """No run is booked through a later time."""
         self._rewinds: list[wire.Gap] = []
         """The times that come twice, since a loader's clock went back."""
+        self._damage = ""
+        """What a report has met. Booking may never read that row."""
         self.problem = ""
         """Why nothing can be booked at present."""
 
     def problems(self) -> list[Problem]:
         problems = []
+        if self._damage and not self.problem:
+            problems.append(Problem("ledger_down", f"{self._damage}; then restart the loader"))
         if abs(off_s := time.time() - self._now()) > CLOCK_OFF_S:
             text = (
                 f"the loader's clock has moved by {off_s:.0f} s, and usage is still dated as "
@@ -307,6 +312,8 @@ class LedgerService:
         except LinkError:
             raise
         except RingserveError as error:
+            if isinstance(error, DamageError):
+                self._damage = str(error)
             link.send(wire.Unanswerable(f"the store cannot do that: {error}"))
         finally:
             work.cancel()

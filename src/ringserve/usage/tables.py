@@ -24,6 +24,8 @@ STAMP = "t.amount + t.hour + t.generation % 999983 + t.tenant % 999983 + t.layer
 """A total's `stamp`, which shows a flipped bit. One that an older release wrote last has none."""
 DAYS = 10**6
 """A gap's `day` has this added for each earlier gap of its kind on that day."""
+NEW_LEDGER = "the ledger was lost, and the logs have not shown that they reach back to its start"
+RESTORED = "the ledger is a restored backup, and not every gateway has reported since"
 
 TABLES = {
     # One row. Details of requests that were dated up to `horizon` may be gone.
@@ -68,6 +70,10 @@ _MARK = bytes([DETAILS_VERSION])
 _encode = msgspec.msgpack.Encoder().encode
 _decode_request = msgspec.msgpack.Decoder(Request).decode
 decode_ring = msgspec.msgpack.Decoder(Ring).decode
+
+
+class DamageError(StoreError):
+    """A row is not as it was written."""
 
 
 def stamp(hour: int, generation: int, tenant: int, _: str, layer: int, __: str, amount: int) -> int:
@@ -128,7 +134,7 @@ def _naming_damage() -> Iterator[None]:
     try:
         yield
     except (msgspec.DecodeError, ArithmeticError, LookupError, TypeError, ValueError) as error:
-        raise StoreError(
+        raise DamageError(
             f"the ledger has a damaged row ({error!r}); restore a backup of it, or remove it, "
             "and it catches up from the nodes' logs"
         ) from error
@@ -142,11 +148,14 @@ def create(db: Database, found_version: int = 0) -> None:
         db.execute(f"ALTER TABLE {column}")
     # A period that ends by this time may have been exported, though no digest of it is kept.
     db.execute(f"ALTER TABLE usage_ledger ADD COLUMN unproven {TIME} DEFAULT 0")
+    # The last restart under an older release, which has given this ledger's reports as final since.
+    db.execute(f"ALTER TABLE usage_ledger ADD COLUMN old_restart {TIME} DEFAULT 0")
     db.execute("ALTER TABLE usage_totals ADD COLUMN stamp BIGINT")
     if found_version:
         if found_version < 3:
             older.migrate(db, found_version)
-        db.execute("UPDATE usage_ledger SET version = ?, unproven = closed", (VERSION,))
+        sql = "UPDATE usage_ledger SET version = ?, unproven = closed, old_restart = ?"
+        db.execute(sql, (VERSION, last_restart(db)))
     else:
         db.execute("CREATE INDEX usage_requests_began ON usage_requests (began)")
         db.execute(
@@ -178,6 +187,12 @@ def put_ring(db: Database, ring_id: RingId, ring: Ring) -> None:
         "ON CONFLICT DO NOTHING",
         (ring_id.generation, find_ring(db, ring_id), ring_id.load_id, _encode(ring)),
     )
+
+
+def last_restart(db: Database) -> float:
+    """When the ledger last began empty or as a backup, or 0."""
+    sql = "SELECT MAX(until) FROM usage_gaps WHERE cause IN (?, ?)"
+    return db.execute(sql, (NEW_LEDGER, RESTORED))[0][0] or 0
 
 
 def add_gap(
