@@ -8,3 +8,6 @@ a step back, new requests were taken for resends and left out.
 A gateway tells a resend by comparing its key's time with its arrival. The key was dated on the
 machine's clock, and the arrival on the clock as it was when the loader took the lead. Keys now use
 the second one too. `test_keys_are_dated_on_the_clock_of_usage_whatever_the_machines_says` shows it.
+
+By the code, a change of loaders with different clocks does the same. So a sending that bound its key is
+now never a resend, and one whose key has a time to come always is. `test_first_sent.py` has both cases.

@@ -27,11 +27,19 @@ def test_a_resend_by_id_was_first_sent_after_its_load_was_saved():
     assert [each.first_sent for each in rig.sent[Delivery]] == [0, SAVED_AT]
 
 
-@pytest.mark.parametrize(("bound_at", "first_sent"), [(NOW - 0.1, 0), (NOW - 60, NOW - 60)])
-def test_a_resend_by_key_was_first_sent_when_the_key_was_bound(bound_at, first_sent):
+@pytest.mark.parametrize(
+    ("bound_at", "new", "first_sent"),
+    [
+        (NOW - 0.1, False, 0),
+        (NOW - 60, False, NOW - 60),
+        (NOW - 60, True, 0),  # A loader with a slower clock has just taken over.
+        (NOW + 60, False, NOW + 60),  # One with a faster clock bound it.
+    ],
+)
+def test_a_resend_by_key_was_first_sent_when_the_key_was_bound(bound_at, new, first_sent):
     def bind():
         for each in rig.sent.pop(Bind, ()):
-            bound = Bound(each.question, each.input_hash, 1, at=bound_at, load_id=1001)
+            bound = Bound(each.question, each.input_hash, 1, at=bound_at, new=new, load_id=1001)
             rig.call("from_loader", bound)
 
     rig = serving()

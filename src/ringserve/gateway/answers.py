@@ -243,7 +243,7 @@ class Answers:
             self.fail(request, _key_reused())
             return
         request.fixed = message.generation
-        request.origin = Origin(message.load_id, message.at)
+        request.origin = Origin(message.load_id, message.at, message.new)
         request.token_at = now
         if request.draft is None:
             self._place(now, request)

@@ -40,6 +40,8 @@ class Origin(Struct, frozen=True):
     load_id: int
     bound_at: float = 0
     """A stored key may have a load id of 0. Its load was then saved before this Unix time."""
+    is_new: bool = False
+    """This sending bound the key."""
 
     def matches(self, load: Load) -> bool:
         # Safeguard: an id or key belongs to one load
@@ -149,12 +151,13 @@ class Request:
     def _first_sent(self, load: Load) -> float:
         """For a resend, the earliest time at which this load may have answered it. Otherwise 0."""
         origin = self.origin
-        if not (origin and self.fixed == load.generation and origin.matches(load)):
+        if not origin or origin.is_new or self.fixed != load.generation or not origin.matches(load):
             return 0
         if not origin.bound_at:
             return load.saved_at
-        # Its own arrival is known only roughly on the clock that bound the key.
-        return origin.bound_at if origin.bound_at < self.began - SKEW_S else 0
+        # Its own question may have been asked twice. A time to come is an earlier, faster loader's.
+        latest = self.began + self.token_at - self.arrived_at
+        return 0 if self.began - SKEW_S <= origin.bound_at <= latest + SKEW_S else origin.bound_at
 
     @property
     def made(self) -> int:
