@@ -8,7 +8,7 @@ from ringserve.answer import Options
 from ringserve.head import closing
 from ringserve.loader.drains import UNHEARD_S
 from ringserve.protocol.control import RingState
-from ringserve.protocol.operator import Done, Drain, Settled, Wait
+from ringserve.protocol.operator import Done, Drain, Replace, Settled, Wait
 from ringserve.protocol.sessions import Ended, Open
 from tests.gateway.rig import DRAINING, SERVING, Rig, load
 from tests.gateway.test_recovery import begun
@@ -117,3 +117,23 @@ def test_a_closed_head_finishes_a_silent_gateway_s_answers_however_long_they_are
     assert world.answer(waiting, UNHEARD_S + 30) is None
     world["h1"].busy = False
     assert world.answer(waiting, 10) == Settled(2)
+
+
+@pytest.mark.parametrize(("fields", "closed"), [({}, None), ({"in_service_at": 0}, True)])
+def test_a_head_is_not_closed_to_a_gateway_that_does_not_say_what_it_has_heard(fields, closed):
+    agent = Leader()
+    tell(agent, 5, **LEAVING["drains"])
+    assert is_taken(agent, 1, **fields)
+    agent.head.closing.tick(closing.OPEN_S, empty=False)
+    assert agent.head.report(True, agent.now).closed is closed
+
+
+def test_a_replaced_head_finishes_a_silent_gateway_s_answers_however_long_they_are():
+    world = Closing("h1 h2", "g1 g2")
+    world.load(plan("a", {"east": "h1"}))
+    world["g2"].cut_from_loader = world["h1"].busy = True
+    world.run(4)
+    waiting = world.begin(Replace("h1", "h2"))
+    assert world.answer(waiting, UNHEARD_S + 30) is None
+    world["h1"].busy = False
+    assert world.answer(waiting, 10) == Done()

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from ringserve.health.slowness import Sample, Slowness
 from ringserve.health.watch import Watch
 from ringserve.protocol.fence import RingId
 from tests.health.test_sick_hosts import FAULTS, HOSTS, RING
@@ -53,3 +54,19 @@ def test_a_new_loader_leaves_a_host_that_slowed_before_it_started(fault):
     world.restart()
     world.run(10)
     assert in_force(world) == (1, "h1 h2 h7 h4")
+
+
+@pytest.mark.parametrize(
+    ("other", "slow"),
+    [
+        (Sample("h1", 0.03, 1, 0.03, 6), set()),
+        (Sample("h1", 0.03, 1, 0.01, 900), set()),
+        (Sample("h1", 0.03, 1, 0.03, 59), {2}),
+    ],
+    ids=["began after both slowed", "slowed too", "never slowed"],
+)
+def test_a_past_counts_only_beside_one_that_is_as_old(other, slow):
+    slowness = Slowness(2, 0.008, keeps_peaks=True)
+    samples = {1: other, 2: Sample("h2", 0.03, 1, 0.01, 60)}
+    found = [slowness.find(samples, now) for now in range(20)]
+    assert set().union(*found) == slow

@@ -51,7 +51,7 @@ class Host:
         """Other weights of the same shape and settings cost the same, so a past outlasts them."""
         work = replace(load.pin, digests={}, date=UNSET), load.plan.settings, ring.stages[index]
         before, past = self.pasts.get((ring.name, index), (None, Usual()))
-        usual = Usual(past.least if before == work else 0)
+        usual = Usual(past.least, past.age_s) if before == work else Usual()
         self.pasts[ring.name, index] = work, usual
         return usual
 

@@ -328,6 +328,7 @@ class Supervisor:
             self._layers_cost.row_s,
             round(self._stalled_s, 3),
             self._usual.least,
+            self._usual.age_s,
         )
 
     def check_invariants(self) -> None:

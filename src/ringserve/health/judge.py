@@ -184,7 +184,8 @@ class Judge:
         for stage in evidence.stages:
             if stage and stage.row_s and stage.state == "ready":
                 cost_s = stage.fixed_s + PROBE_ROWS * stage.row_s
-                samples[stage.index] = Sample(hosts[stage.index], cost_s, stage.busy, stage.usual_s)
+                past = stage.usual_s, stage.usual_age_s
+                samples[stage.index] = Sample(hosts[stage.index], cost_s, stage.busy, *past)
         slow = self._stage_costs.find(samples, self._now)
         self._strained = len(self._stage_costs.lately_slow(samples, self._now)) > 1
         if len({hosts[index] for index in slow}) == 1:
@@ -197,7 +198,8 @@ class Judge:
         for start, end in sorted(row_links(evidence.ring)):
             word = evidence.words.get(start, {}).get(end)
             if evidence.stages and word and word.byte_s:
-                samples[start, end] = Sample(start, word.byte_s, word.busy, word.usual_byte_s)
+                past = word.usual_byte_s, word.usual_age_s
+                samples[start, end] = Sample(start, word.byte_s, word.busy, *past)
         slow = self._link_costs.find(samples, self._now)
         if self._strained:
             return

@@ -8,7 +8,8 @@
 - A stage's past belongs to its place in the ring, so a standby that is no better is found slow too.
   A link's belongs to its two hosts, since a network may have several speeds.
 - Hosts keep the least of their own costs too, so that a new loader or generation does not take a
-  sick host's for normal.
+  sick host's for normal. Such a past is compared only with others that are as old, since a younger
+  one may have begun after all hosts had slowed.
 """
 
 from collections.abc import Hashable
@@ -23,6 +24,8 @@ slow may work for half of that."""
 SAMPLE_S = 0.5
 SMOOTHING = 0.1
 PEAK_HALF_LIFE_S = 15.0
+SAME_AGE_S = 5.0
+"""Pasts that began together differ in age by less than this."""
 
 Key = TypeVar("Key", bound=Hashable)
 """What a past belongs to."""
@@ -35,6 +38,7 @@ class Sample(NamedTuple):
     cost: float
     busy: float
     usual: float = 0
+    usual_age_s: float = 0
 
 
 @dataclass
@@ -43,6 +47,8 @@ class Usual:
 
     least: float = 0
     """The least that `smooth` has been, or 0 until that is known."""
+    age_s: float = 0
+    """For how long it has been measured."""
     smooth: float = 0
     _samples: int = 0
     _due_s: float = 0
@@ -52,12 +58,10 @@ class Usual:
         self.smooth += (cost - self.smooth) * max(SMOOTHING, 1 / self._samples)
         # The first samples come from a few probes, so they set no record.
         if self._samples * SMOOTHING > 1:
-            self.lower(self.smooth)
-
-    def lower(self, cost: float) -> None:
-        self.least = min(self.least or cost, cost or self.least)
+            self.least = min(self.least or self.smooth, self.smooth)
 
     def tick(self, elapsed_s: float, cost: float) -> None:
+        self.age_s += elapsed_s
         self._due_s -= elapsed_s
         if self._due_s <= 0:
             self._due_s = SAMPLE_S
@@ -79,7 +83,6 @@ class _Past:
 
     def ratio(self, sample: Sample) -> float:
         self.usual.add(sample.cost)
-        self.usual.lower(sample.usual)
         return sample.cost / (self.usual.least or self.usual.smooth)
 
 
@@ -109,15 +112,23 @@ class Slowness(Generic[Key]):
             if is_peak and self._is_slow(samples[key].cost, ratio):
                 past.peak, past.peaked_at = ratio, now
         slow = {}
-        for key, (host, cost, busy, _) in samples.items():
+        remembered = {
+            key: max(ratios[key], sample.cost / (sample.usual or sample.cost or 1))
+            for key, sample in samples.items()
+        }
+        for key, (host, cost, busy, _, age_s) in samples.items():
             past = self._pasts[key]
             ratio = ratios[key]
-            if ratio >= self._limit:
+            if remembered[key] >= self._limit:
                 others = [other for other in samples if samples[other].host != host]
-                peaks = (self._pasts[other].recent_peak(now) for other in others)
+                peaks = [self._pasts[other].recent_peak(now) for other in others]
                 usual = median(ratios[other] for other in others) if others else ratio
                 # Safeguard: hosts that are slow in turn share a fault
                 ratio /= max(1, usual, *peaks)
+                as_old = [each for each in others if samples[each].usual_age_s > age_s - SAME_AGE_S]
+                if as_old:
+                    usual = median(remembered[other] for other in as_old)
+                    ratio = max(ratio, remembered[key] / max(1, usual, *peaks))
             since = now if past.slow_since is None else past.slow_since
             established = now - since >= SLOW_FOR_S
             # Safeguard: what is slow but holds nothing up is left alone

@@ -137,6 +137,7 @@ class Watch:
                 round(peer.busy, 3),
                 peer.stalled_s,
                 peer.usual.least,
+                peer.usual.age_s,
             )
             for host, peer in self._peers.items()
         )

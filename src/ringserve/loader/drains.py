@@ -4,7 +4,8 @@
 - A ring that completes no row is waited for until its requests have timed out, and for as long
   again as a standby may need to load.
 - A gateway that is out of contact does not know of the drain, and could keep the ring busy for
-  ever. So what it alone may still run gets `UNHEARD_S`, unless the head says that it has closed.
+  ever. So what it alone may still run gets `UNHEARD_S`, unless the head says that it has closed,
+  or has handed over.
 - A loader that hears no node at all may be the one that is cut off, so it counts no time.
 """
 
@@ -25,13 +26,20 @@ def is_stuck(review: Review, ring: LiveRing) -> bool:
     busy = [gateway for gateway in gateways.values() if ring.id not in gateway.drained]
     silent = review.state.gateways.keys() - gateways.keys()
     report = review.fleet.report(ring)
-    unheard = silent and not busy and not (report and report.closed)
+    unheard = silent and not busy and not (report and (report.closed or handed_over(review, ring)))
     if unheard and review.waited("unheard", ring.id) >= UNHEARD_S:
         return True
     if not report and (silent or any(ring.id in gateway.healthy for gateway in busy)):
         return False  # Only the loader may have lost the head. A gateway ends what stalls.
     still_s = review.waited("still", ring.id, report.rows_done if report else None)
     return still_s >= load.plan.limits.stall_s + 2 * load.pin.load_s
+
+
+def handed_over(review: Review, ring: LiveRing) -> bool:
+    """Whether this is an outgoing placement whose head has heard so, and takes no more requests."""
+    in_force = review.state.live[ring.id.generation].rings[ring.id.ring]
+    head = review.fleet.agents.get(ring.ring.head)
+    return in_force.outgoing is ring and head is not None and head.has(ring.sequence)
 
 
 def is_overdue(review: Review, ring: LiveRing) -> bool:

@@ -235,7 +235,9 @@ def _has_drained(review: Review, outgoing: LiveRing) -> bool:
     paused = report and report.intact and not review.fleet.silent(outgoing.hosts)
     if not report or not (report.healthy or paused):
         return review.waited("broken", outgoing.id) >= BROKEN_S
-    head_is_done = report.running + report.waiting == 0 and not review.routed(outgoing.sequence)
+    # Until the head has heard, a silent gateway may have begun an answer since the report.
+    empty = report.running + report.waiting == 0 and drains.handed_over(review, outgoing)
+    head_is_done = empty and not review.routed(outgoing.sequence)
     return head_is_done or drains.is_overdue(review, outgoing)
 
 

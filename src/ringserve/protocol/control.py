@@ -181,6 +181,8 @@ class StageStatus(Struct, frozen=True):
     """For how long in all its steps have stood still, which those costs leave out."""
     usual_s: float = 0
     """The least that a probe's step has cost here for any length of time, or 0 if unknown."""
+    usual_age_s: float = 0
+    """For how long that has been measured."""
 
 
 class Staged(Struct, frozen=True):

@@ -46,3 +46,5 @@ class Neighbour(Struct, frozen=True, array_like=True):
     """For how long in all rows from there have stood still on their way. It only grows."""
     usual_byte_s: float = 0
     """The least that `byte_s` has been for any length of time, or 0 if that is unknown."""
+    usual_age_s: float = 0
+    """For how long that has been measured."""

@@ -55,8 +55,9 @@ class Open(Struct, frozen=True, tag=True):
     """How much of the time to the first token has gone already."""
     began: float = 0
     """Now, on the loader's clock."""
-    in_service_at: int = 0
-    """The sequence of the gateway's assignment, or 0 if by that the ring drains or rests."""
+    in_service_at: int | None = None
+    """The sequence of the gateway's assignment, or 0 if by that the ring drains or rests. None from
+    a release that does not say."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
@@ -164,7 +165,7 @@ class RingReport(Struct, frozen=True, tag=True):
     """The share of the running sessions' cache that the standby holds a copy of."""
     closed: bool | None = None
     """It starts no answer for a gateway that has not heard of a drain or a rest. None from a
-    release whose heads never close."""
+    release whose heads never close, or beside a gateway that does not say what it has heard."""
 
 
 GatewayToHead = Open | Cancel | Confirm | Refused
