@@ -129,9 +129,9 @@ def test_a_head_is_not_closed_to_a_gateway_that_does_not_say_what_it_has_heard(f
 
 
 def test_a_replaced_head_finishes_a_silent_gateway_s_answers_however_long_they_are():
-    world = Closing("h1 h2", "g1 g2")
+    world = Closing("h1 h2", "g1")
     world.load(plan("a", {"east": "h1"}))
-    world["g2"].cut_from_loader = world["h1"].busy = True
+    world["g1"].cut_from_loader = world["h1"].busy = True
     world.run(4)
     waiting = world.begin(Replace("h1", "h2"))
     assert world.answer(waiting, UNHEARD_S + 30) is None

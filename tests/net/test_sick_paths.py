@@ -78,6 +78,19 @@ def test_a_gateway_s_dial_fails_if_only_small_packets_pass(head, monkeypatch):
     assert failure.cause == "small packets pass, but a full-size probe does not"
 
 
+@pytest.mark.xfail(strict=True, reason="an older standby gets no full-size probe, so it looks well")
+def test_a_gateway_s_dial_of_an_older_agent_fails_too_if_only_small_packets_pass(head, monkeypatch):
+    check = Identity.check
+
+    def without_the_field(identity, peer, certificate, *, dialled):
+        return replace(check(identity, peer, certificate, dialled=dialled), full_size=False)
+
+    monkeypatch.setattr(Identity, "check", without_the_field)
+    monkeypatch.setattr(link, "CONNECT_S", HANG_S)
+    drop_over(head.listener, 5000)
+    assert head.run(link.try_dials(head.gateway, {"h1": head.address}))
+
+
 @pytest.mark.parametrize("older", ["gateway", "head"])
 def test_a_node_that_knows_no_full_size_dial_still_links(head, monkeypatch, older):
     connect, check = link._connect, Identity.check
