@@ -125,3 +125,14 @@ def test_a_prompt_that_has_had_one_turn_is_not_passed_for_ever_by_new_tenants():
         ring.after(number / 30, lambda name=f"t{number}": ring.ask(300, 1, tenant=name))
     ring.run(50)
     assert max(ring.now - request.arrived for request in ring.running) < 25
+
+
+def test_an_answer_advances_while_the_old_head_reads_the_replay_that_has_its_room():
+    old = Pipeline(1, row_s=0.1, cache_rows=4000)
+    holder = old.replay(3000, 5, tenant="b")
+    old.run(2)
+    move = Move(old, cache_rows=4000)
+    paused = move.new.replay(3500, 5)
+    move.run(330)
+    assert holder.times and paused.finished
+    assert paused.times[0] - paused.arrived > 180 > paused.longest_standstill(move.new.now)

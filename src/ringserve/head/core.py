@@ -387,8 +387,9 @@ class Head:
         self._progress_rows = self._totals.rows_done
         silent: defaultdict[int, list[int]] = defaultdict(list)
         advancing: defaultdict[int, list[int]] = defaultdict(list)
-        # Only so much is ahead of one that is pressed: some rows, and the turns that follow them.
-        line_moves = work.served_pressed or bool(work.turns)
+        # Only so much is ahead of one that is pressed: some rows, here or at the head before, and
+        # the turns that follow them.
+        line_moves = bool(work.served_pressed or work.turns or work.predecessor_sessions)
         work.served_pressed = False
         for session in work.sessions.values():
             if session.made == session.progress_mark:
