@@ -8,7 +8,7 @@ from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Drain, Failure, Forget, GetHistory, Undrain, Unload
 from tests.faults.conftest import start  # noqa: F401
 from tests.faults.scenario import BRISK, completion
-from tests.loader.test_catching_up import open_to_requests
+from tests.loader.test_catching_up import open_to_requests, restore
 from tests.loader.world import Node, World, plan
 
 EAST = ring("east", "h1 h2", 12)
@@ -122,3 +122,19 @@ def test_a_snapshot_of_the_journal_drains_a_host_that_joined_later_and_is_away()
     world.restart()
     world.run(30)
     assert not isinstance(world.ask(Drain(("h2",))), Failure)
+
+
+@known("how far a gateway had fallen behind is known only to the first loader that it joins")
+def test_a_gateway_that_missed_keys_stands_in_for_none_under_a_later_loader():
+    world = World("h1", "g1 g2")
+    world["g1"].incarnation, world["g2"].incarnation = 2, 3
+    world.load(plan("a", {"east": "h1"}))
+    backup = list(world.disk)
+    world["g2"].up = False
+    world.load(plan("b", {"east": "h1"}))
+    world["g1"].up, world["g2"].up = False, True
+    restore(world, backup)
+    world.run(10)
+    world.restart()
+    world.run(10)
+    assert "g1" in world.core.sole_keepers()
