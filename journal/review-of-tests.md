@@ -79,3 +79,18 @@ same story passes. That line hides nothing: a stage that stays `stopping` fails 
 The seed's passing never showed this. It already passed on the commit before `5218619`, with another
 story, and today it has no move at all. Any seed in `test_rare_runs` may have lost its story in the same
 way, so a bug needs a test of its own.
+
+## Seed 311436641970, "healthy stage disturbed"
+
+It is the one failure in 3,000 runs from seed 311436641899 on `f777e04`, and **it still fails**. The trace points at the checker:
+
+| Time | What happens |
+|---|---|
+| 3.000 s | The process list shows stage 0 of ring `west` on h2, as pid 11 |
+| 3.548 s | The operator replaces h2 by h1. The stage on h2 is stopped at 4.507 s, as it should be |
+| 5.830 s | The operator replaces h1 by h2, which starts the stage again |
+| 5.831 s | The next process list shows it on h2, as pid 36 |
+
+Both moves were asked for. The checker excuses a new process if it has seen the stage on another host, or if a replace was under
+way at the earlier list. Here the first move began and ended between two lists. The checker was not changed: its replacement
+must be as strict, and needs a review.
