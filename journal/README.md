@@ -125,11 +125,13 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 
 One entry for each: who found it, its cause, its fix and its test. The [README](../README.md#known-issues) lists those still open.
 
+- [Accepting a clock's gap later looked like a restored backup](bug-accepted-clock-gap-faked-a-restore.md)
 - [An amendment did not stop a move that it contradicted](bug-amendment-ignores-a-move.md)
 - [`--amend --keep-hosts` moved a canary](bug-amendment-moves-canary.md)
 - [An amendment from another folder could not move off a dead host](bug-amendment-needs-dead-host.md)
 - [`load --amend` succeeded for a ring that could not start](bug-amendment-reports-success.md)
 - [An amendment changed the model's folder unchecked](bug-amendment-to-wrong-folder.md)
+- [An archiver of PostgreSQL's log stopped loads and keyed requests](bug-archiver-taken-for-a-replica.md)
 - [YaRN's attn_factor was applied, though the reference ignores it](bug-attn-factor.md)
 - [`backup` copied a damaged file, and could not finish on a slow link](bug-backup-of-damage.md)
 - [A plug-in's big-endian weights changed their values in a stage](bug-big-endian-weights.md)
@@ -143,6 +145,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A gateway that is cut off together with a ring goes on using weights that were rolled back or unloaded](bug-cut-off-gateway-old-weights.md)
 - [A damaged `keys.sqlite` was in no `status`, and moving it away gave a key a second answer](bug-damaged-keys-file.md)
 - [A damaged row of the ledger stopped the loader at every start](bug-damaged-ledger-row-stopped-the-loader.md)
+- [A damaged total was in no status, and was backed up](bug-damaged-total-in-backups.md)
 - [A draft call became a real one if text came before the thinking](bug-draft-call-after-text.md)
 - [A drain cut the answers of a gateway that was cut off from the loader](bug-drain-cuts-unheard-gateway.md)
 - [The last ring could be drained without `--force`](bug-drain-of-last-ring-in-a-swap.md)
@@ -171,13 +174,17 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Requests that a gateway had held passed `sessions`](bug-held-requests-pass-limits.md)
 - [Text that the gateway held back and dropped was billed](bug-held-text-billed.md)
 - [`load --hold` gave the new weights all traffic](bug-hold-joins-a-full-load.md)
+- [After a fast clock was set right, all new usage was dropped](bug-horizon-of-a-fast-clock.md)
 - [A ring that was taken for idle still took requests](bug-idle-ring-takes-requests.md)
 - [A loader that was cut off in a drain cut answers that had never paused](bug-isolated-loader-cuts-drain.md)
 - [A flipped bit in the journal was believed](bug-journal-flipped-bit.md)
 - [`load --keep-hosts` gave up with no loader](bug-keep-hosts-does-not-wait.md)
 - [`--keep-hosts` threw the ring's spare away](bug-keep-hosts-drops-the-spare.md)
 - [`usage --keep` could not relieve a full ledger](bug-keep-on-full-ledger.md)
+- [A step of the loader's clock billed keyed requests twice, or not at all](bug-keys-dated-on-another-clock.md)
+- [A revoked key worked while any process had the keys file open for writing](bug-keys-file-held-open.md)
 - [A broken keys file ended all rereading, and a half-saved one locked tenants out](bug-keys-file.md)
+- [Keys that came from a pipe were revoked 0.7 s after the start](bug-keys-from-a-pipe.md)
 - [One request that lacked room blocked all tenants](bug-lack-of-room-blocks-all.md)
 - [Loads and keys were confirmed that a replica lacked](bug-lagging-replica.md)
 - [A large usage report always failed on PostgreSQL](bug-large-report.md)
@@ -189,6 +196,8 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A ring's only host that dropped large packets was never moved](bug-lone-host-drops-large-packets.md)
 - [A ring's only host kept its moved stages when it woke with no loader](bug-lone-host-keeps-stages.md)
 - [A long lease kept a ring's only host from being replaced](bug-lone-host-long-lease.md)
+- [One long prompt shut out short ones](bug-long-prompt-shuts-out-short-ones.md)
+- [The longest silence cut and refused sound requests](bug-longest-silence-cuts-sound-requests.md)
 - [Three formats took invalid text](bug-loose-formats.md)
 - [A lost journal gave a complete report without the runs that it had known](bug-lost-journal-forgot-runs.md)
 - [A key got a second answer while the gateway that had it was silent](bug-lost-key-silent-gateway.md)
@@ -206,6 +215,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Long after a restore, a failed swap was not undone](bug-no-restoration-after-restore.md)
 - [Shares of the cache did not hold in a live move](bug-no-share-in-live-move.md)
 - [A tokenizer's normalizer could make a control token of a user's text](bug-normalizer-makes-a-token.md)
+- [Beside an old gateway that was cut off, a reload never ended](bug-old-gateway-holds-a-drain.md)
 - [After a restore, a generation that had been replaced answered again](bug-old-journal-revives-generation.md)
 - [Before Linux 6.15, a ring stayed down long after a cut](bug-old-kernel-after-a-cut.md)
 - [An overlapping oneOf was taken for anyOf in keys](bug-one-of-in-keys.md)
@@ -223,8 +233,10 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Reasoning did not reach templates that call it thinking](bug-reasoning-as-thinking.md)
 - [A rebuilt ledger changed periods that had been complete](bug-rebuilt-ledger-changed-complete-periods.md)
 - [A refused request stayed `unknown` in usage](bug-refused-stays-unknown.md)
+- [After all hosts had slowed, a reload moved one of them](bug-reload-singles-out-a-host.md)
 - [A request that was repeated often froze the head later](bug-repeated-request-freezes-head.md)
 - [A failed rollback, repeated, went one load further back](bug-repeated-rollback-goes-further.md)
+- [`replace` cut the answer of a gateway that was cut off from the loader](bug-replace-cuts-unheard-gateway.md)
 - [`load` succeeded while a replaced gateway still served the old generation](bug-replaced-gateway-not-fenced.md)
 - [A burst of replays dropped the gateway's link, for ever](bug-replays-drop-the-link.md)
 - [Requests took gigabytes against a bound of 512 MiB](bug-request-memory.md)
@@ -250,8 +262,10 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Plain traffic got a healthy last host moved](bug-sampling-counts-as-slowness.md)
 - [One schema could crash, block or exhaust a gateway](bug-schema-takes-the-gateway.md)
 - [Costly schemas held up every new schema in the last stage](bug-schemas-block-the-last-stage.md)
+- [A second late resend reopened an exported period](bug-second-late-resend-reopened-a-period.md)
 - [The last stage's second record died with its agent, and could kill it](bug-second-record-died-with-its-agent.md)
 - [A low `hung_s` stopped a sound ring](bug-short-hung-s-stops-ring.md)
+- [In a rolling upgrade, a sick gateway can get a sound head moved (open)](bug-sick-gateway-moves-a-head.md)
 - [Requests could be silent without bound](bug-silences-without-bound.md)
 - [Connections that said nothing used up a node's files](bug-silent-connections.md)
 - [Slow commits kept the loader's timers from running out](bug-slow-commits.md)
@@ -278,6 +292,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A canary made a third generation on a host](bug-three-generations-on-a-host.md)
 - [A panic in the tokenizer ended the gateway](bug-tokenizer-panic.md)
 - [Gateways with different versions of `tokenizers` gave different prompts](bug-tokenizers-version.md)
+- [Turns in a full cache did nothing but replay](bug-turns-thrash.md)
 - [Two floods shut a third tenant out](bug-two-floods-shut-out-third.md)
 - [In a ring of two hosts, a head that refused connections was never suspected](bug-two-hosts-refused-dial.md)
 - [In a ring of two hosts, the sound one was given up](bug-two-hosts-wrong-end.md)
@@ -289,6 +304,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [`up v7.toml` served v8 after an interrupted `up v8.toml`](bug-up-serves-interrupted-plan.md)
 - [A failed `up` cut a running cluster off from its loader](bug-up-takes-foreign-folder.md)
 - [An upgraded gateway changed a running generation's prompts](bug-upgrade-changed-prompts.md)
+- [An upgrade reopened periods if a backup had ever been restored](bug-upgrade-doubted-old-restores.md)
 - [An upgrade could stop the ring that an unloaded rollback had left](bug-upgrade-drains-ring-after-unloaded-rollback.md)
 - [Limits of usage that remain](bug-usage-limits-that-remain.md)
 - [A request's wait followed rings that could not answer it](bug-waits-by-other-rings.md)
