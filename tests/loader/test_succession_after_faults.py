@@ -197,3 +197,58 @@ def test_an_upgrade_keeps_the_ring_that_an_earlier_release_left_after_an_unloade
     journal.retire_generations(3, 3)
     world.run(3)
     assert serving(world) == {("b", "h2")}
+
+
+def failed_on_west_which_then_rested():
+    world = loaded("a", BOTH)
+    world["h2"].bad_models.add("b")
+    why(world.load(plan("b", BOTH, rings_at_a_time=1)))
+    world.ask(op.Drain(hosts=("h2",)))
+    world.ask(op.Undrain(hosts=("h2",)))
+    world.restart()
+    world.run(3)
+    return world
+
+
+def test_a_brief_drain_does_not_keep_the_old_weights_from_being_restored():
+    world = failed_on_west_which_then_rested()
+    world.ask(op.Unload(2))
+    world["h2"].crashing_models.add("z")
+    why(world.load(plan("z", {"west": "h2"}, strategy="swap")))
+    world.run(3)
+    assert ("a", "h2") in serving(world)
+
+
+def test_a_brief_drain_does_not_make_a_failed_load_the_default():
+    world = failed_on_west_which_then_rested()
+    world.load(plan("c", BOTH))
+    assert previous(world) == "a"
+
+
+def test_a_failed_rollback_to_a_named_generation_does_not_make_it_the_default():
+    world = loaded("abc")
+    world["h1"].bad_models.add("a")
+    why(world.load(plan("a", EAST), force=True, rolls_back=1))
+    assert serving(world) == {("c", "h1")}
+    assert "name a generation" in why(world.ask(op.GetLoad("previous")))
+
+
+def test_a_failed_rollback_is_not_repeated_once_its_target_is_unloaded():
+    world = loaded("ab", BOTH, strategy="swap")
+    world["h2"].crashing_models.add("a")
+    roll_back(world)
+    world.ask(op.Unload(1))
+    assert "was unloaded" in why(world.ask(op.GetLoad("previous")))
+
+
+@pytest.mark.parametrize("noticed", [False, True])
+@pytest.mark.parametrize("next_fails", [False, True])
+def test_weights_whose_unload_the_journal_missed_are_no_default(next_fails, noticed):
+    world = loaded("ab")
+    copy = backup(world)
+    world.ask(op.Unload(2))
+    restore(world, copy, noticed)
+    if next_fails:
+        world["h1"].bad_models.add("c")
+    world.load(plan("c", EAST))
+    assert "name a generation" in why(world.ask(op.GetLoad("previous")))

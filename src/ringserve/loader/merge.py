@@ -116,7 +116,8 @@ def _merge_load(journal: Journal, assigned: AssignedLoad) -> None:
     # Safeguard: a load's completion comes back from the nodes
     if assigned.completion:
         _merge_completion(journal, live, assigned.completion)
-    if assigned.took_over and not live.took_over:
+    # A takeover in part can be taken back, so a journal that saw the load fail knows better.
+    if assigned.took_over and not live.took_over and (live.missed_at or not live.failed):
         journal.write(records.TookOver(load.generation))
     for step in (RingState.PLACING, RingState.SERVING, RingState.DRAINING, RingState.RETIRED):
         journal.move((live.rings[name] for name, at in assigned.states.items() if at >= step), step)

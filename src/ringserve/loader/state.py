@@ -418,8 +418,11 @@ class State(Struct):
         self._note_takeover_in_part()
 
     def _note_takeover_in_part(self) -> None:
-        """A load that was stopped part way has taken over too, if it is all that is left."""
+        """A load that was stopped part way has taken over too, while it is all that is left."""
         answering = {ring.id.generation for ring in self.answering()}
+        for each in self.kept():
+            if each.in_part and any(older < each.generation for older in answering):
+                each.took_over = each.in_part = False  # The older rings were only resting.
         if len(answering) != 1 or self.doubted:
             return
         live = self.live[answering.pop()]

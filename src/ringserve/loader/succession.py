@@ -57,15 +57,17 @@ def previous(review: Review) -> int:
     if in_doubt or may_be_replaced(state, current, None):
         raise _unclear(f"the journal may lack a load after generation {current.generation}")
     last = next(state.kept())
-    if last.load.rolls_back and last.failed and not last.unloaded:
-        return last.load.rolls_back
+    # A failed rollback that changed nothing does not make the number that it named the default.
+    repeats = last is current or last.load.rolls_back == current.generation
+    if last.load.rolls_back and last.failed and not last.unloaded and repeats:
+        return _target(state, last)
     if _is_being_replaced(state, current):
         rollback = state.load(current.rejected_by)
         if rollback and not current.spared:
-            return rollback.load.rolls_back
+            return _target(state, rollback)
         if current.unloaded:
             raise _unclear(f"generation {current.generation} served last, but was unloaded")
-        return _unless_rejected(current)
+        return _unless_rejected(state, current)
     if current.load.rolls_back:
         if current.unloaded or not (current.failed or current.within(RingState.SERVING)):
             raise _unclear(f"generation {current.generation} was a rollback, and was unloaded")
@@ -76,7 +78,7 @@ def previous(review: Review) -> int:
     was_missed = any(first <= current.generation <= last for first, last in state.missed)
     if earlier and was_missed and current.load.follows < earlier.generation:
         raise _unclear(f"generation {earlier.generation} served before, but may have been unloaded")
-    return _unless_rejected(earlier) if earlier else 0
+    return _unless_rejected(state, earlier) if earlier else 0
 
 
 def _is_being_replaced(state: State, current: LiveLoad) -> bool:
@@ -89,10 +91,20 @@ def _is_being_replaced(state: State, current: LiveLoad) -> bool:
     return displaced and any(not each.held for each in later)
 
 
-def _unless_rejected(load: LiveLoad) -> int:
+def _target(state: State, rollback: LiveLoad) -> int:
+    target = state.load(rollback.load.rolls_back)
+    if target and target.unloaded:
+        raise _unclear(f"generation {target.generation} was to come back, but was unloaded")
+    return rollback.load.rolls_back
+
+
+def _unless_rejected(state: State, load: LiveLoad) -> int:
     if load.rejected_by or load.dropped:
         fate = "rolled back" if load.rejected_by else "unloaded"
         raise _unclear(f"generation {load.generation} served before this one, but was {fate}")
+    # An end with no drain and no successor may be an unload whose record a restore has lost.
+    if load.retired_serving and all(each.load.follows != load.generation for each in state.kept()):
+        raise _unclear(f"generation {load.generation} served before, but may have been unloaded")
     return load.generation
 
 
