@@ -135,6 +135,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [YaRN's attn_factor was applied, though the reference ignores it](bug-attn-factor.md)
 - [`backup` copied a damaged file, and could not finish on a slow link](bug-backup-of-damage.md)
 - [A plug-in's big-endian weights changed their values in a stage](bug-big-endian-weights.md)
+- [A brief drain made a failed load the standing one for good](bug-brief-drain-made-a-failed-load-standing.md)
 - [A canary was placed on a drained ring](bug-canary-on-drained-ring.md)
 - [`load --hold` changed a share past its guard, with no history](bug-canary-share-unguarded.md)
 - [A canary took conversations that were under way](bug-canary-takes-old-conversations.md)
@@ -161,6 +162,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A failed load stranded the generation that served](bug-failed-load-strands-serving-generation.md)
 - [A failed load that had all traffic was passed over](bug-failed-load-with-all-traffic.md)
 - [A failed `replace` moved a ring that waited](bug-failed-replace-moves-waiting-ring.md)
+- [A failed `rollback N` made N the default](bug-failed-rollback-set-the-default.md)
 - [The rings of a failed load took all traffic](bug-failed-rollout-takes-all-traffic.md)
 - [Three ways in which a failed swap left nothing to answer](bug-failed-swap-leaves-nothing.md)
 - [After a loader with a fast clock, every report was complete](bug-fast-clock-made-reports-complete.md)
@@ -250,6 +252,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A restore undid an amendment of the standbys, with every node up](bug-restore-mixes-standbys.md)
 - [Agents' memory rose with every reload](bug-retired-heads-stay-in-memory.md)
 - [Two rings passed a prompt to and fro for ever](bug-rings-pass-a-prompt-round.md)
+- [After a restore, `rollback` loaded weights that had been unloaded](bug-rollback-after-a-missed-unload.md)
 - [After a restore, a rollback skipped a load](bug-rollback-after-restore.md)
 - [On an upgraded journal, a rollback loaded the current weights again](bug-rollback-on-upgraded-journal.md)
 - [A rollback did not use the rings that run](bug-rollback-on-wrong-rings.md)
@@ -296,6 +299,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Two floods shut a third tenant out](bug-two-floods-shut-out-third.md)
 - [In a ring of two hosts, a head that refused connections was never suspected](bug-two-hosts-refused-dial.md)
 - [In a ring of two hosts, the sound one was given up](bug-two-hosts-wrong-end.md)
+- [Two long prompts shut out another tenant (open)](bug-two-long-prompts-shut-out-a-tenant.md)
 - [`unload` did not name a host whose former machine still had the stages](bug-two-machines-one-name.md)
 - [A key that was never answered got 410](bug-unanswered-key-gets-410.md)
 - [The loader restored weights that were unloaded](bug-unloaded-weights-restored.md)

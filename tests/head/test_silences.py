@@ -54,6 +54,19 @@ def test_a_long_prompt_shuts_out_no_short_ones(tenant, rows):
     assert all(each.finished and each.times[0] - each.arrived < 10 for each in short)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="two long prompts take another tenant's share"
+)
+def test_two_long_prompts_leave_another_tenant_its_share():
+    ring = Pipeline(1, step_s=0.005, row_s=0.0024)
+    for tenant in "ac":
+        ring.ask(30_000, 5, tenant=tenant)
+        ring.run(1.5)
+    short = ring.offer(1, 60, 90, 5, tenant="b")
+    ring.run(300)
+    assert all(each.finished and each.times[0] - each.arrived < 10 for each in short)
+
+
 def test_a_pressed_prompt_leaves_its_own_tenants_short_ones_a_part():
     ring = Pipeline(1, step_s=0.005, row_s=0.0024)
     long = ring.ask(30_000, 5)
