@@ -82,7 +82,7 @@ way, so a bug needs a test of its own.
 
 ## Seed 311436641970, "healthy stage disturbed"
 
-It is the one failure in 3,000 runs from seed 311436641899 on `f777e04`, and **it still fails**. The trace points at the checker:
+It is the one failure in 3,000 runs from seed 311436641899 on `f777e04`, and the fault was the checker's:
 
 | Time | What happens |
 |---|---|
@@ -92,5 +92,6 @@ It is the one failure in 3,000 runs from seed 311436641899 on `f777e04`, and **i
 | 5.831 s | The next process list shows it on h2, as pid 36 |
 
 Both moves were asked for. The checker excuses a new process if it has seen the stage on another host, or if a replace was under
-way at the earlier list. Here the first move began and ended between two lists. The checker was not changed: its replacement
-must be as strict, and needs a review.
+way at the earlier list. Here the first move began and ended between two lists. The checker now also excuses a replace that
+succeeded and a later one back to that host, if both began between the two lists. One without the other is still convicted
+(`test_a_stage_may_start_anew_if_it_was_moved_away_and_back_between_two_lists`). The seed passes.

@@ -320,6 +320,17 @@ def test_a_stage_that_has_moved_keeps_its_process_too(moved):
     assert rules(moved) == {(2, "healthy stage disturbed")}
 
 
+def test_a_stage_may_start_anew_if_it_was_moved_away_and_back_between_two_lists(honest):
+    disturbed = (2, "healthy stage disturbed")
+    honest["late list"] = Processes(50, (NEW[0], replace(NEW[1], pid=32)))
+    away, back = ReplaceCommand(44, 45, "h2", "h3"), ReplaceCommand(46, 47, "h3", "h2")
+    assert rules(honest | {"away": away, "back": back}) == set()
+    assert disturbed in rules(honest | {"away": away})
+    assert disturbed in rules(honest | {"back": back})
+    assert disturbed in rules(honest | {"away": replace(away, error="no"), "back": back})
+    assert disturbed in rules(honest | {"away": away, "back": replace(back, at=51, ended_at=52)})
+
+
 def test_a_stage_moves_to_a_standby_only_after_a_fault(moved):
     moved["load 2"] = replace(moved["load 2"], rings=(ring("east", "h1 h2", 4, standby="h3"),))
     assert (3, "misplaced stage") in rules(moved)

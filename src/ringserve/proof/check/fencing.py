@@ -59,12 +59,27 @@ def _current_stages_stay(facts: Facts, verdict: Verdict) -> None:
                 fault.name == stage.host and fault.kind != "slow"
                 for fault in facts.faults_during(then.at - facts.slack.stop_s, listing.at)
             )
-            moved = was_elsewhere or was_replaced or _move_called_off(facts, stage, then.at)
+            moved = (
+                was_elsewhere
+                or was_replaced
+                or _moved_away_and_back(facts, stage.host, then.at, listing.at)
+                or _move_called_off(facts, stage, then.at)
+            )
             if not (moved or had_fault):
                 why = f"{earlier} was replaced by pid {stage.pid}, with no fault on its host"
                 verdict.convict(2, "healthy stage disturbed", why, then, listing)
     if last:
         verdict.evidence[2]["current stages"] = len(last)
+
+
+def _moved_away_and_back(facts: Facts, host: str, since: float, until: float) -> bool:
+    """Whether an operator did both between two process lists, so that neither list shows it."""
+    return any(
+        back.new == host and away.ended_at <= back.at <= until
+        for away in facts.replaces
+        if away.old == host and since <= away.at and not away.error
+        for back in facts.replaces
+    )
 
 
 def _move_called_off(facts: Facts, stage: StageProcess, at: float) -> bool:
