@@ -10,6 +10,4 @@ had been ignored. A boolean, an object or a list of objects is ignored again.
 Tests: `test_a_generation_of_an_earlier_release_keeps_its_prompts` and `test_thinking_that_is_no_text_is_not_reasoning`.
 Cost: until that load, such a model still thinks when it is told not to.
 
-Still open: grammars go by the gateway's release, so the corrected formats and patterns also apply to a running
-generation. The old grammars let invalid answers through, and a refusal would stop requests with schemas or strict tools
-from the upgrade until the next load. I tried neither. `test_a_generation_of_an_earlier_release_keeps_its_grammars_or_refuses` shows it.
+Grammars had the same fault: see [bug-upgrade-changed-grammars.md](bug-upgrade-changed-grammars.md).

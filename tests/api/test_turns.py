@@ -1,7 +1,6 @@
 """What a model says comes back as it meant it, and can be sent again in the next turn."""
 
 import json
-from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -248,14 +247,52 @@ def test_a_generation_of_an_earlier_release_keeps_its_prompts(tmp_path):
     assert [prompt(old, chat).rpartition("=")[2] for chat in said] == ["X||", "||", "X||"]
 
 
-@pytest.mark.xfail(strict=True, reason="a schema's grammar is that of the gateway's release")
-def test_a_generation_of_an_earlier_release_keeps_its_grammars_or_refuses(tmp_path):
-    scripted_model(tmp_path, [["<:>", '"PT1.5S"']])
-    schema = {"name": "a", "schema": {"type": "string", "format": "duration"}}
-    form = {"type": "json_schema", "json_schema": schema}
-    with suppress(ApiError):
-        found = choice(of_version_1(tmp_path), response_format=form)
-        assert found["message"]["content"] == '"PT1.5S"'
+def formatted(**schema):
+    return {"response_format": {"type": "json_schema", "schema": schema}}
+
+
+@pytest.mark.parametrize(
+    ("said", "body"),
+    [
+        ('"PT1.5S"', formatted(format="duration")),
+        ('"http://a:b/"', formatted(format="uri")),
+        ('"a\\rb"', formatted(pattern="^a.b$")),
+        ('"\\ufeff"', formatted(pattern=r"^\S$")),
+        (str(2**54), formatted(type="number", minimum=2**54 + 1, maximum=2**54 + 99)),
+        (f"So <think>{OPENING}{{}}}}</tool_call>", {"tools": tools()}),
+        (f"So <think>{OPENING}{{}}}}</tool_call>", {"tools": tools(strict=True)}),
+    ],
+)
+def test_an_earlier_release_s_generation_refuses_what_it_got_wrong(tmp_path, said, body):
+    scripted_model(tmp_path, [["<:>", said], ["<asked>", said]])
+    choice(Reference(tmp_path), **body)
+    with pytest.raises(ApiError, match="earlier release"):
+        choice(of_version_1(tmp_path), **body)
+
+
+def test_an_earlier_release_s_generation_keeps_its_grammars(tmp_path):
+    leap = '"23:59:60Z"'
+    scripted_model(tmp_path, [["<:>", leap]])
+    body = formatted(type="string", format="time")
+    assert choice(Reference(tmp_path), **body)["message"]["content"] == leap
+    assert choice(of_version_1(tmp_path), **body)["message"]["content"] != leap
+
+
+@pytest.mark.parametrize(
+    ("said", "body"),
+    [
+        ('"PT2S"', formatted(format="duration")),
+        ('"PT2S"', formatted(format="duration") | {"stop": "S"}),
+        ('"a-b"', formatted(pattern="^a.b$")),
+        (f"{OPENING}{{}}}}</tool_call>", {"tools": tools()}),
+        (f"<think>{OPENING}</think>{OPENING}{{}}}}</tool_call>", {"tools": tools(strict=True)}),
+    ],
+)
+def test_an_earlier_release_s_generation_goes_on_giving_valid_answers(tmp_path, said, body):
+    scripted_model(tmp_path, [["<:>", said], ["<asked>", said]])
+    found = choice(of_version_1(tmp_path), **body)
+    assert found == choice(Reference(tmp_path), **body)
+    assert found["finish_reason"] == ("tool_calls" if "tools" in body else "stop")
 
 
 @pytest.mark.parametrize("value", [True, {"type": "enabled"}, [{"signature": "x"}]])

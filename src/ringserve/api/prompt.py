@@ -19,7 +19,7 @@ from ringserve.api.grammar.answers import grammar
 from ringserve.api.ids import digest
 from ringserve.api.logprobs import Notes
 from ringserve.api.request import PLAIN, Ask, Extras
-from ringserve.api.response import Calling, Style
+from ringserve.api.response import Calling, Pinned, Style
 from ringserve.api.text import AnswerText
 from ringserve.backends.features import THINK, Chat, Features
 from ringserve.backends.interface import PromptError, Tokenizer
@@ -180,17 +180,24 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
             thinking = features.decode(prompt.tokens[-16:].tolist()).rstrip().endswith(THINK)
         or_json = constraint.schema is not None
         calling = Calling(features.call_format, names, constraint.one_call, salt, thinking, or_json)
+    pinned = None
     with blaming("tools" if constraint.schema is None else "response_format"):
+        shape = constraint, features.call_format, bool(calling and calling.thinking)
+        in_force = newest = grammar(*shape)
+        if getattr(features, "first_version", False):
+            in_force = grammar(*shape, first_version=True)
+            if calling or in_force != newest:
+                pinned = Pinned(in_force, newest)
         sampling = replace(
             ask.extras.sampling,
-            grammar=grammar(constraint, features.call_format, bool(calling and calling.thinking)),
+            grammar=in_force,
             spell_markers=calling is not None,
             spelled_tokens=features.special_tokens(ask.stop),
         )
         sampler = features.sampler(sampling, len(prompt.tokens), ask.min_tokens)
     logprobs = sampling.logprobs is not None
     options = replace(prompt.options, sampler=sampler, logprobs=logprobs)
-    return replace(prompt, options=options, style=Style(calling, logprobs))
+    return replace(prompt, options=options, style=Style(calling, logprobs, pinned))
 
 
 def _beyond_plain(extras: Extras) -> str | None:

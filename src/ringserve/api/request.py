@@ -64,6 +64,8 @@ PLAIN = Extras()
 RULES = b"3"
 """The version of the rules for schemas, tools and templates. Raise it when their answers change, so
 that a resend across the upgrade is refused, and never answered differently."""
+_PINNED = b".1"
+"""Under `RULES` alone, a generation of version 1 was given the grammars of version 2."""
 _TAGS = re.compile("|".join((THINK, THOUGHT, *RESULT_TAGS)))
 
 
@@ -236,7 +238,8 @@ def _hash_of(extras: Extras, spells_tokens: bool) -> bytes:
     if extras == PLAIN and not spells_tokens:
         return b""
     ruled = spells_tokens or extras.chat or extras.constraint != Constraint()
-    return digest(msgspec.json.encode(extras) + (RULES if ruled else b""))
+    rules = RULES + _PINNED if extras.constraint.has_grammar else RULES
+    return digest(msgspec.json.encode(extras) + (rules if ruled else b""))
 
 
 def _chat(body: _Body) -> tuple[tuple[tuple[str, str], ...], Chat | None]:

@@ -36,6 +36,14 @@ class Style(Struct, frozen=True):
 
     calling: Calling | None = None
     logprobs: bool = False
+    pinned: "Pinned | None" = None
+
+
+class Pinned(Struct, frozen=True):
+    """An answer that is made by a generation's old rules, and must also pass today's."""
+
+    old_grammar: str
+    grammar: str
 
 
 class Heading(Struct, frozen=True):

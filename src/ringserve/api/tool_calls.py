@@ -63,8 +63,14 @@ class CallParser:
         one_call: bool,
         thinking: bool = False,
         or_json: bool = False,
+        *,
+        first_version: bool = False,
     ) -> None:
-        """`thinking`: the prompt has opened a thinking block. `or_json`: there is a schema."""
+        """`thinking`: the prompt has opened a thinking block. `or_json`: there is a schema.
+
+        `first_version`: know nothing of a schema, or of thinking that does not come first.
+        """
+        self._first_version = first_version
         self._opener, self._closer = _FRAMES[call_format]
         self._name_first = call_format == "mistral_args"
         self._names = names
@@ -73,7 +79,7 @@ class CallParser:
         """Of each call so far."""
         self._read: Callable[[str], None] = self._in_thought if thinking else self._at_start
         """The state, as the method that takes the next character."""
-        if or_json:
+        if or_json and not first_version:
             self._read = self._call_or_json
         self._thinking = thinking
         self._tail = ""
@@ -162,7 +168,7 @@ class CallParser:
             self._read(character)
 
     def _in_text(self, character: str) -> None:
-        if self._thinking or not self._opener:
+        if (self._thinking and not self._first_version) or not self._opener:
             self._say(character)
             return
         self._held += character

@@ -1,6 +1,7 @@
 """Checks of a prompt that every tokenizer makes."""
 
 from collections.abc import Callable, Sequence
+from typing import TypeVar
 
 import numpy as np
 
@@ -12,8 +13,10 @@ LONE_SURROGATE = "the prompt is not valid Unicode: it holds a lone surrogate"
 TOO_COSTLY = "the schema cannot be enforced: it takes too much time or memory, or is too deep"
 SCHEMA_LIMITS = confined.Limits(seconds=8, memory_bytes=256 << 20, stack_bytes=8 << 20)
 
+T = TypeVar("T")
 
-def on_schema(function: Callable[..., str], *arguments: object) -> str:
+
+def on_schema(function: Callable[..., T], *arguments: object) -> T:
     """Work on a client's schema, where its crash, time and memory can hurt only its request."""
     try:
         return confined.run(SCHEMA_LIMITS, function, *arguments)

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from ringserve.api.errors import ApiError
 from ringserve.api.ids import ID_BYTES, CompletionId
+from ringserve.api.pinned import check_answer
 from ringserve.api.prompt import prepare
 from ringserve.api.request import parse
 from ringserve.api.response import Heading, whole
@@ -67,6 +68,7 @@ def answer(reference: Reference, body: bytes, context_tokens: int, model: str) -
         raise ApiError("model_error", str(error)) from None
     text = prompt.answer_text()
     pieces = [text.add(piece, finish) for _, piece, finish in tokens]
+    check_answer(prompt.style, "".join(pieces))
     heading = Heading(
         name, ask.model or model, len(prompt.tokens), 0, prompt.drawn_seed, prompt.style
     )

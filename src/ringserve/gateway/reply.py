@@ -50,6 +50,8 @@ class Reply:
         self.silent = False
         self.finished = False
         """The connection has its last piece."""
+        self.made: list[str] = []
+        """The text so far, if the whole answer is to be checked."""
         self._bills = bills
         self._hold = hold
         self._events: Events | None = None

@@ -36,21 +36,28 @@ _TERMINALS = {
 }
 
 
-def grammar(constraint: Constraint, call_format: CallFormat | None, thinking: bool) -> str:
+def grammar(
+    constraint: Constraint,
+    call_format: CallFormat | None,
+    thinking: bool,
+    first_version: bool = False,
+) -> str:
     """Return nothing if the model is free. `thinking`: the prompt has opened a thinking block."""
     if not constraint.has_grammar:
         return ""
-    return on_schema(write, encode(constraint), call_format, thinking)
+    return on_schema(write, encode(constraint), call_format, thinking, first_version)
 
 
-def write(encoded: bytes, call_format: CallFormat | None, thinking: bool) -> str:
+def write(
+    encoded: bytes, call_format: CallFormat | None, thinking: bool, first_version: bool = False
+) -> str:
     """Nothing here bounds the time and memory that this takes."""
     constraint = decode(encoded, type=Constraint)
-    rules = Rules()
+    rules = Rules(first_version)
     starts = []
     if constraint.schema is not None:
         unmarked = call_format == "llama3" and constraint.functions and not constraint.must_call
-        also = _no_call(constraint.functions) if unmarked else {}
+        also = _no_call(constraint.functions) if unmarked and not first_version else {}
         answer = json_rule(rules, constraint.schema, lenient=False, also=also)
         starts += [] if constraint.must_call else [answer]
     if constraint.functions and call_format:
@@ -62,10 +69,10 @@ def write(encoded: bytes, call_format: CallFormat | None, thinking: bool) -> str
         rules.define("calls", rest.format(more="" if constraint.one_call else more))
         if constraint.from_first_token:
             starts.append(f"{opener} calls")
-        elif opener:
+        elif opener and not first_version:
             starts.append(_text_or_calls(rules, opener, thinking))
         else:
-            starts.append(_text_or_bare_call(rules, thinking))
+            starts.append(_after_first_thought(rules, opener, thinking))
     rules.define("start", "|".join(starts))
     return rules.text()
 
@@ -85,9 +92,14 @@ def _text_or_calls(rules: Rules, opener: str, thinking: bool) -> str:
     return f"{free}|{rules.terminal(f'{said} {opener}')} calls"
 
 
-def _text_or_bare_call(rules: Rules, thinking: bool) -> str:
-    """With no opener, a call comes first, or right after thinking that does."""
-    said = r"(BLANK /([^{ \n\t\r](?s:.*))?/)"
+def _after_first_thought(rules: Rules, opener: str, thinking: bool) -> str:
+    """Only thinking that comes first is free. With no opener, a call must follow it at once."""
+    if opener:
+        said = f"(TEXT & ~(TEXT {opener} TEXT))"
+        lead = f"(TEXT {opener} & ~(TEXT {opener} /(?s:.+)/))"
+    else:
+        said = r"(BLANK /([^{ \n\t\r](?s:.*))?/)"
+        lead = "BLANK"
     opened = "" if thinking else f'BLANK "{THINK}" '
 
     def after_thinking(text: str) -> str:
@@ -95,7 +107,7 @@ def _text_or_bare_call(rules: Rules, thinking: bool) -> str:
         return f"{opened}THOUGHT {text}{thoughtless}"
 
     free = rules.terminal(f"{after_thinking(said)}|{opened}UNFINISHED")
-    return f"{free}|{rules.terminal(after_thinking('BLANK'))} calls"
+    return f"{free}|{rules.terminal(after_thinking(lead))} calls"
 
 
 def _call(rules: Rules, function: Function, call_format: CallFormat) -> str:
@@ -106,6 +118,10 @@ def _call(rules: Rules, function: Function, call_format: CallFormat) -> str:
         name = rules.terminal(rf'"{function.name}" /(\[CALL_ID\][0-9A-Za-z]{{1,64}})?\[ARGS\]/')
         return f"{name} SPACE? {arguments}"
     key = "parameters" if call_format == "llama3" else "arguments"
+    if rules.first_version:
+        words = ["{", '"name"', ":", f'"{function.name}"', ",", f'"{key}"', ":"]
+        opening = " SPACE? ".join(encode(word).decode() for word in words)
+        return f'{opening} SPACE? {arguments} SPACE? "}}"'
     label, name, key = (encode(f'"{word}"').decode() for word in ("name", function.name, key))
     # The lexer takes the longest match, so other marks than an answer's would lose to those.
     brace = rules.mark("{", before=False, after=True)

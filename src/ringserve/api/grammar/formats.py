@@ -64,3 +64,23 @@ FORMATS = {
         **{f"uuid{version}": _uuid(version, "[89ABab]") for version in "1345678"},
     }.items()
 }
+
+
+def _first_formats() -> dict[str, str]:
+    time = rf"{_CLOCK}:[0-5]\d(\.\d+)?([Zz]|[+-]{_CLOCK})"
+    seconds = r"\d+(\.\d+)?S"
+    hours = rf"T(\d+H(\d+M)?({seconds})?|\d+M({seconds})?|{seconds})"
+    in_uri = rf"([\w.~!$&'()*+,;=:@/?-]|%{_HEX}{{2}})*"
+    patterns = {
+        "time": time,
+        "date-time": f"{_DATE}[Tt]{time}",
+        "duration": rf"P(\d+W|{hours}|(\d+Y(\d+M)?(\d+D)?|\d+M(\d+D)?|\d+D)({hours})?)",
+        "email": rf"{_ATOM}(\.{_ATOM})*@({_HOST}|\[{_IPV4}\])",
+        "hostname": _HOST,
+        "uri": rf"[A-Za-z][0-9A-Za-z+.-]*:(//\[({_HEX}|[:.])+\])?{in_uri}(#{in_uri})?",
+    }
+    return FORMATS | {name: f"^({pattern})$" for name, pattern in patterns.items()}
+
+
+FIRST_FORMATS = _first_formats()
+"""Those of a generation of version 1."""

@@ -95,12 +95,16 @@ def _decimals(rules: Rules, span: Span, kind: str = "number") -> str | None:
     if span.meet(Span(-largest, largest)).empty:
         return None
     schema: dict[str, object] = {"type": kind}
+
+    def as_float(bound: Decimal, side: int) -> float:
+        return float(bound) if rules.first_version else _inward(bound, side)
+
     if span.low.is_finite():
-        schema["exclusiveMinimum" if span.low_open else "minimum"] = _inward(
+        schema["exclusiveMinimum" if span.low_open else "minimum"] = as_float(
             max(span.low, -largest), 1
         )
     if span.high.is_finite():
-        schema["exclusiveMaximum" if span.high_open else "maximum"] = _inward(
+        schema["exclusiveMaximum" if span.high_open else "maximum"] = as_float(
             min(span.high, largest), -1
         )
     if span.step:

@@ -63,7 +63,7 @@ def translate(rules: Rules, pattern: str) -> str:
         raise SchemaError(f"the pattern {pattern[:100]!r} has {error}") from None
 
 
-def matches(pattern: str, text: str) -> bool:
+def matches(pattern: str, text: str, first_version: bool = False) -> bool:
     """Say what the pattern's terminal would. The caller's process bounds the cost."""
     flags = [""]
     source = ""
@@ -76,6 +76,8 @@ def matches(pattern: str, text: str) -> bool:
             flags.pop()
         source += r"\Z" if token == "$" else _source(token, flags[-1])
     try:
+        if first_version:
+            return bool(regex.search(pattern, text, regex.ASCII * ("\\p" not in pattern)))
         return bool(regex.search(source, text, regex.V0))
     except regex.error as error:
         raise SchemaError(f"the pattern {pattern[:100]!r} has {error}") from None
@@ -145,7 +147,7 @@ class _Translation:
         if named not in self._rules.classes:
             self._rules.classes.add(named)
             self._rules.spend(_CLASS_STEPS)
-        return _members(*named)
+        return _members(*named, self._rules.first_version)
 
     def _sequence(self, items: list[_Item], left: str | None, right: str | None) -> str:
         """Write the items between what may pad them, which is None away from the text's ends."""
@@ -182,9 +184,11 @@ class _Translation:
 
 
 @functools.lru_cache(1024)
-def _members(token: str, flags: str) -> Ranges:
+def _members(token: str, flags: str, first_version: bool = False) -> Ranges:
     """The characters that a class, an escape or a dot matches."""
     source, last = _source(token, flags), _last_to_try(token, flags)
+    if first_version:
+        source = re.sub(_ESCAPE, _in_first_version, token)
     found = regex.finditer(f"(?V0u{flags})(?:{source})+", _characters(last))
     return tuple((run.start(), _LAST if run.end() > last else run.end() - 1) for run in found)
 
@@ -215,6 +219,11 @@ def _in_python(found: re.Match[str]) -> str:
         return part
     # Surrogates are never spelled. As a class, they keep a `-` before this from making a range.
     return rf"\p{{Cs}}{members}" if found.string[0] == "[" else f"[{members}]"
+
+
+def _in_first_version(found: re.Match[str]) -> str:
+    """It left white space, like the dot, to Python."""
+    return found[0] if found[0] in ("\\s", "\\S") else _in_python(found)
 
 
 @functools.cache

@@ -21,7 +21,9 @@ class SchemaError(PromptError):
 class Rules:
     """Names each distinct body once. A terminal is regular, and far cheaper to run than a rule."""
 
-    def __init__(self) -> None:
+    def __init__(self, first_version: bool = False) -> None:
+        self.first_version = first_version
+        """Write what a generation of version 1 has always had, flaws and all: see `api.pinned`."""
         self._lines: list[str] = []
         self._names: dict[tuple[str, str], str] = {}
         self._count = 0

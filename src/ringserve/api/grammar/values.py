@@ -10,7 +10,7 @@ from itertools import chain, combinations
 from typing import Any
 
 from ringserve.api.grammar import patterns
-from ringserve.api.grammar.formats import FORMATS
+from ringserve.api.grammar.formats import FIRST_FORMATS, FORMATS
 from ringserve.api.grammar.numbers import Span, exactly, number_rule
 from ringserve.api.grammar.objects import Members, object_rule
 from ringserve.api.grammar.rules import Rules, SchemaError, either, times
@@ -101,7 +101,8 @@ class _Values:
         """What may stand between a string's quotes."""
         rules = self._rules
         if shape.choices:
-            options = list(filter(None, map(self._text, self._branches(shape))))
+            branches = self._reader.branches if rules.first_version else self._branches
+            options = list(filter(None, map(self._text, branches(shape))))
             return either(options) if options else None
         least, most = shape.bounds("Length")
         if "string" not in shape.types() or (most is not None and most < least):
@@ -115,7 +116,8 @@ class _Values:
             demands.append(f"({texts(rules, listed)})")
         elif least or most is not None:
             demands.append('""' if most == 0 else one_of(rules, EVERY) + times(least, most))
-        formats = [FORMATS[name] for name in shape.all("format") if name in FORMATS]
+        known = FIRST_FORMATS if rules.first_version else FORMATS
+        formats = [known[name] for name in shape.all("format") if name in known]
         for pattern in formats + shape.all("pattern"):
             with self._reader.if_possible():
                 demands.append(self._pattern(pattern))

@@ -17,8 +17,8 @@ from ringserve.backends.interface import Array, ModelError
 
 MAX_CONTEXT_TOKENS = 131_072
 VERSION = 2
-"""Raise it with any change to this package that changes an answer. A generation keeps the version
-in its pin, and so its answers, across an upgrade."""
+"""Raise it with any change to this package or to `api.grammar` that changes an answer. A generation
+keeps the version in its pin, and so its answers, across an upgrade."""
 
 Floats = npt.NDArray[np.float32]
 Count = Annotated[int, Meta(ge=1, le=1 << 24)]

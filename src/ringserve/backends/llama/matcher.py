@@ -34,6 +34,14 @@ def problem_of(grammar: str) -> str:
     return _problem(matcher) if matcher.is_error() else ""
 
 
+def reach(grammar: str, text: str) -> int:
+    """How many of the text's bytes can begin a match, and one more if all of it is a match."""
+    matcher = compiled(LLTokenizer("byte"), grammar)
+    data = text.encode()
+    count = matcher.try_consume_tokens(list(data))
+    return count + (count == len(data) and matcher.is_accepting())
+
+
 def take_tokens(texts: list[bytes]) -> None:
     global _tokenizer
     _tokenizer = LLTokenizer(TokenizerWrapper(_Tokens(texts)))
