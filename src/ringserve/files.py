@@ -1,9 +1,7 @@
 """Small files: replacing them durably, and noticing that they have changed."""
 
-import fcntl
 import logging
 import os
-import signal
 import tempfile
 import threading
 import time
@@ -12,6 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from ringserve.errors import RingserveError
+from ringserve.writers import Writers
 
 REREAD_S = 0.5
 LOOK_S = 0.1
@@ -76,13 +75,16 @@ def keep_reading(read: Callable[[], None], every_s: float = REREAD_S) -> None:
 class Watch:
     """Takes up a changed file once it has settled, since a half-saved one may well be valid."""
 
-    def __init__(self, in_use: object, what: str) -> None:
+    def __init__(self, path: Path, in_use: object, what: str) -> None:
+        self._path = path
+        self._writers = Writers(path)
         self._in_use = self._seen = in_use
         self._what = what
         self._looks = 0
 
     def look(self, found: object, take: Callable[[], None]) -> None:
         """Call every `LOOK_S`. If `take` raises `RingserveError`, it is tried again later."""
+        self._writers.follow()
         self._looks = self._looks + 1 if found == self._seen else 1
         self._seen = found
         if found != self._in_use and self._looks % SETTLED_LOOKS == 0:
@@ -93,18 +95,15 @@ class Watch:
                 if self._looks == SETTLED_LOOKS:
                     log.error("keeping the old %s: %s", self._what, error)
 
-    def check_saved(self, path: Path) -> None:
-        """Raise if the file is open for writing. Linux tells only its owner, by refusing a lease.
+    def check_saved(self) -> None:
+        """Raise if the file is open for writing.
 
         A writer may never close it, so only an empty file is waited for beyond `WRITER_S`.
         """
-        with suppress(OSError), path.open("rb") as file:
-            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # SIGIO would end this process.
-            try:
-                fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-            except BlockingIOError:
-                if self._looks * LOOK_S < WRITER_S or not file.read(1):
-                    raise RingserveError(f"{path} is still open for writing") from None
+        with suppress(OSError):
+            is_recent = self._looks * LOOK_S < WRITER_S
+            if self._writers.any() and (is_recent or not self._path.stat().st_size):
+                raise RingserveError(f"{self._path} is still open for writing")
 
 
 def sync_folder(folder: Path) -> None:

@@ -141,14 +141,19 @@ def test_floods_leave_room_for_the_next_tenant():
     budget.take("c", 1000)
 
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="Linux tells only a file's owner of its writers")
-
-
-@pytest.mark.parametrize("is_owner", [True, pytest.param(False, marks=UNSEEN)])
-def test_a_file_that_is_still_open_for_writing_changes_nothing(tmp_path, monkeypatch, is_owner):
-    if not is_owner:
+@pytest.fixture(params=["owner", "reader"])
+def either_user(request, monkeypatch):
+    """Linux gives a lease only to a file's owner."""
+    if request.param == "reader":
         monkeypatch.setattr("fcntl.fcntl", Mock(side_effect=PermissionError))
+
+
+@pytest.mark.usefixtures("either_user")
+@pytest.mark.parametrize("is_new", [False, True])
+def test_a_file_that_is_still_open_for_writing_changes_nothing(tmp_path, is_new):
     keys = keys_from(tmp_path, b'a = "old"')
+    if is_new:
+        (tmp_path / "keys.toml").unlink()
     with (tmp_path / "keys.toml").open("w") as file:
         look(keys, 3 * SETTLED_LOOKS)
         assert keys.tenant(b"Bearer old") == "a"
@@ -157,6 +162,26 @@ def test_a_file_that_is_still_open_for_writing_changes_nothing(tmp_path, monkeyp
     assert keys.tenant(b"Bearer new") == "a"
 
 
+@pytest.mark.usefixtures("either_user")
+@pytest.mark.parametrize("way", ["truncate", "rename", "link"])
+def test_a_revocation_with_no_writer_left_counts_at_once(tmp_path, way):
+    keys = keys_from(tmp_path, b'a = "old"')
+    path, new = tmp_path / "keys.toml", tmp_path / "new"
+    if way == "truncate":
+        os.truncate(path, 0)
+        look(keys)
+    else:
+        (tmp_path / "empty").touch()
+        (os.link if way == "rename" else os.symlink)(tmp_path / "empty", new)
+        with path.open("w"):
+            look(keys)
+            new.replace(path)
+            look(keys)
+    with pytest.raises(ApiError):
+        keys.tenant(b"Bearer old")
+
+
+@pytest.mark.usefixtures("either_user")
 @pytest.mark.parametrize(("written", "key"), [('a = "new"', b"new"), ("", b"old")])
 def test_a_writer_that_never_closes_the_file_delays_only_an_empty_one_for_good(
     tmp_path, written, key

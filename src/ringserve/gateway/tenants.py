@@ -56,7 +56,7 @@ class ApiKeys:
         self._take(data := self._read())
         if not self.shares:
             raise RingserveError(f'{path} names no tenant; write tenant = "key"')
-        self._watch = Watch(data, "API keys")
+        self._watch = Watch(path, data, "API keys")
 
     def tenant(self, authorization: bytes) -> str:
         scheme, _, key = authorization.strip().partition(b" ")
@@ -80,7 +80,7 @@ class ApiKeys:
         def take() -> None:
             if data is None:
                 raise RingserveError(problem)
-            self._watch.check_saved(self._path)
+            self._watch.check_saved()
             self._take(data)
             log.log(
                 logging.INFO if self._tenants else logging.WARNING,

@@ -1,0 +1,92 @@
+"""Whether some process is still writing a file.
+
+Linux says so outright only to the file's owner, by refusing a lease. Anyone who may read the file
+can follow its events instead, which show every writer that opens it from then on.
+"""
+
+import ctypes
+import fcntl
+import os
+import signal
+import struct
+import weakref
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+_MODIFY, _CLOSE_WRITE, _CLOSE_NOWRITE, _OPEN, _CREATE = 0x2, 0x8, 0x10, 0x20, 0x100
+_REPLACED = 0x40 | 0x80 | 0x200
+"""The name was moved from or to, or deleted."""
+_OVERFLOW, _IGNORED, _EXCL_UNLINK = 0x4000, 0x8000, 0x4000000
+_WANTED = _MODIFY | _CLOSE_WRITE | _CLOSE_NOWRITE | _OPEN | _CREATE | _REPLACED
+_EVENT = struct.Struct("iIII")
+
+_libc = ctypes.CDLL(None)
+
+
+class Writers:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._events: int = _libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
+        if self._events >= 0:  # Past the user's limit of these, only the lease is left.
+            weakref.finalize(self, os.close, self._events)
+        self._sources: set[tuple[int, bytes]] = set()
+        """The file's watch, and its folder's with its name. Only the folder shows a new file from
+        its start, and only the file one that is mounted by itself."""
+        self._opens: Counter[int] = Counter()
+        self._changed: set[int] = set()
+        """The watches that have seen a write, and no writer's close since."""
+        self.follow()
+
+    def follow(self) -> None:
+        """Call this often, since the kernel keeps only so many events."""
+        for watch, mask, name in self._read():
+            if mask & _OVERFLOW:
+                self._opens.clear()
+            elif mask & _IGNORED or (watch, name) in self._sources:
+                self._note(watch, mask)
+        real = Path(os.path.realpath(self._path))
+        watched = (real, 0, ""), (real.parent, _EXCL_UNLINK, real.name)
+        sources = {
+            (_libc.inotify_add_watch(self._events, bytes(path), _WANTED | more), os.fsencode(name))
+            for path, more, name in watched
+        }
+        for watch, _ in self._sources - sources:
+            self._note(watch, _IGNORED)
+            if watch not in dict(sources):
+                _libc.inotify_rm_watch(self._events, watch)
+        self._sources = sources
+
+    def any(self) -> bool:
+        try:
+            with self._path.open("rb") as file:
+                fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # SIGIO would end this process.
+                fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        except BlockingIOError:
+            return True
+        except OSError:
+            self.follow()
+            return any(self._opens[watch] for watch in self._changed)
+        return False
+
+    def _note(self, watch: int, mask: int) -> None:
+        if mask & _OPEN:
+            self._opens[watch] += 1
+        elif mask & (_MODIFY | _CREATE):
+            self._changed.add(watch)
+        elif mask & _CLOSE_NOWRITE:
+            self._opens[watch] = max(0, self._opens[watch] - 1)
+        else:
+            del self._opens[watch]
+            self._changed.discard(watch)
+
+    def _read(self) -> Iterator[tuple[int, int, bytes]]:
+        data = b""
+        with suppress(OSError):
+            data = os.read(self._events, 1 << 20)
+        at = 0
+        while at < len(data):
+            watch, mask, _, size = _EVENT.unpack_from(data, at)
+            at += _EVENT.size + size
+            yield watch, mask, data[at - size : at].rstrip(b"\0")
