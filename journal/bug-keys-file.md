@@ -15,8 +15,8 @@ revokes every key.
 pauses for longer cannot be told from one that has finished.
 
 **Later.** A tester of the fix, also a model, showed that `fetch > keys.toml` locked everyone out while the
-command ran (`emptied-keys-file-locks-all-out.py`). A file that is open for writing now waits. Linux tells that only
-to the file's owner or root, so for any other gateway a pause of over 0.6 s still counts as the end.
+command ran (`emptied-keys-file-locks-all-out.py`). A file that is open for writing now waits. For a gateway that
+does not own it, see [bug-keys-file-of-another-user.md](bug-keys-file-of-another-user.md).
 The tester would have a file of no bytes never count. That was not done: deleting the only key's line leaves just
 such a file, and a refusal is better than a leaked key that works. So a command that fails and leaves the file empty
 revokes every key.

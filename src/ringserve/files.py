@@ -77,14 +77,14 @@ class Watch:
 
     def __init__(self, path: Path, in_use: object, what: str) -> None:
         self._path = path
-        self._writers = Writers(path)
+        self.writers = Writers(path)
         self._in_use = self._seen = in_use
         self._what = what
         self._looks = 0
 
     def look(self, found: object, take: Callable[[], None]) -> None:
         """Call every `LOOK_S`. If `take` raises `RingserveError`, it is tried again later."""
-        self._writers.follow()
+        self.writers.follow()
         self._looks = self._looks + 1 if found == self._seen else 1
         self._seen = found
         if found != self._in_use and self._looks % SETTLED_LOOKS == 0:
@@ -102,7 +102,7 @@ class Watch:
         """
         with suppress(OSError):
             is_recent = self._looks * LOOK_S < WRITER_S
-            if self._writers.any() and (is_recent or not self._path.stat().st_size):
+            if self.writers.any() and (is_recent or not self._path.stat().st_size):
                 raise RingserveError(f"{self._path} is still open for writing")
 
 

@@ -193,6 +193,14 @@ def test_a_writer_that_never_closes_the_file_delays_only_an_empty_one_for_good(
         assert keys.tenant(b"Bearer " + key) == "a"
 
 
+@pytest.mark.xfail(strict=True, reason="it looks just like the removal of the only tenant's key")
+def test_a_file_that_a_failed_command_left_empty_changes_nothing(tmp_path):
+    keys = keys_from(tmp_path, b'a = "old"')
+    (tmp_path / "keys.toml").write_bytes(b"")
+    look(keys)
+    assert keys.tenant(b"Bearer old") == "a"
+
+
 def test_keys_from_a_pipe_are_read_once_and_kept():
     reader, writer = os.pipe()
     with open(reader), open(writer, "w") as file:
