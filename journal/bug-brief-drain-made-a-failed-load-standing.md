@@ -11,3 +11,5 @@ and a node's stale memory of it is ignored if the journal has seen the load's wh
 The two `test_a_brief_drain_*` tests in `tests/loader/test_succession_after_faults.py` show it. The
 tester's other suggestion, to count resting rings as serving, was not tried: during a long drain the failed
 load does have all the traffic. No format changed.
+
+`test_a_node_that_last_saw_a_brief_drain_does_not_make_a_failed_load_the_default` covers the stale memory.

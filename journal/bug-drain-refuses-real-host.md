@@ -15,3 +15,8 @@ not know.
 
 **Cost and misses.** In a cluster that has ever lost its journal, a mistyped host gets a remark and not a
 refusal.
+
+**Afterwards.** A snapshot of the block device reveals no loss, so a host that had joined later was still refused. Gateways
+remember every host's run, and those names now count:
+`test_a_snapshot_of_the_journal_drains_a_host_that_joined_later_and_is_away`. If every gateway that knew the host is away
+too, nothing in reach tells its name from a mistyped one, and it is refused.

@@ -33,5 +33,12 @@ bytes each.
 
 A second tester, also a model, had that gateway link only after the loss (`late-gateway-excuses-keys.py`). It now
 stands in for another only if it had heard of the newest load:
-`test_a_gateway_that_missed_the_last_load_has_no_copies_of_the_keys_before_it`. That is judged when it first joins a
-loader, so another restart of the loader undoes it.
+`test_a_gateway_that_missed_the_last_load_has_no_copies_of_the_keys_before_it`. That was judged when it first joined a
+loader, so another restart of the loader undid it. It is now journaled, before the gateway is told anything:
+`test_a_gateway_that_missed_keys_stands_in_for_none_under_a_later_loader`.
+
+Reading that rule again showed that knowing of the newest load is not enough. The gateway may have been cut off just
+after it, and the keys that it lacks get another answer from the next load. It now stands in only while nothing newer
+serves: `test_a_gateway_that_may_lack_the_last_keys_stands_in_only_until_the_next_load`. The cost: within a day of a
+loss, with a gateway still away, a new load or a held canary stops requests with their own key until that gateway
+returns or is forgotten.

@@ -36,3 +36,9 @@ they may differ (`unfenced-host-vouches.py`). It now takes all of them:
 `test_a_host_that_a_later_load_did_not_fence_does_not_vouch_for_a_backup`. The looser rule stays for PostgreSQL,
 where a promotion loses nothing unless the replica had stopped being synchronous. A restored dump cannot be told
 from a promotion there, and so has the looser rule too.
+
+**Why the snapshot stays open.** One machine runs h2 and gateway g2. In one history the power fails, and all but that
+machine come back. In the other, a load completes on that machine while h1 and g1 are off, it dies, and the loader's
+block device is put back. The loader, h1 and g1 then have the same bytes and the same clocks in both. The first
+must serve with no operator, so the second does. A new boot or mount does not tell them apart, since the power cut has
+both. The same holds for a number that is used again when every disk is put back.

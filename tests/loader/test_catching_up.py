@@ -19,6 +19,7 @@ from ringserve.protocol.keys import RETENTION_S, Hold
 from ringserve.protocol.operator import (
     Amend,
     Done,
+    Drain,
     Forget,
     Replace,
     Settled,
@@ -341,3 +342,47 @@ def test_no_commit_succeeds_in_a_file_that_has_been_deleted(journaled, files):
         for _ in range(2):
             with pytest.raises(RingserveError, match="was deleted or replaced"):
                 leader.commit(Commit(term, term, (Entry(3, 0, RunsNoted(())),), None))
+
+
+def with_two_gateways():
+    world = World("h1", "g1 g2")
+    world["g1"].incarnation, world["g2"].incarnation = 2, 3
+    world.load(ON_H1)
+    return world, list(world.disk)
+
+
+def test_a_gateway_that_missed_keys_stands_in_for_none_under_a_later_loader():
+    world, backup = with_two_gateways()
+    world["g2"].up = False
+    world.load(plan("b", {"east": "h1"}))
+    world["g1"].up, world["g2"].up = False, True
+    restore(world, backup)
+    world.run(10)
+    world.restart()
+    world.run(10)
+    assert "g1" in world.core.sole_keepers()
+
+
+@pytest.mark.parametrize("promoted", [False, True])
+def test_a_gateway_that_may_lack_the_last_keys_stands_in_only_until_the_next_load(promoted):
+    world, backup = with_two_gateways()
+    world["g1"].up = False
+    restore(world, backup, promoted)
+    world.run(10)
+    assert "g1" not in world.core.sole_keepers()
+    world.load(plan("b", {"east": "h1"}, drain_s=1))
+    assert ("g1" not in world.core.sole_keepers()) == promoted
+
+
+def test_a_snapshot_of_the_journal_drains_a_host_that_joined_later_and_is_away():
+    world = World("h1", "g1")
+    world.load(ON_H1)
+    snapshot = world.term, list(world.disk)
+    world.nodes["h2"] = Node("agent", "h2", incarnation=2, port=2)
+    world.run(4)
+    world["h2"].up = False
+    world.term, world.disk = snapshot
+    world.restart()
+    world.run(30)
+    assert isinstance(world.ask(Drain(("h2",))), Done)
+    assert "no host h3" in why(world.ask(Drain(("h3",))))

@@ -5,11 +5,11 @@ import pytest
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import RingState
-from ringserve.protocol.operator import Drain, Failure, Forget, GetHistory, Undrain, Unload
+from ringserve.protocol.operator import Amend, Drain, Failure, Forget, Undrain, Unload
 from tests.faults.conftest import start  # noqa: F401
 from tests.faults.scenario import BRISK, completion
-from tests.loader.test_catching_up import open_to_requests, restore
-from tests.loader.world import Node, World, plan
+from tests.loader.test_catching_up import open_to_requests
+from tests.loader.world import PIN, Node, World, plan
 
 EAST = ring("east", "h1 h2", 12)
 
@@ -70,15 +70,6 @@ def test_a_complete_load_survives_a_snapshot_of_the_journal_while_its_nodes_are_
     assert open_to_requests(world["g1"]) != {1}
 
 
-@known("nodes remember only what is live")
-def test_the_history_outlives_the_journal():
-    world = World()
-    for model in "ab":
-        world.load(plan(model))
-    world.lose_journal()
-    assert [row.generation for row in world.ask(GetHistory()).loads] == [1, 2]
-
-
 def while_the_nodes_are_away(world, request):
     for node in world.nodes.values():
         node.up = False
@@ -110,31 +101,14 @@ def test_an_undrain_that_no_node_had_heard_outlives_the_journal():
     assert not any(ring.drained for ring in world.status().rings)
 
 
-@known("a snapshot of a block device looks like a restart, so the name looks mistyped")
-def test_a_snapshot_of_the_journal_drains_a_host_that_joined_later_and_is_away():
-    world = World("h1", "g1")
+@known("a host's memory of a begun move may be of one that was called off")
+def test_a_move_that_had_only_begun_outlives_the_journal():
+    world = World("h1 h2")
     world.load(plan("a", {"east": "h1"}))
-    snapshot = world.term, list(world.disk)
-    world.nodes["h2"] = Node("agent", "h2", incarnation=2, port=2)
-    world.run(4)
-    world["h2"].up = False
-    world.term, world.disk = snapshot
-    world.restart()
+    world["h2"].slow_starts.add("a")
+    world.ask(Amend(plan("a", {"east": "h2"}), PIN, wait=False))
+    world.run(1)
+    world.lose_journal()
+    world["h2"].slow_starts.clear()
     world.run(30)
-    assert not isinstance(world.ask(Drain(("h2",))), Failure)
-
-
-@known("how far a gateway had fallen behind is known only to the first loader that it joins")
-def test_a_gateway_that_missed_keys_stands_in_for_none_under_a_later_loader():
-    world = World("h1", "g1 g2")
-    world["g1"].incarnation, world["g2"].incarnation = 2, 3
-    world.load(plan("a", {"east": "h1"}))
-    backup = list(world.disk)
-    world["g2"].up = False
-    world.load(plan("b", {"east": "h1"}))
-    world["g1"].up, world["g2"].up = False, True
-    restore(world, backup)
-    world.run(10)
-    world.restart()
-    world.run(10)
-    assert "g1" in world.core.sole_keepers()
+    assert world.placed() == {(1, "east", "h2")}

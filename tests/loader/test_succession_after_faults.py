@@ -252,3 +252,33 @@ def test_weights_whose_unload_the_journal_missed_are_no_default(next_fails, noti
         world["h1"].bad_models.add("c")
     world.load(plan("c", EAST))
     assert "name a generation" in why(world.ask(op.GetLoad("previous")))
+
+
+@pytest.mark.parametrize("noticed", [False, True])
+@pytest.mark.parametrize("backup_has_the_canary", [False, True])
+def test_weights_that_were_unloaded_beside_a_canary_are_no_default(backup_has_the_canary, noticed):
+    world = loaded("ab")
+    before = backup(world)
+    world.load(plan("x", EAST), share=0.1)
+    during = backup(world)
+    world.ask(op.Unload(2))
+    restore(world, during if backup_has_the_canary else before, noticed)
+    world.ask(op.Promote(3))
+    assert world.ask(op.Wait(3)) == op.Settled(3)
+    assert "was unloaded" in why(world.ask(op.GetLoad("previous")))
+
+
+def test_a_node_that_last_saw_a_brief_drain_does_not_make_a_failed_load_the_default():
+    world = loaded("a", BOTH)
+    world["h2"].bad_models.add("b")
+    why(world.load(plan("b", BOTH, rings_at_a_time=1)))
+    world.ask(op.Drain(hosts=("h2",)))
+    stale = world["h1"].known
+    assert stale.loads[-1].took_over
+    world.ask(op.Undrain(hosts=("h2",)))
+    world["h1"].known = stale
+    world.restart()
+    world.run(3)
+    assert not world.core.state.live[2].took_over
+    world.load(plan("c", BOTH))
+    assert previous(world) == "a"

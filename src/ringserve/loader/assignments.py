@@ -2,17 +2,22 @@
 
 from msgspec.structs import replace
 
-from ringserve.loader import runs, staging
+from ringserve.loader import memoirs, runs, staging
 from ringserve.loader.records import NodeRole
 from ringserve.loader.state import LiveLoad, LiveRing, State
 from ringserve.protocol.control import AssignedLoad, Assignment, Completion, RingState
 from ringserve.protocol.fence import Tombstones
 
+SHARED_ORDERS = 32
+"""Every agent remembers this many of the latest drains and undrains, since gateways may be away."""
+
 
 class Assignments:
     """Indexes the state by host once, so that an agent's share costs only its own size."""
 
-    def __init__(self, state: State, term: int, signers: tuple[bytes, ...]) -> None:
+    def __init__(
+        self, state: State, term: int, signers: tuple[bytes, ...], memoir: bytes = b""
+    ) -> None:
         self._state = state
         self._term = term
         self._signers = signers
@@ -33,7 +38,11 @@ class Assignments:
         }
         self._staging = staging.by_host(state)
         self._runs = runs.remembered_by(state)
-        self._for_gateways = replace(self._gateway(), runs=tuple(state.runs.values()))
+        self._unloaded = memoirs.unloaded(state)
+        self._orders = sorted(state.rest_orders.values(), key=lambda o: o.at)[-SHARED_ORDERS:]
+        self._for_gateways = replace(
+            self._gateway(), runs=tuple(state.runs.values()), memoir=memoir
+        )
 
     def of(self, role: NodeRole, name: str) -> Assignment:
         if role == "gateway":
@@ -68,7 +77,8 @@ class Assignments:
             or (not slowed.hosts and any(ring.id.ring == slowed.ring for ring in rings))
         )
         order = state.rest_orders.get(("host", host))
-        return replace(assignment, slowdowns=slowdowns, rest_orders=(order,) if order else ())
+        orders = dict.fromkeys(filter(None, (order, *self._orders)))
+        return replace(assignment, slowdowns=slowdowns, rest_orders=tuple(orders))
 
     def _mirror(self, ring: LiveRing) -> str | None:
         """The first standby that is idle, and so stages the ring's generation.
@@ -109,7 +119,8 @@ class Assignments:
         addresses = {host: at for host in hosts if (at := state.agents.get(host))}
         numbers = self._term, state.sequence, state.highest_generation
         assignment = Assignment(*numbers, tuple(loads), tombstones, addresses)
-        return replace(assignment, signers=self._signers, rollback=state.rollback)
+        assignment = replace(assignment, signers=self._signers, rollback=state.rollback)
+        return replace(assignment, unloaded=self._unloaded)
 
     def _completion(self, live: LiveLoad, agent: str | None) -> Completion | None:
         whole = live.completion

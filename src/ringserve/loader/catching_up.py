@@ -54,6 +54,13 @@ def open_rings(known: Assignment | None, incarnation: int) -> frozenset[RingId]:
     )
 
 
+def oldest_in_use(known: Assignment | None) -> int:
+    loads = known.loads if known else ()
+    return min(
+        (a.load.generation for a in loads if RingState.SERVING in a.states.values()), default=0
+    )
+
+
 def _has_a_witness(state: State, fleet: Fleet) -> bool:
     every_gateway = all(fleet.heard.get(("gateway", name)) for name in state.gateways)
     enough = any if state.promoted else all
@@ -79,6 +86,11 @@ def advance(review: Review) -> None:
     """Call it last before assignments are made, so that no node hears of a doubtful number."""
     state = review.state
     journal = review.journal
+    if _may_lack_keys(review):
+        # The assignment that follows makes every gateway look up to date to a later loader.
+        for name, generation in review.fleet.first_knew.items():
+            if name not in state.first_knew:
+                journal.write(records.FirstKnew(name, generation))
     moving = [
         (ring, ring.move)
         for ring in state.rings()
@@ -110,21 +122,30 @@ def _doubt(absent: list[str]) -> str:
     )
 
 
+def _may_lack_keys(review: Review) -> bool:
+    return review.state.lost_at > max(0, review.journal.unix_time - RETENTION_S)
+
+
 def sole_keepers(review: Review) -> list[str]:
     """The gateways that may have the only copy of a key which the store lost with its journal.
 
-    A gateway in contact has another's keys if it has run for as long as that could bind any, and
-    had heard of the newest load, so that it was sent the keys of older ones.
+    A gateway in contact stands in for another if it has run for as long as that could bind keys.
+    It may have been cut off before the loss, and lack the last of them. Those are bound again to
+    the same load only while none serves that is newer than the oldest which it had in use.
     """
     state = review.state
-    oldest_kept = review.journal.unix_time - RETENTION_S
-    if not state.lost_at or state.lost_at < oldest_kept:
+    if not _may_lack_keys(review):
         return []
+    oldest_kept = review.journal.unix_time - RETENTION_S
     first = state.load(1)
     no_keys_before = max(oldest_kept, first.load.saved_at if first else 0)
-    newest = max((g for g, live in state.live.items() if live.missed_at), default=0)
+    serving = [g for g, live in state.live.items() if live.within(RingState.SERVING)]
+    newest = max(serving, default=0)
+    if state.promoted:  # A synchronous replica has lost no key, so later loads need not wait.
+        newest = min((g for g in serving if state.live[g].missed_at), default=0)
     fleet = review.fleet
-    informed = (node for name, node in fleet.gateways.items() if fleet.first_knew[name] >= newest)
+    knew = fleet.first_knew | state.first_knew
+    informed = (node for name, node in fleet.gateways.items() if knew[name] >= newest)
     runs = (state.runs.get(node.hello.incarnation) for node in informed)
     running_since = {run.name: run.since for run in runs if run}
     found = []

@@ -21,6 +21,7 @@ from ringserve.loader import (
     catching_up,
     loads,
     maintenance,
+    memoirs,
     moves,
     placements,
     records,
@@ -126,6 +127,7 @@ class Loader:
         self._requests: dict[int, _Request] = {}
         self._outlooks: dict[int, rollout.Outlook] = {}
         self._told_term: dict[tuple[str, str], int] = {}
+        self._memoirs = memoirs.Writer()
         self._restoring = False
         self._assigned = 0
         self._review_gap_s = 0.0
@@ -278,7 +280,7 @@ class Loader:
         if node.role == "agent":
             self.fleet.hung_up_at.pop(node.name, None)
         if node.role == "gateway":
-            self.fleet.first_knew.setdefault(node.name, known.highest_generation if known else 0)
+            self.fleet.first_knew.setdefault(node.name, catching_up.oldest_in_use(known))
         node.joined = True
         node.came_with = catching_up.open_rings(known, node.hello.incarnation)
         self._news = True
@@ -371,7 +373,7 @@ class Loader:
     def _assign(self, nodes: list[Node]) -> None:
         state = self._journal.state
         term = self._journal.term
-        assignments = Assignments(state, term, self._signer.signers)
+        assignments = Assignments(state, term, self._signer.signers, self._memoirs.memoir(state))
         self._assigned = state.sequence
         due = []
         for node in nodes:

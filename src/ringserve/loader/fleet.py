@@ -144,7 +144,7 @@ class Fleet:
         self.heard: dict[tuple[NodeRole, str], bool] = {}
         """Every node that has joined in this term, and whether it remembered anything."""
         self.first_knew: dict[str, int] = {}
-        """The highest generation that each gateway knew of when it first joined in this term."""
+        """As in `records.FirstKnew`, from each gateway's first join in this term."""
         self.caught_up: set[str] = set()
         """Hosts that have obeyed this loader. Others may run what the journal never knew of."""
         self.rivals: dict[tuple[NodeRole, str], float] = {}

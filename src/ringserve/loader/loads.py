@@ -18,7 +18,7 @@ from ringserve.loader.state import UNLOADED, LiveLoad, State
 from ringserve.plan.diff import same_model
 from ringserve.plan.schema import Plan
 from ringserve.protocol import operator
-from ringserve.protocol.control import Completion, Load, RingState
+from ringserve.protocol.control import Load, RingState
 from ringserve.protocol.operator import Change, Event, Progress, Saved, Unloaded
 
 MAX_LIVE_LOADS = 16
@@ -449,9 +449,7 @@ def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
         today = succession.today(state)
         return operator.Fetched(replace(today[0].load, plan=today[1]) if today else None)
     kept = state.load(succession.previous(review) if request.which == "previous" else request.which)
-    if kept is None:
-        return operator.Fetched(None)
-    last = kept.completion or Completion(kept.load.revision, kept.load.plan, kept.ring_names)
-    described = {ring.name for ring in last.plan.rings}
-    unknown = tuple(name for name in last.ring_names if name not in described)
-    return operator.Fetched(replace(kept.load, plan=last.plan), unknown)
+    if kept:
+        return operator.Fetched(*kept.last_whole())
+    by_number = None if request.which == "previous" else state.recalled_plans.get(request.which)
+    return operator.Fetched(by_number)

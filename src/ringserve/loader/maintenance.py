@@ -17,6 +17,7 @@ from ringserve.protocol import operator
 from ringserve.protocol.control import RestOrder, RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Done, HostMemory, HostsChecked, Progress
+from ringserve.protocol.usage import NEVER
 
 MAX_SLOWDOWN = 1000
 
@@ -26,6 +27,8 @@ def _check_names(review: Review, request: operator.Drain | operator.Undrain) -> 
     state.guard(request)
     hosts = {*state.agents, *state.resting_hosts}
     hosts.update(host for ring in state.rings() for host in ring.all_hosts + ring.ring.standby)
+    # Gateways remember the runs of hosts that joined after a snapshot of the journal.
+    hosts.update(r.name for r in state.runs.values() if r.role == "agent" and r.ended_at == NEVER)
     if state.lost_at or state.missed:  # The journal may have lost a host that is now switched off.
         hosts.update(request.hosts)
     rings = {ring.id.ring for ring in state.rings()} | state.resting_rings

@@ -8,7 +8,7 @@ being unknown.
 
 from msgspec.structs import replace
 
-from ringserve.loader import records, runs
+from ringserve.loader import memoirs, records, runs
 from ringserve.loader.journal import Journal
 from ringserve.loader.state import LiveLoad, LiveRing
 from ringserve.plan.schema import Plan, Ring
@@ -84,6 +84,7 @@ def merge(journal: Journal, known: Assignment, *, term_is_ours: bool) -> None:
         # Safeguard: a retired load is not learnt again
         if not state.tombstones.covers_generation(assigned.load.generation):
             _merge_load(journal, assigned)
+    memoirs.recall(journal, known)
 
 
 def _enrol_gateways(journal: Journal, known: Assignment) -> None:

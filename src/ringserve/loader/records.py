@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from ringserve.protocol.control import Completion, Load, RestOrder, RingState
 from ringserve.protocol.fence import Tombstones
-from ringserve.protocol.operator import Event
+from ringserve.protocol.operator import Event, LoadRow
 from ringserve.protocol.usage import Run
 
 NodeRole = Literal["agent", "gateway"]
@@ -52,6 +52,23 @@ class WordGiven(Struct, frozen=True, tag=True):
 
     role: NodeRole
     name: str
+
+
+class FirstKnew(Struct, frozen=True, tag=True):
+    """What a gateway remembered when it first joined after the last loss."""
+
+    gateway: str
+    generation: int
+    """The oldest that took new requests, or 0. It may have missed keys of that one or later."""
+
+
+class Recalled(Struct, frozen=True, tag=True):
+    """The past, as a node remembered it. See `memoirs`."""
+
+    unloaded: tuple[int, ...] = ()
+    loads: tuple[LoadRow, ...] = ()
+    plans: tuple[Load, ...] = ()
+    events: tuple[Event, ...] = ()
 
 
 class RingsMoved(Struct, frozen=True, tag=True):
@@ -184,7 +201,7 @@ Record = (
     TermBegan | JournalLost | NumbersRaised | LoadSaved | RingsMoved | LoadCompleted | LoadStopped
     | Retired | Silenced | StagesGone | NodeJoined | NodeLeft | Slowed | RestingSet | Noted
     | MoveBegan | MoveCalledOff | HandedOver | RunsNoted | Vouched | WordGiven
-    | TookOver | ChangeBegan
+    | TookOver | ChangeBegan | FirstKnew | Recalled
 )  # fmt: skip
 
 

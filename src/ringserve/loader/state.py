@@ -1,5 +1,6 @@
 """The loader's state: a fold over the journal, the same in replay as in normal running."""
 
+import heapq
 from collections.abc import Iterator
 from typing import assert_never, get_args
 
@@ -12,6 +13,7 @@ from ringserve.loader.records import Entry, NodeRole
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Completion, Load, RestOrder, RingState
 from ringserve.protocol.fence import Move, RingId, Tombstones
+from ringserve.protocol.keys import RETENTION_S
 from ringserve.protocol.operator import Change, Event, LoadRow, LoadState
 from ringserve.protocol.usage import Run
 
@@ -94,6 +96,8 @@ class LiveLoad(Struct):
     was_held: bool = False
     unloaded: bool = False
     """An operator has unloaded it, in whatever state."""
+    unload_missed: bool = False
+    """The journal has that from a node, which cannot say in what state."""
     retired_serving: bool = False
     ended_unseen: bool = False
     """The journal has missed its end, and so perhaps its takeover."""
@@ -137,6 +141,13 @@ class LiveLoad(Struct):
         ids = [kept.id for kept in self.rings.values() if kept.id.placement]
         self.load = replace(load, plan=plan, placements={at.ring: at.placement for at in ids})
 
+    def last_whole(self) -> tuple[Load, tuple[str, ...]]:
+        """What a rollback loads, and the names of its rings that the journal does not know."""
+        last = self.completion or Completion(self.load.revision, self.load.plan, self.ring_names)
+        described = {ring.name for ring in last.plan.rings}
+        unknown = tuple(name for name in last.ring_names if name not in described)
+        return replace(self.load, plan=last.plan), unknown
+
     def on_trial(self, ring: LiveRing) -> bool:
         """Whether the gateways must show that the ring can answer them."""
         taking_over = ring.state == RingState.SERVING and not self.complete and not self.outcome
@@ -177,6 +188,8 @@ class State(Struct):
     promoted: bool = False
     """The last loss was only a replica's promotion."""
     word_given: frozenset[tuple[NodeRole, str]] = frozenset()
+    first_knew: dict[str, int] = {}
+    """See `records.FirstKnew`."""
     doubted: frozenset[int] = frozenset()
     """Generations that a load which the journal has missed may have replaced."""
     missed: tuple[tuple[int, int], ...] = ()
@@ -191,6 +204,9 @@ class State(Struct):
     past: dict[int, PastLoad] = {}
     recent: dict[int, LiveLoad] = {}
     """The latest of the past loads in full, for rollbacks and for late reports of usage."""
+    recalled: dict[int, LoadRow] = {}
+    """Ended loads that the journal knows only from a node's memoir."""
+    recalled_plans: dict[int, Load] = {}
     unsilenced: dict[tuple[int, str], LiveRing] = {}
     """Retired rings that might still answer."""
     leftovers: dict[str, dict[int, int]] = {}
@@ -221,6 +237,9 @@ class State(Struct):
 
     def load(self, generation: int) -> LiveLoad | None:
         return self.live.get(generation) or self.recent.get(generation)
+
+    def lists(self, generation: int) -> bool:
+        return generation in self.live or generation in self.past or generation in self.recalled
 
     def kept(self) -> Iterator[LiveLoad]:
         """The live and the recent loads, newest first."""
@@ -301,11 +320,16 @@ class State(Struct):
                 pass
             case records.JournalLost():
                 self.lost = True
+                self.first_knew = {}
                 self._note_loss(entry.at, promoted=record.promoted and not self.doubted)
                 for live in self.live.values():
                     self._doubt(live, entry.at)
             case records.WordGiven():
                 self.word_given |= {(record.role, record.name)}
+            case records.FirstKnew():
+                self.first_knew[record.gateway] = record.generation
+            case records.Recalled():
+                self._recall(record)
             case records.Vouched():
                 self.doubted = frozenset()
             case records.NumbersRaised():
@@ -497,9 +521,21 @@ class State(Struct):
                 ring.strays |= {(role, name)}
 
     def _note_loss(self, at: float, *, promoted: bool = False) -> None:
+        if at - self.lost_at > RETENTION_S:
+            self.first_knew = {}
         self.lost_at = at
         self.promoted = promoted
         self.word_given = frozenset()
+
+    def _recall(self, past: records.Recalled) -> None:
+        for kept in self.kept():
+            if kept.generation in past.unloaded:
+                kept.unloaded = kept.unload_missed = True
+        self.recalled |= {row.generation: row for row in past.loads}
+        plans = self.recalled_plans | {load.generation: load for load in past.plans}
+        self.recalled_plans = dict(sorted(plans.items())[-2 * KEPT_PLANS :])
+        events = heapq.merge(past.events, self.events, key=lambda event: event.at)
+        self.events = list(events)[-KEPT_EVENTS:]
 
     def _doubt(self, live: LiveLoad, at: float) -> None:
         live.missed_at = at

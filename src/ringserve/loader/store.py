@@ -24,9 +24,9 @@ from ringserve.loader.state import State
 from ringserve.protocol.operator import Event
 from ringserve.sql import Database, StoreError
 
-FORMAT = 4
+FORMAT = 5
 """Each format adds kinds of record. A loader reads all, and raises the format when it leads."""
-SNAPSHOT_FORMAT = 7
+SNAPSHOT_FORMAT = 8
 """Raise this with any change to `State`. A snapshot in another format is ignored."""
 
 TABLES = (

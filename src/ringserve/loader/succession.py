@@ -87,7 +87,7 @@ def _is_being_replaced(state: State, current: LiveLoad) -> bool:
     live = [each for each in later if each.generation in state.live]
     if any(each.within(RingState.SERVING) or not state.stopped(each) for each in live):
         return True
-    displaced = is_displaced(state, current) and not current.dropped
+    displaced = is_displaced(state, current) and (current.unload_missed or not current.dropped)
     return displaced and any(not each.held for each in later)
 
 

@@ -31,7 +31,8 @@ FAILURE_SHOWN_S = 3600
 
 
 def history(state: State) -> History:
-    return History(_loads(state, sorted(state.past)), tuple(state.events))
+    rows = state.recalled | {row.generation: row for row in _loads(state, sorted(state.past))}
+    return History(tuple(rows[generation] for generation in sorted(rows)), tuple(state.events))
 
 
 def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: str) -> Status:

@@ -140,7 +140,8 @@ class Assignment(Struct, frozen=True, tag=True):
     slowdowns: tuple[tuple[str, int, float], ...] = ()
     """Ring name, stage index and factor, for an agent's device slots."""
     rest_orders: tuple[RestOrder, ...] = ()
-    """Only to be remembered for a loader with an old journal. An agent gets its own host's."""
+    """Only to be remembered for a loader with an old journal. An agent gets its own host's, and
+    the latest of the others."""
     signers: tuple[bytes, ...] = ()
     """The loader's public keys."""
     notices: tuple[Notice, ...] = ()
@@ -151,6 +152,10 @@ class Assignment(Struct, frozen=True, tag=True):
     staging: tuple[Staging, ...] = ()
     rollback: int = 0
     """The newest rollback that has ever served. Older generations take no new request."""
+    unloaded: tuple[int, ...] = ()
+    """Only to be remembered for a loader with an old journal: the recent loads that were."""
+    memoir: bytes = b""
+    """Likewise, for a gateway: the history. It travels under the seal alone."""
 
 
 class Join(Struct, frozen=True, tag=True):

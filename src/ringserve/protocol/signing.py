@@ -51,7 +51,8 @@ class Signer:
         for move in sorted(tombstones.moves):
             notices.append(_notice(self, move.generation, move.generation, move.ring, move))
         seal = Seal(body, self.key.sign(SEAL + body))
-        return replace(assignment, signers=self.signers, notices=tuple(notices), seal=seal)
+        signed = replace(assignment, signers=self.signers, notices=tuple(notices), seal=seal)
+        return replace(signed, memoir=b"")
 
     def believed(self, known: Assignment) -> Assignment | None:
         """As much of a node's memory as a loader has signed."""
