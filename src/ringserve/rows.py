@@ -1,7 +1,7 @@
 """The table that describes a batch: one entry for each of its rows.
 
-The head writes the table and nothing changes it afterwards. It says all that a stage needs, so
-stages keep no list of sessions and are never told that one has ended.
+The head writes the table, and only its checksum changes afterwards. It says all that a stage needs,
+so stages keep no list of sessions and are never told that one has ended.
 
 A stage's cache is an array of blocks of `BLOCK_ROWS` slots. Position `p` of a sequence always
 lies at offset `p % BLOCK_ROWS` of some block, and `previous` links it to position `p - 1`.
@@ -50,7 +50,7 @@ ENTRY = np.dtype(
         ("token", "<u4"),
         ("slot", "<u4"),  # Block * BLOCK_ROWS + offset: where this row's cache entry goes.
         ("previous", "<u4"),  # The slot of the position before. Unused at position 0.
-        ("flags", "<u4"),
+        ("flags", "<u4"),  # In the low byte. See `stage.sums` for the others.
         ("stamp", f"V{STAMP.itemsize}"),  # Zeros, but in the row that fills a block.
     ]
 )

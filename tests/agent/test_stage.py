@@ -21,9 +21,8 @@ class Stage:
 
     def __init__(self):
         self.ran, self.recorded = [], []
-        self.core = StageCore(
-            RING, self, Blocks(memoryview(bytearray(cache_bytes(LAYOUT, 8))), LAYOUT, 8), self
-        )
+        blocks = Blocks(memoryview(bytearray(cache_bytes(LAYOUT, 8))), LAYOUT, 8)
+        self.core = StageCore(RING, self, lambda: None, blocks, self)
         self.record = self.recorded.append
         self.lease_until = lambda: 11
         self.cancel_announcement = lambda: None

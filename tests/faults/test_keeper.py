@@ -12,7 +12,7 @@ import pytest
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive, send_signal, title
-from ringserve.proof.sickness import unkillable
+from ringserve.proof.sickness import noted, unkillable
 from ringserve.proof.watch import settle
 from tests.backends.test_registry import OWN_MEMORY, install
 from tests.faults.scenario import BRISK, EAST, STREAMS, completion, in_background
@@ -133,6 +133,21 @@ def test_damaged_memory_costs_a_replay_and_no_answer(cluster, run, victim, memor
     settle(cluster)
     assert cached_tokens(run) == 0
     run.judge()
+
+
+@pytest.mark.parametrize("memory", ["cache", "weights"])
+def test_memory_that_changes_under_a_running_stage_changes_no_answer(cluster, start, memory):
+    run = start(cluster.plan(EAST, stand_in=BRISK))
+    assert cached_tokens(run) == 0
+    [keeper] = titled(cluster, "h2", "keeper")
+    [file] = memory_files(keeper, f"ringserve-{memory}")
+    with file.open("r+b", buffering=0) as opened:
+        at, size = (seals_end(opened), 1 << 16) if memory == "cache" else (100, 1)
+        old = os.pread(opened.fileno(), size, at)
+        os.pwrite(opened.fileno(), bytes(byte ^ 1 for byte in old), at)
+    with noted(cluster, "h2", "kill"):
+        assert run.ask(completion(LONG, 2, seed=77)).outcome == "complete"
+    assert not run.conclude().violations
 
 
 def seals_end(cache):

@@ -1,15 +1,14 @@
 """What still goes wrong with sick hosts and restarts. The README describes each."""
 
 import gc
-import os
 import weakref
+from contextlib import suppress
 
 import pytest
 
 from ringserve.protocol.operator import Wait
-from tests.faults.conftest import start  # noqa: F401
-from tests.faults.scenario import BRISK, EAST, completion
-from tests.faults.test_keeper import LONG, memory_files, seals_end, titled
+from ringserve.stage.weights import DamagedError
+from tests.agent import test_damage
 from tests.health.test_sick_hosts import HOSTS, RING, UNMOVED, loaded
 from tests.loader.test_drains import Answering
 from tests.loader.test_moves import in_force, lose
@@ -73,20 +72,6 @@ def test_a_restarted_agent_starts_its_stages_with_no_loader():
     assert agent.rings
 
 
-@known("memory is checked when a stage starts on it, and not at each use")
-def test_memory_that_changes_under_a_running_stage_changes_no_answer(cluster, start):  # noqa: F811
-    run = start(cluster.plan(EAST, stand_in=BRISK))
-    run.ask(completion(LONG, 2, seed=77))
-    [keeper] = titled(cluster, "h2", "keeper")
-    [file] = memory_files(keeper, "ringserve-cache")
-    with file.open("r+b", buffering=0) as opened:
-        at = seals_end(opened)
-        old = os.pread(opened.fileno(), 1 << 16, at)
-        os.pwrite(opened.fileno(), bytes(byte ^ 1 for byte in old), at)
-    run.ask(completion(LONG, 2, seed=77))
-    assert not run.conclude().violations
-
-
 @known("a retired head's index of its cache is in a cycle, which only a rare full collection frees")
 def test_a_retired_head_frees_its_index_of_the_cache():
     agent = rig.Leader()
@@ -103,3 +88,16 @@ def test_a_retired_head_frees_its_index_of_the_cache():
         assert cache() is None
     finally:
         gc.enable()
+
+
+@known("no right value is known for what a step is computing")
+def test_a_value_that_changes_while_it_is_computed_changes_no_output(tmp_path):
+    def output(damaged):
+        stage, _ = test_damage.stages(tmp_path)
+        rows = stage.pool.arena.rows(0, 3)
+        stage.in_mid_step = lambda: damaged and test_damage.flip(rows[0])
+        with suppress(DamagedError):
+            stage.take(0, 3)
+            return rows.tobytes()
+
+    assert output(damaged=True) in (None, output(damaged=False))

@@ -42,7 +42,7 @@ from ringserve.stage.messages import (
 from ringserve.usage import record
 
 RING = RingId(7, 1234, "east")
-READY = Ready(StandIn().layout(None, None, range(2)))
+READY = Ready(StandIn().layout(None, None, range(2)), sums=True)
 WAIT_S = 60
 STAGE = """
 import sys

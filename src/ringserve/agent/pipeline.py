@@ -211,9 +211,10 @@ class Pipeline:
     def _pass_on(self, step: Step, now: float) -> None:
         index = step.buffers[0].batch.stage + 1
         follows = len(step.buffers)
+        summed = self.queues[index - 1].stage.sums
         for buffer in step.buffers:
             follows -= 1
-            buffer.batch = replace(buffer.batch, stage=index, follows=follows)
+            buffer.batch = replace(buffer.batch, stage=index, follows=follows, summed=summed)
             if index in self.queues:
                 self.enqueue(buffer, now)
             else:

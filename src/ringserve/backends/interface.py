@@ -115,6 +115,10 @@ class Slice(Protocol):
 
     It may have `sampling_s`: the time that its last `run`, with the `attach` calls before it, spent
     on logits and sampling. That time is no evidence of a slow host.
+
+    If a row reads more of the cache than its own block and that of its `previous` slot, the slice
+    should have `earlier_blocks(table)`, which returns the blocks that those rows have just read.
+    The stage checks them before any output leaves.
     """
 
     def attach(self, data: bytes) -> None:

@@ -15,6 +15,7 @@ from ringserve.attachments import MAX_ATTACHMENT_BYTES
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT
 from ringserve.rows import ENTRY, MAX_BATCH_ROWS, Rows, Table
 from ringserve.stage.linux import advise
+from ringserve.stage.sums import Summed
 
 BUFFERS = 2 * MAX_BATCHES_IN_FLIGHT + 256
 """A ring has two heads while an old placement drains. The spare ones are for batches of a closed
@@ -41,6 +42,7 @@ def write_table(frame_with: Callable[[int], memoryview], rows: int, data: bytes)
     frame = frame_with(len(attachment))
     frame[:table_bytes] = data[:table_bytes]
     frame[len(frame) - len(attachment) :] = attachment
+    Summed(frame[:table_bytes], attachment).goes_with(None)
 
 
 class Arena:

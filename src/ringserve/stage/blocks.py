@@ -4,25 +4,30 @@
   That is seeded with its owner, so another generation's or stage's block can never pass.
 - A dying process can write anywhere, so memory that another process or host has had is verified
   before it is used. A block that fails, or was not whole, loses its seal and counts as empty.
+- While a stage runs, it has such a checksum of every block that it has written, whole or not.
 - A saved block carries its seal. One that was read while it changed just fails that check.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from itertools import accumulate
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import numpy.typing as npt
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64, xxh3_64_intdigest
 
 from ringserve.backends.interface import Layout, Plane
 from ringserve.protocol.fence import RingId
 from ringserve.rows import BLOCK_ROWS, Table
 from ringserve.stage.seals import BLANK, SEAL, Seals, seals_bytes
+from ringserve.stage.weights import DamagedError
 
 _ALIGNMENT = 4096
 _CHUNK_BYTES = 1 << 20
 """Blocks are copied together to be hashed, this much at a time."""
+_IN_PLACE_BYTES = 4096
+"""A block of this size costs less to hash where it lies."""
 _COVERED = slice(0, SEAL.itemsize - 8)
 """A seal's bytes but for its checksum."""
 
@@ -44,11 +49,27 @@ def owner_of(ring: RingId, index: int) -> int:
     return xxh3_64_intdigest(msgspec.msgpack.encode((ring.unplaced, index)))
 
 
+class Touched(NamedTuple):
+    """The blocks that a table names."""
+
+    written: set[int]
+    read: set[int]
+    continued: set[int]
+    """Those that hold earlier rows, and that its rows both read and write."""
+
+    @staticmethod
+    def by(table: Table) -> "Touched":
+        blocks, offsets = np.divmod(table["slot"], BLOCK_ROWS)
+        written = set(blocks.tolist())
+        read = set((table["previous"][table["position"] > 0] // BLOCK_ROWS).tolist())
+        return Touched(written, read, (read & written).difference(blocks[offsets == 0].tolist()))
+
+
 class Blocks:
     """A view of `cache_bytes` of memory, which starts with the seals and is all zeros at first."""
 
     def __init__(self, memory: memoryview, layout: Layout, blocks: int, owner: int = 0) -> None:
-        """Only `seal` and `verify` need the `owner`, which comes from `owner_of`."""
+        """Only checksums need the `owner`, which comes from `owner_of`."""
         self.layout = layout
         self._owner = np.uint64(owner)
         self.seals = Seals(memory[: seals_bytes(blocks)])
@@ -61,14 +82,24 @@ class Blocks:
         """One saved block."""
         self._seal_bytes = self.seals.records.view(np.uint8).reshape(blocks, SEAL.itemsize)
         self._checksums = self.seals.records["checksum"]
+        self._latest = np.zeros(blocks, np.uint64)
+        """This process's own checksums. Only a whole block may have one in its seal."""
         self._chunk = max(1, _CHUNK_BYTES // self.record.itemsize)
 
     def seal(self, table: Table) -> None:
-        """Checksum the blocks that these rows, which have just run, have filled."""
+        """Checksum the blocks that these rows have just written, and seal those that are whole."""
         slots = table["slot"]
+        written = np.fromiter(set((slots // BLOCK_ROWS).tolist()), np.intp)
+        self._latest[written] = np.fromiter(self._hashes(written), np.uint64)
         filled = slots[slots % BLOCK_ROWS == BLOCK_ROWS - 1] // BLOCK_ROWS
-        if len(filled):
-            self._checksums[filled] = np.fromiter(self._hashes(filled), np.uint64)
+        self._checksums[filled] = self._latest[filled]
+
+    def check(self, blocks: Collection[int]) -> None:
+        """Raise `DamagedError` unless these are as `seal` or `verify` last found them."""
+        if blocks and self.planes:
+            numbers = np.array(list(blocks))
+            if list(self._hashes(numbers)) != self._latest[numbers].tolist():
+                raise DamagedError("the cache was damaged in memory, and will be computed again")
 
     def verify(self) -> int:
         """Clear the seal of every block that cannot be trusted, and return how many were read."""
@@ -80,6 +111,7 @@ class Blocks:
         # Safeguard: a kept block passes its checksum
         sound[sealed] = np.fromiter(self._hashes(sealed), np.uint64) == self._checksums[sealed]
         self.seals.records[:used][~sound] = BLANK
+        self._latest[:used] = self._checksums[:used]
         return len(sealed)
 
     def save(self, numbers: Sequence[int] | Numbers) -> bytes:
@@ -110,6 +142,14 @@ class Blocks:
             yield plane, slice(end - plane.shape[1], end)
 
     def _hashes(self, numbers: Numbers) -> Iterator[int]:
+        if self.record.itemsize >= _IN_PLACE_BYTES:
+            for number in numbers.tolist():
+                seed = number ^ int(self._owner)
+                checksum = xxh3_64(self._seal_bytes[number, _COVERED].data, seed)
+                for plane in self.planes:
+                    checksum.update(plane[number].data)
+                yield checksum.intdigest()
+            return
         for start in range(0, len(numbers), self._chunk):
             chunk = numbers[start : start + self._chunk]
             parts = [self._seal_bytes[chunk, _COVERED], *(plane[chunk] for plane in self.planes)]

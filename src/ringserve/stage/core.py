@@ -7,19 +7,27 @@
   retired weights releases nothing.
 - Rows are recorded for usage before they leave, so whatever a client gets has been counted.
 - A block is sealed before its last row leaves, so whatever the head counts on can be kept.
+- No output leaves, and no block is sealed, unless all that the step read has passed its checksum.
+  What a step overwrites is checked before it. The rest is checked after it, which covers damage in
+  mid-step too.
 
 The loop reaches the world only through `StageIO`. In a real stage those calls block, and in the
 simulator they wait for simulated time.
 """
 
+from collections.abc import Callable
 from typing import Protocol
+
+import numpy as np
 
 from ringserve.backends.interface import Slice, Token
 from ringserve.errors import RingserveError
 from ringserve.protocol.fence import RingId, admits
-from ringserve.rows import Rows, Table
-from ringserve.stage.blocks import Blocks
+from ringserve.rows import ENTRY, Rows, Table
+from ringserve.stage.blocks import Blocks, Touched
 from ringserve.stage.messages import Done, Held, NotStarted, Ready, Run, StageMessage
+from ringserve.stage.sums import Summed
+from ringserve.stage.weights import DamagedError
 
 
 class StepError(RingserveError):
@@ -57,9 +65,17 @@ class StageIO(Protocol):
 
 
 class StageCore:
-    def __init__(self, ring: RingId, layers: Slice, blocks: Blocks, io: StageIO) -> None:
+    def __init__(
+        self,
+        ring: RingId,
+        layers: Slice,
+        check_weights: Callable[[], None],
+        blocks: Blocks,
+        io: StageIO,
+    ) -> None:
         self._ring = ring
         self._layers = layers
+        self._check_weights = check_weights
         self._blocks = blocks
         self._io = io
         self._epochs: dict[int, int] = {}
@@ -69,7 +85,7 @@ class StageCore:
         """It was held after an announcement, so another generation may have taken the device."""
 
     async def serve(self) -> None:
-        self._io.say(Ready(self._blocks.layout))
+        self._io.say(Ready(self._blocks.layout, sums=True))
         while step := await self._io.next_step():
             answer = await self.run(step)
             self._free_at = self._io.now()
@@ -93,7 +109,7 @@ class StageCore:
         if step.flag:
             io.announce(step.flag, started + step.notice_s)
         try:
-            tokens = self._compute(step)
+            tokens, checking_s = self._compute(step)
             await io.wait_for_device(started, sum(each[1] for each in step.batches), step.slowdown)
         finally:
             io.cancel_announcement()
@@ -109,7 +125,8 @@ class StageCore:
                 await io.sleep()
         if step.flag:
             io.set_flag(step.flag)
-        return Done(seconds, tokens, getattr(self._layers, "sampling_s", 0), late_s)
+        # An older release checks nothing, so these would make an upgraded host look slow.
+        return Done(seconds, tokens, getattr(self._layers, "sampling_s", 0) + checking_s, late_s)
 
     def _leased(self) -> bool:
         # The lease is read first, so that a pause between the two readings errs on the safe side.
@@ -124,18 +141,40 @@ class StageCore:
             raise StepError("a stage was handed a batch of an earlier epoch")
         self._epochs[step.ring.placement] = step.epoch
 
-    def _compute(self, step: Run) -> list[list[Token]]:
-        batches = [self._io.batch(buffer, rows) for buffer, rows, _ in step.batches]
+    def _compute(self, step: Run) -> tuple[list[list[Token]], float]:
+        """Return the tokens, and how long the checks after the step took."""
+        io = self._io
+        batches = [io.batch(buffer, rows) for buffer, rows, _ in step.batches]
+        attachments = [io.attachment(*each) if each[2] else b"" for each in step.batches]
+        sums = []
+        for (buffer, _, _), (table, rows), attachment in zip(
+            step.batches, batches, attachments, strict=True
+        ):
+            sums.append(Summed(table.view(np.uint8).data, attachment))
+            # Safeguard: a batch passes its checksum
+            if buffer in step.summed and not sums[-1].came_with(None if step.is_first else rows):
+                raise DamagedError("a batch was damaged on its way to this stage")
+        whole = np.frombuffer(b"".join(table.view(np.uint8).data for table, _ in batches), ENTRY)
+        touched = Touched.by(whole)
+        # Safeguard: a block that a step continues passes its checksum
+        self._blocks.check(touched.continued)
         for table, _ in batches:
             # Safeguard: each row's position
             if not self._blocks.seals.advance(table):
                 raise StepError("a stage was handed a row at the wrong position")
-        for buffer, rows, attachment_bytes in step.batches:
-            if attachment_bytes:
-                self._layers.attach(self._io.attachment(buffer, rows, attachment_bytes))
+        for attachment in filter(None, attachments):
+            self._layers.attach(attachment)
         tokens = self._layers.run(batches)
-        for table, _ in batches:
-            self._blocks.seal(table)
+        for (table, rows), summed in zip(batches, sums, strict=True):
             # Safeguard: rows are recorded before they leave
             self._io.record(table)
-        return tokens
+            summed.goes_with(rows)
+        ran_at = io.now()
+        earlier = getattr(self._layers, "earlier_blocks", lambda table: ())(whole)
+        # Safeguard: a block that a step has read passes its checksum
+        self._blocks.check(touched.read.union(earlier) - touched.written)
+        # Safeguard: the weights pass their checksum after each step
+        self._check_weights()
+        checking_s = io.now() - ran_at
+        self._blocks.seal(whole)
+        return tokens, checking_s

@@ -8,6 +8,8 @@
 import mmap
 import os
 import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -19,12 +21,15 @@ from ringserve.stage import weights
 from ringserve.stage.blocks import Blocks, cache_bytes, owner_of
 from ringserve.stage.messages import Launch, ReadAhead, Source
 
+MAX_CHECKING_THREADS = 8
+
 
 class Loaded(NamedTuple):
     """What a stage keeps from one agent to the next."""
 
     layers: Slice
     weights: memoryview
+    check_weights: Callable[[], None]
     blocks: Blocks
 
 
@@ -55,6 +60,8 @@ def load(
         _read(job, weights_file)
     packed = map_read_only(weights_file)
     layout, arrays = weights.unpack(packed)
+    threads = ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_CHECKING_THREADS))
+    check_weights = weights.checker(packed, threads.map)
     size = cache_bytes(layout, job.blocks)
     untouched_memory(size).close()  # The kernel refuses no size of shared memory, so ask this way.
     os.ftruncate(cache_file, size)
@@ -84,7 +91,7 @@ def load(
     checked_bytes = blocks.verify() * layout.block_bytes
     copy_s = 0 if saved is None else charges.copy_s(checked_bytes)
     _sleep_until(in_place_at + copy_s + charges.check_s(checked_bytes))
-    return Loaded(layers, packed, blocks)
+    return Loaded(layers, packed, check_weights, blocks)
 
 
 def check_again(job: Launch, loaded: Loaded) -> None:

@@ -96,12 +96,18 @@ class Run(Struct, frozen=True, array_like=True):
     notice_s: float = 0
     sent_at: float = 0
     """By the machine's clock, or 0 if that is unknown."""
+    summed: Sequence[int] = ()
+    """The buffers whose batches have a checksum."""
+    is_first: bool = False
+    """This is the ring's first stage, so the batches have no rows yet."""
 
 
 class Ready(Struct, frozen=True, tag=True, array_like=True):
     layout: Layout | None = None
     footprints: tuple[Footprint, ...] = ()
     """In the answer to `Inspect`: one for each slice."""
+    sums: bool = False
+    """It gives its output a checksum. One that was adopted from an older release does not."""
 
 
 class NotStarted(Struct, frozen=True, tag=True, array_like=True):
@@ -120,7 +126,7 @@ class Done(Struct, frozen=True, tag=True, array_like=True):
     seconds: float
     tokens: list[list[Token]]
     sampling_s: float = 0
-    """How much of that time went on logits and sampling."""
+    """How much of that time went on logits and sampling, and on checking the weights and cache."""
     late_s: float = 0
     """Before that time: for how long the stage was free, and had not yet woken to the step."""
 

@@ -151,9 +151,10 @@ def _be_stage(
     else:
         loading.check_again(job, loaded)
     io = _BlockingIO(channel, arena, flags, loaded.layers, record)
+    core = StageCore(job.ring, loaded.layers, loaded.check_weights, loaded.blocks, io)
     with closing(io), suppress(StopIteration, _AgentGoneError):
         # No call of `io` ever suspends, so the loop needs no event loop to drive it.
-        StageCore(job.ring, loaded.layers, loaded.blocks, io).serve().send(None)
+        core.serve().send(None)
     setproctitle(f"ringserve orphan {place}")
     return loaded
 

@@ -4,7 +4,8 @@ The arrays come first, each at a multiple of 64 bytes. Then come an index, the i
 checksum of all that.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -15,10 +16,15 @@ from ringserve.errors import RingserveError
 
 _ALIGNMENT = 64
 _WORD = 8
+PART_BYTES = 4 << 20
+_DAMAGED = "the weights were damaged in memory, and will be read again"
+
+Spread = Callable[[Callable[[memoryview], bytes], list[memoryview]], Iterable[bytes]]
+"""`map`, perhaps on several threads."""
 
 
 class DamagedError(RingserveError):
-    """Weights have changed in memory, so they and all that was computed with them must go."""
+    """Memory has changed, so it and all that was computed with it must go."""
 
 
 class _Index(msgspec.Struct, array_like=True):
@@ -53,11 +59,30 @@ def _pieces(layout: Layout, arrays: Iterable[tuple[str, Array]]) -> Iterator[byt
     yield encoded + len(encoded).to_bytes(_WORD, "little")
 
 
-def unpack(memory: memoryview) -> tuple[Layout, dict[str, Array]]:
-    """Check the bytes, and return views of them."""
+def check(memory: memoryview) -> None:
     # Safeguard: kept weights pass their checksum
     if xxh3_64_digest(memory[:-_WORD]) != memory[-_WORD:]:
-        raise DamagedError("the weights were damaged in memory, and will be read again")
+        raise DamagedError(_DAMAGED)
+
+
+def checker(memory: memoryview, spread: Spread = map) -> Callable[[], None]:
+    """`check`, in parts. One thread would take many times as long as a step on several does."""
+    if len(memory) <= PART_BYTES:
+        return partial(check, memory)
+    parts = [memory[start : start + PART_BYTES] for start in range(0, len(memory), PART_BYTES)]
+    sums = list(spread(xxh3_64_digest, parts))
+    check(memory)  # Only now, so that it vouches for those.
+
+    def check_parts() -> None:
+        if list(spread(xxh3_64_digest, parts)) != sums:
+            raise DamagedError(_DAMAGED)
+
+    return check_parts
+
+
+def unpack(memory: memoryview) -> tuple[Layout, dict[str, Array]]:
+    """Check the bytes, and return views of them."""
+    check(memory)
     end = len(memory) - 2 * _WORD
     start = end - int.from_bytes(memory[end:-_WORD], "little")
     index = _INDEX.decode(memory[start:end])

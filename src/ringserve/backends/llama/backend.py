@@ -88,6 +88,9 @@ class LlamaSlice:
             del tokens[:count]
         return results
 
+    def earlier_blocks(self, table: Table) -> set[int]:
+        return self._cache.chains(table)
+
     def wait(self, started: float, rows: int, slowdown: float) -> None:
         pass
 

@@ -58,6 +58,16 @@ class Cache:
         self.parents[slots[opens] // BLOCK_ROWS] = previous[opens] // BLOCK_ROWS
         self._tokens[slots] = table["token"]
 
+    def chains(self, table: Table) -> set[int]:
+        """Return the blocks of these rows, and all the blocks before them."""
+        found: set[int] = set()
+        depths = (table["position"] // BLOCK_ROWS).tolist()
+        for block, depth in zip((table["slot"] // BLOCK_ROWS).tolist(), depths, strict=True):
+            while depth >= 0 and block not in found:
+                found.add(block)
+                block, depth = self.parents.item(block), depth - 1
+        return found
+
     def history(self, slot: int, position: int) -> TokenIds:
         """Return a sequence's tokens, from its first up to the one in this slot."""
         chain = [slot // BLOCK_ROWS]

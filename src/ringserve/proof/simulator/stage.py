@@ -130,7 +130,9 @@ class Stage(Process):
             settings={},
         )
         self.blocks.verify()
-        self._loop = StageCore(self._id, self._layers, self.blocks, self).serve().__await__()
+        check_weights = weights.checker(memoryview(self._packed))
+        core = StageCore(self._id, self._layers, check_weights, self.blocks, self)
+        self._loop = core.serve().__await__()
         self._wake()
 
     def _wake(self) -> None:

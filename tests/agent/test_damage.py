@@ -1,0 +1,148 @@
+"""Memory that changes under a running stage stops it before any output leaves."""
+
+import asyncio
+from functools import partial
+
+import numpy as np
+import pytest
+
+from ringserve.agent.instructions import RunStep
+from ringserve.agent.pool import Pool
+from ringserve.answer import Options
+from ringserve.backends.reference import sequence_table
+from ringserve.backends.registry import backend_named
+from ringserve.backends.stand_in.weights import write_model
+from ringserve.protocol.fence import RingId
+from ringserve.stage import weights
+from ringserve.stage.blocks import Blocks, cache_bytes
+from ringserve.stage.core import StageCore
+from ringserve.stage.messages import Done, Ready, Run
+from ringserve.stage.weights import DamagedError
+from tests.safeguards import rig
+
+RING = RingId(7, 1234, "east")
+TABLE = sequence_table(range(60), Options(1), [4, 2, 5, 6])
+
+
+class Stage:
+    """One layer's step loop, with this as its I/O."""
+
+    now = staticmethod(lambda: 0)
+    lease_until = staticmethod(lambda: 1)
+    cancel_announcement = staticmethod(lambda: None)
+
+    def __init__(self, folder, pin, index, pool):
+        backend, what = backend_named(pin.backend), (folder, pin, range(index, index + 1))
+        layout = backend.layout(*what)
+        self.index, self.pool, self.attachment = index, pool, pool.arena.attachment
+        pieces = weights.pack(layout, backend.read_weights(*what))
+        self.packed = memoryview(bytearray().join(pieces))
+        self.blocks = Blocks(memoryview(bytearray(cache_bytes(layout, 8))), layout, 8)
+        memory = {"weights": weights.unpack(self.packed)[1], "cache": self.blocks.planes}
+        layers = backend.open_slice(*what, **memory, blocks=8, device="", settings={})
+        self.core = StageCore(RING, layers, weights.checker(self.packed), self.blocks, self)
+        self.in_mid_step = lambda: None
+
+    def batch(self, buffer, rows):
+        return self.pool.arena.table(buffer, rows), self.pool.arena.rows(buffer, rows)
+
+    def record(self, table):
+        self.in_mid_step()
+
+    async def wait_for_device(self, started, rows, slowdown):
+        pass
+
+    def run(self, rows, attachment_bytes=0, summed=(0,)):
+        batches = [(0, rows, attachment_bytes)]
+        step = Run(RING, 1, batches, 1, summed=summed, is_first=not self.index)
+        return asyncio.run(self.core.run(step))
+
+    def take(self, start, stop, attachment=b""):
+        self.pool.write_table(0, stop - start, TABLE[start:stop].tobytes() + attachment)
+        return self.run(stop - start, len(attachment))
+
+
+def stages(folder, backend="stand-in"):
+    if backend == "stand-in":
+        write_model(folder, 2, seed=1)
+    else:
+        pytest.importorskip("tokenizers")
+        pytest.importorskip("tests.backends.models").tiny_model(folder)
+    pin = backend_named(backend).pin(folder, {})
+    pool = Pool(pin.row_bytes)
+    return Stage(folder, pin, 0, pool), Stage(folder, pin, 1, pool)
+
+
+def flip(memory, at=0):
+    memory[at] ^= 1
+
+
+@pytest.mark.parametrize("backend", ["stand-in", "llama"])
+@pytest.mark.parametrize(("done", "block"), [(20, 2), (32, 2)], ids=["part", "whole"])
+def test_no_row_follows_a_damaged_block(tmp_path, backend, done, block):
+    stage, _ = stages(tmp_path, backend)
+    assert isinstance(stage.take(0, done - 1), Done)
+    assert isinstance(stage.take(done - 1, done), Done)
+    flip(stage.blocks.planes[-1][block])
+    with pytest.raises(DamagedError, match="cache"):
+        stage.take(done, done + 1)
+
+
+@pytest.mark.parametrize("plane", [1, 2], ids=["tokens", "keys"])
+def test_a_real_model_checks_every_earlier_block_even_for_damage_in_mid_step(tmp_path, plane):
+    stage, _ = stages(tmp_path, "llama")
+    assert isinstance(stage.take(0, 50), Done)
+    stage.in_mid_step = partial(flip, stage.blocks.planes[plane][4])
+    with pytest.raises(DamagedError, match="cache"):
+        stage.take(50, 51)
+
+
+@pytest.mark.parametrize("part_bytes", [1 << 20, 300], ids=["whole", "parts"])
+def test_weights_that_change_in_mid_step_release_and_seal_nothing(
+    tmp_path, monkeypatch, part_bytes
+):
+    monkeypatch.setattr(weights, "PART_BYTES", part_bytes)
+    stage, _ = stages(tmp_path)
+    assert isinstance(stage.take(0, 16), Done)
+    stage.in_mid_step = partial(flip, stage.packed, 400)
+    with pytest.raises(DamagedError, match="weights"):
+        stage.take(16, 32)
+    assert np.flatnonzero(stage.blocks.seals.records["checksum"]).tolist() == [4]
+
+
+@pytest.mark.parametrize("at", [40, 1000, -1], ids=["table", "rows", "attachment"])
+def test_a_batch_that_changes_between_two_stages_is_not_run(tmp_path, at):
+    first, second = stages(tmp_path)
+    first.take(0, 3, b"options")
+    assert isinstance(second.run(3, 7), Done)
+    first.take(3, 6, b"options")
+    flip(first.pool.frame(0, 3, 7), at)
+    with pytest.raises(DamagedError, match="batch"):
+        second.run(3, 7)
+
+
+def test_a_table_that_changes_before_the_first_stage_is_not_run(tmp_path):
+    stage, _ = stages(tmp_path)
+    stage.pool.write_table(0, 3, TABLE[:3].tobytes())
+    stage.pool.arena.table(0, 3)["token"][1] ^= 1
+    with pytest.raises(DamagedError, match="batch"):
+        stage.run(3)
+
+
+def test_the_stale_checksum_that_an_older_stage_leaves_is_ignored(tmp_path):
+    first, second = stages(tmp_path)
+    first.take(0, 3)
+    first.pool.arena.rows(0, 3)[:] = 1
+    assert isinstance(second.run(3, summed=()), Done)
+
+
+@pytest.mark.parametrize("sums", [False, True])
+def test_a_header_says_whether_the_stage_before_gave_a_checksum(monkeypatch, sums):
+    monkeypatch.setattr(rig, "Ready", partial(Ready, sums=sums))
+    agent = rig.Follower()
+    agent.arrive(1)
+    [order] = agent.take(RunStep)
+    assert not order.for_stage(lambda: 1).summed
+    agent.finish()
+    assert [buffer.batch.summed for buffer in agent.sent] == [sums]
+    assert list(order.for_stage(lambda: 1).summed) == [1] * sums
