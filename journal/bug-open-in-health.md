@@ -5,9 +5,9 @@ a test in `tests/health/test_known_issues.py` that is expected to fail. These ar
 
 | Fault | Why it stays |
 |---|---|
-| Memory changes under a running stage, and an answer is wrong | A checksum proves the bytes only at the moment of the check. They can change between that and their use, and so can rows in the middle of a step, for which no right value is known. Checking in the background would shorten the time, and a wrong answer could still leave first. Only computing every row twice, or memory that corrects itself, closes it. |
-| With no loader, a restarted node serves nothing | A node cannot tell its disk from an old copy. Say that a load completed on one agent's word that the old ring was fenced, while that ring's other hosts and a gateway were cut off. If the agent restarts on an old disk and runs on its word, the old generation answers again, and all its peers agree. Only the loader knows better, and a refusal beats a stale answer. |
-| A starved head is moved when all hosts are short of CPU | While it gets no time it says nothing, like a host that has died, and that must be replaced in under 2 s. Patience on a strained ring would delay real takeovers by as much. The move costs no stream. |
-| Two hosts that are slow or hung at once stay | The evidence is that of a fault which hosts share, and the manual promises that this moves nothing. |
+| With no loader, a restarted node serves nothing | This is a promise, and no fault: "a restarted agent or gateway serves nothing until a loader has answered it". Serving goes on with no loader only for nodes that keep running. A node cannot tell its disk from an old copy. Say that a load completed on one agent's word that the old ring was fenced, while that ring's other hosts and a gateway were cut off. If the agent restarts on an old disk and runs on its word, the old generation answers again, and all its peers agree. Only the loader knows better, and a refusal beats a stale answer. |
+| A starved head is moved when all hosts are short of CPU | While it gets no time it says nothing, like a host that has died, and that must be replaced in under 2 s. Until it speaks again, a strained ring whose head starves and one whose head has died have sent the loader the same messages. So patience for the first breaks the promise for the second. The move costs no stream. |
+| Two hosts that are slow or hung at once stay | The evidence is that of a fault which hosts share, and the manual promises that this moves nothing. Two failing devices and two hosts that share a busy neighbour report the same costs. The promise of a move is for one fault of one host. |
 | A standby whose link was always slow stays | The evidence is that of a network of mixed speeds. Moving for it [caused six needless moves](tenth-check.md#open) in 3.5 minutes. |
+| A host that slowed before a reload stays, if the loader and all the other hosts have restarted since | Nobody else remembers the time before. A slowness that all hosts share, such as longer contexts, gives the same reports: the old host is slower than its past, and the others are as slow as they have ever been. It takes a host that was not moved when it slowed. |
 | A drain ends 5 s after a host that nothing else will use closes its links | The ring cannot answer without that host, and a swap is an outage until the drain ends. A firewall that resets the links looks the same as an agent that has ended. Telling a reset from a clean close would not do, since a killed process with unread data resets too. |

@@ -78,7 +78,6 @@ def test_a_gateway_s_dial_fails_if_only_small_packets_pass(head, monkeypatch):
     assert failure.cause == "small packets pass, but a full-size probe does not"
 
 
-@pytest.mark.xfail(strict=True, reason="an older standby gets no full-size probe, so it looks well")
 def test_a_gateway_s_dial_of_an_older_agent_fails_too_if_only_small_packets_pass(head, monkeypatch):
     check = Identity.check
 
@@ -87,8 +86,16 @@ def test_a_gateway_s_dial_of_an_older_agent_fails_too_if_only_small_packets_pass
 
     monkeypatch.setattr(Identity, "check", without_the_field)
     monkeypatch.setattr(link, "CONNECT_S", HANG_S)
-    drop_over(head.listener, 5000)
-    assert head.run(link.try_dials(head.gateway, {"h1": head.address}))
+
+    async def work():
+        with monkeypatch.context() as patient:
+            patient.setattr(link, "PROBE_S", HANG_S)
+            assert not await link.try_dials(head.gateway, {"h1": head.address})
+        drop_over(head.listener, 5000)
+        return await link.try_dials(head.gateway, {"h1": head.address})
+
+    [failure] = head.run(work())
+    assert failure.cause == "small packets pass, but a full-size probe does not"
 
 
 @pytest.mark.parametrize("older", ["gateway", "head"])

@@ -72,6 +72,7 @@ class AgentCore:
         self._gateways: list[int] = []
         self._stored_sequence = 0
         self._problem = ""
+        self._displaced = False
         self._ticked_at: float | None = None
         self._status_at = 0.0
 
@@ -114,8 +115,15 @@ class AgentCore:
         # Safeguard: an assignment's sequence (agent core)
         if known and (assignment.term, assignment.sequence) < (known.term, known.sequence):
             return
+        self._displaced = False
         # Safeguard: tombstones are merged (agent core)
         self._adopt(signing.following(known, assignment), now)
+
+    def name_taken(self, now: float) -> None:
+        """Another process has this host's name, and its stages, until a loader says otherwise."""
+        if self.known and self.rings and not self._displaced:
+            self._displaced = True
+            self._adopt(self.known, now)
 
     def stored(self, sequence: int, problem: str, now: float) -> None:
         self._stored_sequence = sequence
@@ -148,7 +156,7 @@ class AgentCore:
         stages: dict[tuple[RingId, int], tuple[Load, Ring]] = {}
         placements: dict[RingId, tuple[Load, Ring, _Role]] = {}
         linked: list[Ring] = []
-        for load, ring, role in _placements(known):
+        for load, ring, role in () if self._displaced else _placements(known):
             ring_id = load.ring_id(ring.name)
             if role is _Role.OUTGOING and self._pipeline(ring_id) is None:
                 continue  # It has lost its sessions, so there is nothing to drain.

@@ -78,7 +78,7 @@ async def run(
         ticking = tasks.create_task(shell.tick())
         for work in (
             serve(identity, listener, shell.converse, take_rows=shell.data_plane.take),
-            stay_with_loader(identity, "control", shell.obey),
+            stay_with_loader(identity, "control", shell.obey, shell.name_taken),
             state.run(shell.stored),
             shell.data_plane.run(),
             children.run(),
@@ -156,6 +156,10 @@ class Shell:
         await self._children.kill_all()
         await self._reporter.flush()
 
+    def name_taken(self) -> None:
+        self._core.name_taken(clock.now())
+        self._drain()
+
     def _send_status(self) -> None:
         self._core.send_status(clock.now())
         self._drain()
@@ -188,6 +192,8 @@ class Shell:
 
     async def _answer(self, question: Verify, link: Link) -> None:
         answer = await self._verify(question)
+        if self.stages.stopping:
+            return  # It has killed the check itself, which says nothing of the weights.
         # Only now, since reading the weights could slow the links.
         timed = {host: address for host, address in question.dial.items() if host in question.time}
         link.send(replace(answer, speeds=await self.data_plane.time_links(timed)))

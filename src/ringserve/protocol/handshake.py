@@ -51,6 +51,15 @@ class RejectedError(LinkError):
     """One end turned the other away, and gave the reason."""
 
 
+class NameTakenError(RejectedError):
+    """A loader has turned this node away, since another process now has its name."""
+
+
+def name_in_use(role: str, name: str) -> str:
+    """A loader's reason for that. Nodes know it by these words, which every release uses."""
+    return f"another {role} named {name} is running"
+
+
 class Hello(msgspec.Struct, frozen=True, tag=True):
     version: int
     software: str
@@ -97,6 +106,9 @@ class Identity:
     def check(self, peer: Hello | Rejected, certificate: Any, *, dialled: Purpose | None) -> Hello:
         """Return the peer's greeting if it may have this link, or raise `RejectedError`."""
         if isinstance(peer, Rejected):
+            is_loader = (("commonName", "loader"),) in certificate["subject"]
+            if is_loader and peer.reason == name_in_use(self.role, self.name):
+                raise NameTakenError(peer.reason)
             raise RejectedError(peer.reason)
         who = f"{peer.role} {peer.name}"
         # Safeguard: the wire version

@@ -30,6 +30,7 @@ from ringserve.errors import RingserveError
 from ringserve.net import tcp
 from ringserve.net.tcp import UnreachableError
 from ringserve.protocol.control import Unreachable
+from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import (
     GREETING,
     HANDSHAKE_S,
@@ -40,14 +41,16 @@ from ringserve.protocol.handshake import (
     Hello,
     Identity,
     LinkError,
+    NameTakenError,
     Purpose,
     Rejected,
     RejectedError,
     frame,
     split_address,
 )
-from ringserve.protocol.health import Pulse
+from ringserve.protocol.health import FULL_SIZE_BYTES, Pulse
 from ringserve.protocol.lobby import Lobby
+from ringserve.protocol.sessions import Cancel
 from ringserve.protocol.trust import Trust
 
 MAX_MESSAGE_BYTES = 16 << 20
@@ -77,6 +80,13 @@ _PULSE = msgspec.msgpack.Decoder(Pulse)
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
+
+
+class _AboutRing(msgspec.Struct):
+    ring: RingId
+
+
+_ABOUT_RING = msgspec.msgpack.Decoder(_AboutRing)
 
 
 class Link:
@@ -199,6 +209,21 @@ class Link:
             is_late = isinstance(error.__cause__, TimeoutError)
             raise UnreachableError(address, _SMALL_ONLY if is_late else str(error)) from error
 
+    async def _probe_older(self, address: str) -> None:
+        """An older agent echoes no probe, but its refusal of an unknown ring repeats the name.
+
+        This skips what it says first, so the link is of no use afterwards.
+        """
+        name = "x" * FULL_SIZE_BYTES
+        self.send(Cancel(RingId(0, 0, name), 0))
+        try:
+            async with asyncio.timeout(PROBE_S):
+                while (await self.receive(_ABOUT_RING)).ring.ring != name:
+                    pass
+        except (TimeoutError, LinkError) as error:
+            self.abort()
+            raise UnreachableError(address, str(error) or _SMALL_ONLY) from error
+
     def _check(self, standing: Standing) -> None:
         checking = self._path_check and not self._path_check.done()
         if self._dialled and not checking and self._is_stalled():
@@ -272,6 +297,8 @@ async def try_dials(identity: Identity, agents: dict[str, str]) -> tuple[Unreach
         try:
             async with asyncio.timeout(CONNECT_S + 1):
                 link = await dial(identity, address, purpose, name)
+            if purpose == "sessions" and not link.peer.full_size:
+                await link._probe_older(address)
         except TimeoutError:
             return Unreachable(name, address, _SILENT)
         except RingserveError as error:
@@ -342,14 +369,22 @@ async def stay_linked(
 
 
 async def dial_loader(
-    identity: Identity, purpose: Purpose, waiting: Callable[[str], None] = lambda why: None
+    identity: Identity,
+    purpose: Purpose,
+    waiting: Callable[[str], None] = lambda why: None,
+    name_taken: Callable[[], None] = lambda: None,
 ) -> Link:
     """Try every loader until the leading one answers. `waiting` hears of each failed try."""
     began = clock.now()
 
+    def failed(error: RingserveError) -> None:
+        waiting(str(error))
+        if isinstance(error, NameTakenError):
+            name_taken()
+
     async def keep_trying(address: str) -> Link:
         dialling = partial(dial, identity, address, purpose)
-        return await keep_dialling(dialling, lambda error: waiting(str(error)), began)
+        return await keep_dialling(dialling, failed, began)
 
     while True:
         # All at once, because a paused loader accepts the connection and then says nothing.
@@ -367,7 +402,10 @@ async def dial_loader(
 
 
 async def stay_with_loader(
-    identity: Identity, purpose: Purpose, converse: Callable[[Link], Awaitable[None]]
+    identity: Identity,
+    purpose: Purpose,
+    converse: Callable[[Link], Awaitable[None]],
+    name_taken: Callable[[], None] = lambda: None,
 ) -> NoReturn:
     """Run `converse` on a link to the leading loader, and again whenever that link ends."""
     reasons: set[str] = set()
@@ -379,7 +417,7 @@ async def stay_with_loader(
 
     async def linking() -> Link:
         reasons.clear()
-        return await dial_loader(identity, purpose, waiting)
+        return await dial_loader(identity, purpose, waiting, name_taken)
 
     await stay_linked(linking, converse)
 
