@@ -33,6 +33,8 @@ VALUES_AT_ONCE = 500
 CHECKPOINT_PAGES = 256
 MAX_IDLE_WAL_BYTES = 2 << 20
 """SQLite would otherwise keep a write-ahead log at the size of its largest transaction."""
+CRAMPED_BYTES = 1 << 20
+"""With less free, a file that holds room is opened without taking any."""
 NO_FSYNC = "fsync is off, so a power cut would lose or damage what was committed; set fsync = on"
 TORN_PAGES = (
     "full_page_writes is off, so a power cut could damage the tables, unless the file system "
@@ -68,6 +70,10 @@ class FileGoneError(RingserveError):
     """An open SQLite file was deleted or replaced, so all that rests on it must begin again."""
 
 
+def _log_of(path: Path) -> Path:
+    return path.with_name(f"{path.name}-wal")
+
+
 class Database:
     def __init__(self, location: str | Path, name: str, idle_ms: int = STALLED_MS) -> None:
         """`location` is a PostgreSQL URL, or the folder for the SQLite file `name`.sqlite."""
@@ -79,6 +85,8 @@ class Database:
         """Once connected: whether the URL names several servers."""
         self.waiting_since: float | None = None
         """When the statement under way began. Any thread may read it."""
+        self._alone = False
+        """It was opened on a full disk, in a way that keeps other connections out."""
         self._connection: Any = None
         self._socket: socket.socket | None = None
         self._lock: int | None = None
@@ -182,8 +190,11 @@ class Database:
                 "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size"
             )
         try:
-            with self.path.with_name(f"{self.path.name}-wal").open("r+b") as log:
+            with _log_of(self.path).open("r+b") as log:
                 os.posix_fallocate(log.fileno(), 0, MAX_IDLE_WAL_BYTES)
+            with suppress(OSError):  # SQLite deletes its log when it closes, which would free this.
+                self.path.with_suffix(".spare").unlink(missing_ok=True)
+                os.link(_log_of(self.path), self.path.with_suffix(".spare"))
             if 2 * free > room_bytes or shutil.disk_usage(self.path).free < 4 * room_bytes:
                 return int(free)
         except OSError:
@@ -193,6 +204,15 @@ class Database:
             with self.transaction():
                 self.execute(sql)
         return room_bytes
+
+    def let_others_in(self) -> bool:
+        """Open the file again if the disk was full and has room now. Say whether it did."""
+        if not (self.path and self._alone) or shutil.disk_usage(self.path).free < 2 * CRAMPED_BYTES:
+            return False
+        self._check_files()
+        self.close()
+        with self.transaction():
+            return True
 
     def abort(self) -> None:
         """From any thread: fail the statement that waits for a server. A disk cannot be left."""
@@ -246,8 +266,18 @@ class Database:
             raise StoreError(f"{path} is in use by another process") from None
         if not path.exists():
             path.touch(0o600)  # SQLite would let everyone read it.
+        spare = path.with_suffix(".spare")
+        self._alone = spare.exists() and shutil.disk_usage(path).free < CRAMPED_BYTES
+        if self._alone and not _log_of(path).exists():
+            with spare.open("r+b") as log:  # What it holds may be older than the file.
+                log.write(bytes(spare.stat().st_size))
+                log.flush()
+                os.fsync(log.fileno())
+            os.link(spare, _log_of(path))
         connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
         try:
+            if self._alone:  # The log's index is then kept in memory, and not in a new file.
+                connection.execute("PRAGMA locking_mode = EXCLUSIVE")
             connection.execute("PRAGMA journal_mode = WAL")
             # The same as FULL with a WAL, and safe too where the file system cannot have one.
             # Safeguard: SQLite syncs every commit
@@ -257,7 +287,7 @@ class Database:
             # Safeguard: SQLite's folder is synced
             sync_folder(path.parent)
             connection.execute("SELECT 1 FROM sqlite_master")  # This opens the write-ahead log.
-            files = filter(Path.exists, (path, path.with_name(f"{path.name}-wal")))
+            files = filter(Path.exists, (path, _log_of(path)))
             self._files = {file: file.stat().st_ino for file in files}
         except BaseException:
             connection.close()

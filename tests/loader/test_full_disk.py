@@ -60,6 +60,20 @@ for number in range(1, 1001):
     fill()
 print(len(journal.replay()[0].agents), (folder / "journal.reserve").stat().st_size >> 20)
 """
+RESTART_AND_MAKE_ROOM = """
+import sqlite3
+for number in range(1001, 1004):
+    journal.close()
+    fill()
+    journal = store.Store(folder, "c")
+    term = journal.claim(journal.lead(), "a")
+    entry = records.Entry(number, 0, records.NodeJoined("agent", f"h{number}", "h:1"))
+    journal.commit(core.Commit(term, term, (entry,), None))
+filler.truncate(0)
+journal.disk_problem()
+[(count,)] = sqlite3.connect(folder / "journal.sqlite").execute("SELECT COUNT(*) FROM journal")
+print(len(journal.replay()[0].agents), count)
+"""
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a small disk needs root")
 
@@ -108,11 +122,17 @@ def test_a_writer_that_takes_all_room_the_moment_it_is_freed_stops_no_commit(tmp
     assert done.stdout.split() == ["1000", "8"], done.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="opening the journal makes its log anew, from freed room")
 def test_a_loader_starts_beside_a_writer_that_takes_all_room_the_moment_it_is_freed(tmp_path):
     restart = "journal.close()\nfill()\njournal.claim(journal.lead(), 'a')\nprint('leads')"
     done = run_on_a_small_disk(tmp_path, COMMIT_BESIDE_A_GREEDY_WRITER + restart)
     assert "leads" in done.stdout, done.stderr
+
+
+def test_a_journal_is_whole_after_starts_on_a_full_disk_and_can_be_copied_once_there_is_room(
+    tmp_path,
+):
+    done = run_on_a_small_disk(tmp_path, COMMIT_BESIDE_A_GREEDY_WRITER + RESTART_AND_MAKE_ROOM)
+    assert done.stdout.split()[2:] == ["1003", "1003"], done.stderr
 
 
 def test_a_standby_takes_over_while_the_loaders_disk_is_full(cluster):

@@ -248,6 +248,8 @@ class Store:
             self._has_moved()
 
     def disk_problem(self) -> str:
+        if self._database.let_others_in():
+            self._inner_bytes = 0
         return reserve.shortage(self._reserve) if self._reserve else ""
 
     def resign(self, term: int) -> None:

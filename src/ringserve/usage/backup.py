@@ -64,6 +64,7 @@ def _copy(path: Path) -> BinaryIO:
             closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)) as source,
             closing(sqlite3.connect(name, isolation_level=None)) as copy,
         ):
+            source.execute("SELECT 1 FROM sqlite_master")  # A copy would wait for a lock for ever.
             taken_at = time.time()
             source.backup(copy)
             copy.execute("PRAGMA journal_mode = OFF")
