@@ -4,6 +4,8 @@ import pytest
 
 from ringserve.loader import memoirs
 from ringserve.protocol import operator as op
+from tests.health.test_returned_hosts import returned
+from tests.health.test_sick_hosts import spares
 from tests.loader.test_succession import EAST, loaded, roll_back, serving
 from tests.loader.test_succession_after_faults import backup, restore
 from tests.loader.world import World, plan
@@ -62,3 +64,21 @@ def test_an_undrain_that_only_another_rings_host_had_heard_outlives_the_journal(
     world["h1"].up = world["g1"].up = True
     world.lose_journal()
     assert [ring.drained for ring in world.status().rings] == [False, False]
+
+
+def test_a_host_that_was_given_up_before_the_journal_was_lost_becomes_a_spare():
+    world = returned()
+    world.lose_journal()
+    world.run(70)
+    assert spares(world) == ("h3",)
+
+
+def test_a_stale_memory_makes_no_spare_of_a_host_that_an_operator_has_since_replaced():
+    world = returned()
+    stale = world["g1"].known
+    for old, new in ("h7", "h3"), ("h3", "h7"):
+        assert isinstance(world.ask(op.Replace(old, new)), op.Done)
+    world["g1"].known = stale
+    world.lose_journal()
+    world.run(70)
+    assert spares(world) == ()

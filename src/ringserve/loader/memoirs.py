@@ -1,8 +1,8 @@
 """What the nodes remember of the past, for a journal that is old or lost.
 
 Every node remembers which loads were unloaded, since a tombstone does not say why a load ended.
-Gateways also keep the history and the ended loads' plans, in bytes that only a loader reads. What
-comes back of those is shown, and loaded by number, but no default rests on it: it may have gaps.
+Gateways also keep the history, the ended loads' plans and the hosts that were given up, in bytes
+that only a loader reads. Such a plan is loaded only by number, since the history may have gaps.
 """
 
 import zlib
@@ -17,7 +17,7 @@ from ringserve.loader.state import KEPT_EVENTS, State
 from ringserve.protocol.control import Assignment
 
 PART_BYTES = 256 << 10
-"""For each of the loads, the events and the plans. The newest are kept."""
+"""For each part of a memoir. The newest are kept."""
 
 Item = TypeVar("Item")
 
@@ -30,7 +30,8 @@ class Writer:
         self._memoir = b""
 
     def memoir(self, state: State) -> bytes:
-        of = len(state.past), len(state.recalled), len(state.events), state.events[-1:]
+        lengths = len(state.past), len(state.recalled), len(state.events)
+        of = lengths, state.events[-1:], _given_up(state)
         if of != self._of:
             self._of = of
             self._memoir = zlib.compress(msgpack.encode(_past(state)), 1)
@@ -45,7 +46,12 @@ def _past(state: State) -> records.Recalled:
         loads=_newest(rows[generation] for generation in sorted(rows)),
         plans=_newest(plans[generation] for generation in sorted(plans)),
         events=_newest(state.events),
+        given_up=_newest(_given_up(state)),
     )
+
+
+def _given_up(state: State) -> list[tuple[str, str, str]]:
+    return [(host, state.replaced[host], why) for host, why in state.given_up.items()]
 
 
 def _newest(items: Iterable[Item]) -> tuple[Item, ...]:
@@ -73,7 +79,13 @@ def recall(journal: Journal, known: Assignment) -> None:
     new = {row.generation for row in rows}
     held = set(state.events)
     dropped_until = state.events[0].at if len(state.events) == KEPT_EVENTS else 0
+    # A memory that lacks a move or a load may be from before the host was put to use again.
+    current = known.tombstones == state.tombstones and all(
+        generation <= known.highest_generation for generation in (*state.live, *state.past)
+    )
+    taken = {*state.given_up, *(h for ring in state.rings() if ring.served for h in ring.hosts)}
     news = records.Recalled(
+        given_up=tuple(each for each in past.given_up if current and each[0] not in taken),
         unloaded=tuple(g for g in known.unloaded if (kept := state.load(g)) and not kept.unloaded),
         loads=rows,
         plans=tuple(load for load in past.plans if load.generation in new),

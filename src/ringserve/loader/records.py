@@ -69,6 +69,8 @@ class Recalled(Struct, frozen=True, tag=True):
     loads: tuple[LoadRow, ...] = ()
     plans: tuple[Load, ...] = ()
     events: tuple[Event, ...] = ()
+    given_up: tuple[tuple[str, str, str], ...] = ()
+    """Each host that the loader moved stages from, where they are now, and why."""
 
 
 class RingsMoved(Struct, frozen=True, tag=True):

@@ -531,6 +531,9 @@ class State(Struct):
         for kept in self.kept():
             if kept.generation in past.unloaded:
                 kept.unloaded = kept.unload_missed = True
+        for host, replacement, why in past.given_up:
+            self.replaced[host] = replacement
+            self.given_up[host] = why
         self.recalled |= {row.generation: row for row in past.loads}
         plans = self.recalled_plans | {load.generation: load for load in past.plans}
         self.recalled_plans = dict(sorted(plans.items())[-2 * KEPT_PLANS :])
