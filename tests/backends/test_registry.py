@@ -130,6 +130,27 @@ def test_a_plug_in_needs_only_load_and_its_slice_only_run(base):
     assert opened.run is list
 
 
+def test_a_plug_ins_slice_and_tokenizer_need_take_no_new_attribute():
+    class Slots:
+        __slots__ = ("sampling_s",)
+
+        def run(self, batches):
+            self.sampling_s = 2.0
+
+    class Frozen:
+        def load(self, *what, **how):
+            return Slots()
+
+        def tokenizer(self, folder, pin):
+            return Slots()
+
+    backend = registry._with_defaults(Frozen)()
+    opened = backend.open_slice(None, None, range(1), weights={}, cache=[])
+    opened.attach(b"")
+    opened.run([])
+    assert (opened.sampling_s, backend.tokenizer(None, None).features) == (2.0, None)
+
+
 def test_a_plug_ins_tokenizer_needs_no_random_seed_and_may_give_any_integers():
     class Bare:
         def tokenizer(self, folder, pin):

@@ -4,7 +4,7 @@ import functools
 import importlib
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from ringserve.backends.folder import CONFIG, read_config
 from ringserve.backends.hub import NEEDS_EXTRA, download, is_name
@@ -114,10 +114,19 @@ def _with_defaults(plug_in: type[Backend]) -> type[Backend]:
 
 
 def _completed(made: T, defaults: dict[str, Any]) -> T:
-    for name, default in defaults.items():
-        if not hasattr(made, name):
-            setattr(made, name, default)
-    return made
+    missing = {name: default for name, default in defaults.items() if not hasattr(made, name)}
+    return cast(T, _Completed(made, missing)) if missing else made
+
+
+class _Completed:
+    """A plug-in's object with more attributes. The object itself may be frozen, or have slots."""
+
+    def __init__(self, made: object, more: dict[str, Any]) -> None:
+        self.__dict__.update(more)
+        self.__made = made
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.__made, name)
 
 
 def _plugged_in(name: str) -> str:
