@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from ringserve.api.request import parse
 from ringserve.gateway.requests import Arrival
+from ringserve.head.closing import WHY
 from ringserve.plan.schema import Limits
 from ringserve.protocol.control import Current
 from ringserve.protocol.sessions import Ended, Share
@@ -39,3 +40,20 @@ def test_a_tenant_at_its_own_limit_on_some_rings_is_offered_to_all_the_others():
     while not client.error:
         rig.hear(Ended(rig.opens[-1].ring, rig.opens[-1].session, "overloaded", 1))
     assert len({opened.ring for opened in rig.opens}) == len(rig.opens) == 6
+
+
+def test_a_gateway_that_missed_drains_tries_every_ring_and_is_unhealthy_if_all_have_closed():
+    loaded = load(1, **dict.fromkeys("abcde", SERVING))
+    rig = Rig(loaded)
+    client = rig.ask()
+    while not client.error:
+        assert rig.core.healthy
+        opened = rig.opens[-1]
+        rig.report(1, opened.ring.ring, closed=True)
+        rig.hear(Ended(opened.ring, opened.session, "overloaded", 1, WHY))
+    assert len(rig.opens) == 5 and not rig.core.healthy
+    rig.report(1, "a", closed=False)
+    assert rig.core.healthy
+    rig.report(1, "a", closed=True)
+    rig.assign(loaded)
+    assert rig.core.healthy, "a head that has yet to hear of an undrain takes its requests"

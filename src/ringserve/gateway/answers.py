@@ -41,6 +41,7 @@ from ringserve.gateway.requests import Arrival, Draft, Origin, Request
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.gateway.routing import Router
 from ringserve.gateway.tally import Tally
+from ringserve.head import closing
 from ringserve.protocol.control import Bind, Bound
 from ringserve.protocol.fence import admits
 from ringserve.protocol.sessions import Cancel, Ended, Open, Progress, Tokens
@@ -214,7 +215,10 @@ class Answers:
             refusal = ApiError(
                 "overloaded", message.why or text, retry_after_s=message.retry_after_s
             )
-            request.refusals += 1
+            if message.why == closing.WHY and (known := self._rings.assignment):
+                ring.shut_at = known.sequence  # That says nothing of how busy the others are.
+            else:
+                request.refusals += 1
             is_late = now - request.offered_at >= ring.generation.limits.queue_s
             # A tenant that is at its own limit on some rings may still have room on any other.
             share = request.arrival.share

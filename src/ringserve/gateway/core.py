@@ -87,7 +87,7 @@ class Gateway:
 
     @property
     def healthy(self) -> bool:
-        return self.router.can_answer and not self.stopping
+        return self.router.can_answer and not (self.router.is_shut_out or self.stopping)
 
     def check_invariants(self) -> None:
         self.answers.check_invariants()

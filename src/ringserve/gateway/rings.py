@@ -147,6 +147,8 @@ class RingView:
     unreported_rows: int = 0
     unreported_sessions: int = 0
     """What this gateway has sent since the report, so that a burst does not all go one way."""
+    shut_at: int | None = None
+    """The assignment that was in force here when its head said that it had closed to that."""
 
     @property
     def leaving(self) -> bool:

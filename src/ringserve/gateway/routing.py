@@ -43,6 +43,15 @@ class Router:
     def can_answer(self) -> bool:
         return bool(self._main_pool(None).rings)
 
+    @property
+    def is_shut_out(self) -> bool:
+        """Whether every ring that would take a new request drains, unknown to this gateway."""
+        known = self._rings.assignment
+        return all(
+            known and ring.shut_at == known.sequence and ring.report.closed is not False
+            for ring in self._main_pool(None).rings
+        )
+
     def choose(self, now: float, request: Request) -> RingView | None:
         """Return a ring, or None if the request must wait. Raise if waiting cannot help."""
         home = request.cached_on

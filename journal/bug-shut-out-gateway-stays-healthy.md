@@ -1,0 +1,15 @@
+# A gateway that every ring had shut out still passed `/health`
+
+This was a lead from reading the code. I showed it on the gateway's core, and not on processes.
+
+**How it showed.** A gateway that is cut off from the loader misses a drain. The heads then close to it, and refuse all its
+new requests, but `/health` stayed 200. With three such rings, a request could be refused while a fourth was open.
+
+**Cause.** The gateway took those refusals for overload.
+
+**Fix.** They no longer count towards the three refusals after which a client is told. And `/health` is 503 once every ring
+in use has refused in this way, until one reports that it is open or a new assignment comes. A head's report alone will not
+do: one that has missed an undrain also says that it is closed, and yet takes the requests of a gateway that has heard.
+
+**Test.** `test_a_gateway_that_missed_drains_tries_every_ring_and_is_unhealthy_if_all_have_closed`.
+Cost: the first request is still refused, since that is how the gateway learns.
