@@ -1,7 +1,7 @@
 # Faults of hosts that stay open, and why
 
-All were known from the manual's limits or from earlier checks, but the reset, which came from reading the code. Each has
-a test in `tests/health/test_known_issues.py` that is expected to fail. These are arguments: no fix was built.
+All were known from the manual's limits or from earlier checks. Each has
+a test in `tests/health/` that is expected to fail. These are arguments: no fix was built.
 
 | Fault | Why it stays |
 |---|---|
@@ -10,4 +10,3 @@ a test in `tests/health/test_known_issues.py` that is expected to fail. These ar
 | Two hosts that are slow or hung at once stay | The evidence is that of a fault which hosts share, and the manual promises that this moves nothing. Two failing devices and two hosts that share a busy neighbour report the same costs. The promise of a move is for one fault of one host. |
 | A standby whose link was always slow stays | The evidence is that of a network of mixed speeds. Moving for it [caused six needless moves](tenth-check.md#open) in 3.5 minutes. |
 | A host that slowed before a reload stays, if the loader and all the other hosts have restarted since | Nobody else remembers the time before. A slowness that all hosts share, such as longer contexts, gives the same reports: the old host is slower than its past, and the others are as slow as they have ever been. It takes a host that was not moved when it slowed. |
-| A drain ends 5 s after a host that nothing else will use closes its links | The ring cannot answer without that host, and a swap is an outage until the drain ends. A firewall that resets the links looks the same as an agent that has ended. Telling a reset from a clean close would not do, since a killed process with unread data resets too. |

@@ -6,11 +6,9 @@ from contextlib import suppress
 
 import pytest
 
-from ringserve.protocol.operator import Wait
 from ringserve.stage.weights import DamagedError
 from tests.agent import test_damage
 from tests.health.test_sick_hosts import HOSTS, RING, UNMOVED, loaded
-from tests.loader.test_drains import Answering
 from tests.loader.test_moves import in_force, lose
 from tests.loader.world import World, plan
 from tests.safeguards import rig
@@ -50,18 +48,6 @@ def test_a_standby_with_a_slow_link_is_left():
     world.run(6)
     lose(world, "h3", 40)
     assert in_force(world)[1] == "h1 h2 h8 h4"
-
-
-@known("a host whose links were closed or reset is taken to be gone after 5 s of a drain")
-def test_a_drain_waits_for_a_host_whose_links_a_firewall_resets():
-    world = Answering("h1 h2 h3")
-    world.load(plan("a", {"east": "h1 h2"}))
-    world["g1"].busy = world["h1"].busy = True
-    world.begin(Wait(world.save(plan("b", {"east": "h1 h3"}, strategy="swap")).generation))
-    world.run(5)
-    world.hang_up("h2")
-    lose(world, "h2", 20)
-    assert world.states().get(1) == "draining"
 
 
 @known("a node cannot tell its own disk from an old copy, which could revive a retired generation")

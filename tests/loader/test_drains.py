@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from ringserve.loader.drains import UNHEARD_S
 from ringserve.plan.schema import Limits
+from ringserve.protocol.control import AgentStatus
 from ringserve.protocol.operator import Done, Drain, Replace, Settled, Wait
 from tests.loader.world import World, plan, why
 
@@ -107,3 +108,19 @@ def test_a_loader_that_is_cut_off_ends_no_drain_for_want_of_news(unheard, second
             world[name].cut_from_loader = cut
         world.run(seconds if cut else 2)
     assert world.states()[1] == "draining"
+
+
+@pytest.mark.parametrize(("how", "waits"), [("reset", True), ("restart", True), ("end", False)])
+def test_a_drain_gives_up_a_host_that_nothing_will_use_only_if_its_agent_has_ended(how, waits):
+    world = Answering("h1 h2 h3")
+    world.load(plan("a", EAST))
+    world["g1"].busy = world["h1"].busy = True
+    world.save(plan("b", {"east": "h1 h3"}, strategy="swap"))
+    world.run(5)
+    if how == "restart":
+        last_word = AgentStatus(world.now, 0, (), (), restarting=True)
+        world.core.node_said(world.now, world["h2"].link, last_word)
+    world.hang_up("h2", reset=how == "reset")
+    world["h2"].up = False
+    world.run(20)
+    assert (world.states().get(1) == "draining") == waits

@@ -161,8 +161,10 @@ class World:
         self.term, self.disk = 0, [msgspec.msgpack.encode(Entry(1, UNIX_TIME, JournalLost()))]
         self.restart()
 
-    def hang_up(self, name):
-        """Close a node's link from its side, as a reset or the end of its process does."""
+    def hang_up(self, name, *, reset=False):
+        """End a node's link from its side, as the end of its process or a reset does."""
+        if not reset:
+            self.core.peer_closed(self.hello(self[name]))
         self.core.disconnected(self.now, self[name].link)
         self[name].link = None
         self[name].ended = True

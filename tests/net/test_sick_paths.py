@@ -131,3 +131,23 @@ def test_a_link_that_stays_stalled_is_dropped_if_its_host_takes_a_new_connection
 
     monkeypatch.setattr(tcp, "DEAD_PEER_S", 10 * int(HANG_S))
     head.run(work())
+
+
+@pytest.mark.parametrize("reset", [False, True])
+def test_a_listener_can_tell_a_close_from_a_reset(head, reset):
+    async def work():
+        cause = asyncio.get_running_loop().create_future()
+
+        async def listen(taken):
+            with pytest.raises(LinkError) as raised:
+                await Head.echo(head, taken)
+            cause.set_result(raised.value.__cause__)
+
+        head.converse = listen
+        made = await head.linked()
+        made.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
+        made.abort()
+        return await cause
+
+    head.echo = lambda taken: head.converse(taken)
+    assert isinstance(head.run(work()), EOFError) != reset

@@ -48,6 +48,8 @@ from ringserve.stage.linux import memory_file
 from ringserve.state_file import StateFile
 from ringserve.usage.reporter import Reporter
 
+LAST_WORD_S = 0.005
+"""The event loop writes what is sent only on a later turn."""
 SHUT_DOWN_S = 3.0
 _FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent)
 _FROM_GATEWAY = msgspec.msgpack.Decoder(GatewayToHead | Delivered)
@@ -74,6 +76,7 @@ async def run(
         shell = Shell(
             identity, address, core, state, tasks, children, reporter, model_root, inherited
         )
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, shell.restart)
         inherited.clear()  # Or this list would keep the memory.
         ticking = tasks.create_task(shell.tick())
         for work in (
@@ -136,6 +139,7 @@ class Shell:
         )
         self._mirrors = Mirrors(identity, core, self.stages, children, self.data_plane.door, tasks)
         self._loader: Link | None = None
+        self._restarting = False
         self._gateways: dict[int, Link] = {}
         self._gateway_numbers = itertools.count()
         self._state = state
@@ -160,6 +164,12 @@ class Shell:
         self._core.name_taken(clock.now())
         self._drain()
 
+    def restart(self) -> None:
+        """Exit once the loader has been told, so that it lets a drain wait for the next agent."""
+        asyncio.get_running_loop().call_later(LAST_WORD_S, os._exit, 0)
+        self._restarting = True
+        self._send_status()
+
     def _send_status(self) -> None:
         self._core.send_status(clock.now())
         self._drain()
@@ -168,6 +178,7 @@ class Shell:
         shelf = self._keeping.shelf
         held = self._keeping.holdings.device_bytes
         host_bytes = shelf.host_bytes + self._mirrors.images.counted_bytes
+        status = replace(status, restarting=self._restarting)
         return replace(status, staged=shelf.status, device_bytes=held, host_bytes=host_bytes)
 
     def stored(self, known: Assignment, problem: str) -> None:

@@ -156,12 +156,19 @@ class Loader:
         role: records.NodeRole = "agent" if hello.role == "agent" else "gateway"
         self._nodes[link] = Node(link, role, hello, now, source)
 
+    def peer_closed(self, hello: Hello) -> None:
+        """The other end has closed a link of any purpose, which was neither reset nor silent."""
+        if hello.role == "agent":
+            self.fleet.closed.add(hello.name)
+
     def disconnected(self, now: float, link: int) -> None:
         self._requests.pop(link, None)
         if (node := self._nodes.pop(link, None)) and node.joined:
             del self.fleet.nodes[node.role][node.hello.name]
             if node.role == "agent" and now - node.heard_at <= SILENT_S:
                 self.fleet.hung_up_at[node.name] = now
+                if node.restarting:
+                    self.fleet.restarting.add(node.name)
             self.fleet.rivals.pop((node.role, node.hello.name), None)
             self._news = True
 
@@ -170,6 +177,8 @@ class Loader:
         if node is None:
             return
         node.heard_at = now
+        if node.role == "agent":
+            self.fleet.closed.discard(node.name)
         self._journal.unix_time = now + self._unix_offset
         if isinstance(message, control.Join):
             self._join(now, node, message)
@@ -279,6 +288,7 @@ class Loader:
             self._close(now, earlier.link)
         if node.role == "agent":
             self.fleet.hung_up_at.pop(node.name, None)
+            self.fleet.restarting.discard(node.name)
         if node.role == "gateway":
             self.fleet.first_knew.setdefault(node.name, catching_up.oldest_in_use(known))
         node.joined = True

@@ -62,6 +62,7 @@ class Node:
     stages: dict[tuple[RingId, int], StageStatus] = field(default_factory=dict)
     reports: dict[RingId, RingReport] = field(default_factory=dict)
     problem: str = ""
+    restarting: bool = False
     neighbours: dict[str, Neighbour] = field(default_factory=dict)
     staged: dict[int, Staged] = field(default_factory=dict)
     """By generation."""
@@ -113,6 +114,7 @@ class Node:
             self.stages = {(stage.ring, stage.index): stage for stage in status.stages}
             self.reports = {report.ring: report for report in status.rings}
             self.problem = status.problem
+            self.restarting |= status.restarting
             self.neighbours = {each.host: each for each in status.neighbours}
             self.staged = {each.generation: each for each in status.staged}
             self.device_bytes = status.device_bytes
@@ -153,6 +155,11 @@ class Fleet:
         """When a node was lately turned away for news that no loader had signed."""
         self.hung_up_at: dict[str, float] = {}
         """Silent hosts that closed their link. A paused or cut-off host does not do that."""
+        self.closed: set[str] = set()
+        """Hosts that have closed a link, and not reset it, since they last spoke. A firewall only
+        resets. So does a process that ends with data unread, but hardly on all its links."""
+        self.restarting: set[str] = set()
+        """Hosts whose last agent said that another would follow."""
         self.times_given_up: Counter[str] = Counter()
         self.disk_problem = ""
         """Why the journal's disk takes no more than moves, as the shell last found."""
@@ -166,6 +173,10 @@ class Fleet:
 
     def silent(self, hosts: Iterable[str]) -> list[str]:
         return [host for host in hosts if host not in self.agents]
+
+    def ended(self) -> set[str]:
+        """The hosts whose agent is known to have ended, with no word of a successor."""
+        return (self.hung_up_at.keys() & self.closed) - self.restarting
 
     def report(self, ring: LiveRing) -> RingReport | None:
         head = self.agents.get(ring.ring.head)

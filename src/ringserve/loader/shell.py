@@ -97,6 +97,10 @@ class Leadership:
                     else:
                         core.node_said(clock.now(), number, said)
                         self._wake_for_news()
+        except LinkError as error:
+            if isinstance(error.__cause__, EOFError):
+                core.peer_closed(peer)
+            raise
         finally:
             del self._links[number]
             self._keys.disconnected(link)

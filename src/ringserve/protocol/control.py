@@ -239,6 +239,8 @@ class AgentStatus(Struct, frozen=True, tag=True):
     """Weights that wait in the host's memory, counted likewise."""
     neighbours: tuple[Neighbour, ...] = ()
     """What it hears of each host with which it has a link."""
+    restarting: bool = False
+    """The agent is about to exit, and leaves its stages to the next one."""
 
 
 class GatewayStatus(Struct, frozen=True, tag=True):

@@ -169,7 +169,7 @@ class Loader(Process):
         if leader is None or leader.objection(self.clock, hello):
             return False
         self._links[link := next(self._site.numbers)] = end
-        end.on_close = partial(self._disconnected, leader, link)
+        end.on_close = partial(self._disconnected, leader, link, hello)
         if hello.purpose == "operator":
             end.on_message = lambda request: leader.operator_asked(self.clock, link, request)
         else:
@@ -177,8 +177,9 @@ class Loader(Process):
             end.on_message = partial(self._from_node, leader, link, end, hello.name)
         return True
 
-    def _disconnected(self, leader: core.Loader, link: int) -> None:
+    def _disconnected(self, leader: core.Loader, link: int, hello: Hello) -> None:
         del self._links[link]
+        leader.peer_closed(hello)
         leader.disconnected(self.clock, link)
 
     def _from_node(
