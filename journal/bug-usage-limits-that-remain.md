@@ -7,11 +7,6 @@ each, and built none of the options below.
 gateway whether or not the client read it, and OpenAI's protocol has no receipt. Billing only what TCP acknowledged would
 bill too little when only the acknowledgement was lost, and still too much behind a proxy.
 
-**Storage that drops unsynced writes with no error, boot or mount.** A stage's newest rows are only in its record's
-dirty pages, so a record that went back looks like one that never had them. A canary page may be written back just before the loss,
-so it would catch most cases and not all. A sure fix writes every batch twice, or syncs it. Records in `/dev/shm` alone would lose
-rows whenever a container restarts, which is far more common.
-
 **A lost ledger with no backup lacks totals older than the logs.** It says so with a gap, and an exported period is refused by its digest.
 The data is then on no disk. A fix is a second copy of all totals on other nodes, which is what `backup` makes.
 

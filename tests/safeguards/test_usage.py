@@ -10,8 +10,8 @@ from ringserve.protocol.usage import Entry
 from ringserve.sql import Database
 from ringserve.usage import booking, record
 from ringserve.usage.log import Disk, Log
-from ringserve.usage.record import Record
-from ringserve.usage.record_reader import FIRST, Label, RecordReader
+from ringserve.usage.record import Label, Record
+from ringserve.usage.record_reader import FIRST, RecordReader
 from tests.usage.books import NOW, Books
 from tests.usage.model import batch, part, ring_id
 

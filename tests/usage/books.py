@@ -85,8 +85,10 @@ class Books:
         )
         self.report(node, through=self.now, closed=closed)
 
-    def lose_ledger(self, **journal):
-        self.share()
+    def lose_ledger(self, *, forgetting=False, **journal):
+        """`forgetting`: the journal learns nothing from it first."""
+        if not forgetting:
+            self.share()
         with self.db.transaction():
             for table in TABLES:
                 self.db.execute(f"DROP TABLE usage_{table}")

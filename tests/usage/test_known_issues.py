@@ -9,7 +9,7 @@ import pytest
 
 from ringserve.proof.local import wait_for
 from ringserve.proof.simulator.books import InMemory
-from ringserve.usage import log
+from ringserve.usage import log, witness
 from ringserve.usage.record import HEADER_BYTES
 from ringserve.usage.spares import MIN_SPARES
 from tests.usage.books import NOW, Books
@@ -43,12 +43,14 @@ def test_a_lost_journal_is_a_gap_if_its_only_witness_was_cut_off():
     assert books.rows() == 10 or books.gaps()
 
 
-@known("pages that vanish with no error, boot or mount leave nothing to compare with")
-def test_storage_that_drops_unsynced_writes_in_silence_is_a_gap(story):
+@known("with its witness gone too, a record that went back is like one that never had the rows")
+def test_storage_that_drops_writes_in_silence_is_a_gap_though_memory_is_emptied(story, tmp_path):
     async def tell(world):
+        world.disk = log.Disk(memory=tmp_path)
         async with world.agent() as reporter, reporter._in_round:
             path = await run_stage(reporter, [(1, 0, 0, 5)])
         path.write_bytes(path.read_bytes()[:HEADER_BYTES].ljust(path.stat().st_size, b"\0"))
+        witness.path_of(tmp_path, path).unlink()
         async with world.loader(), world.agent():
             rows, gaps = await world.usage()
         assert rows == 5 or gaps
@@ -113,27 +115,6 @@ def test_a_host_cannot_book_rows_to_a_ring_that_it_is_not_in():
     books = Books(InMemory())
     books.report("h6", part("east", 3, (1, 1, 0, 10, NOW)))
     assert books.rows() == 0
-
-
-@known("the digest of an export is in the ledger, the journal and the gateways, and all are lost")
-def test_a_period_stays_the_same_when_its_digest_is_lost_everywhere():
-    books = Books(InMemory(), ["g", "h6"])
-    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW + 1)))
-    books.checkpoint(10)
-    period = {"by": "tenant", "since": NOW, "until": books.now}
-    before = dict(books.journal)
-    first, _ = books.export(**period)
-    books.silent.add("h6")
-    books.now += 1
-    books.journal = before
-    books.db = books.ledger._db = InMemory()
-    books.ledger.open(books.now, has_a_past=True)
-    books.share()
-    books.resend()
-    books.checkpoint(1)
-    accept_all(books)
-    again, gaps = books.export(**period)
-    assert again == first or not all(gap.accepted for gap in gaps)
 
 
 @known("whether a resend is left out depends on what had expired, which is in no log")

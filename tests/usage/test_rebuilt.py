@@ -3,6 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from ringserve.loader.runs import remembered_by
+from ringserve.loader.state import State
 from ringserve.protocol.usage import NEVER, Closed, Run
 from ringserve.sql import StoreError
 from ringserve.usage import exports, ledger, search, tables
@@ -36,6 +38,22 @@ def test_a_period_that_a_rebuilt_ledger_lacks_is_not_complete_whatever_is_accept
     books.checkpoint(1)
     accept_all(books)
     assert not books.gaps()
+    assert exports.CHANGED in [gap.cause for gap in books.export(**period)[1] if not gap.accepted]
+
+
+def test_a_host_remembers_a_digest_that_is_lost_with_the_store_and_the_gateways(books):
+    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW + 1)))
+    books.checkpoint(10)
+    period = {"by": "tenant", "since": NOW, "until": books.now}
+    assert not books.export(**period)[1]
+    books.share()
+    memory = remembered_by(State(runs=books.journal))["h1"]
+    books.silent |= {"h6", "g"}
+    books.now += 1
+    books.journal = {run.number: run for run in memory}
+    books.lose_ledger(forgetting=True, journal_at=0)
+    books.checkpoint(1)
+    accept_all(books)
     assert exports.CHANGED in [gap.cause for gap in books.export(**period)[1] if not gap.accepted]
 
 

@@ -15,8 +15,8 @@ import pytest
 from ringserve.protocol.usage import RANGE
 from ringserve.rows import MAX_SESSIONS, PROBE
 from ringserve.usage import record
-from ringserve.usage.record import Record
-from ringserve.usage.record_reader import Label, RecordReader
+from ringserve.usage.record import Label, Record
+from ringserve.usage.record_reader import RecordReader
 from tests.usage.model import batch, request_id, ring_id
 
 

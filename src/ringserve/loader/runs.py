@@ -4,6 +4,7 @@
 - An agent's run is idle while no ring can give it rows. Nothing is missing from such a time. One
   that is out of touch gets no assignment, and so stays idle.
 - Gateways remember every run, and agents the gateways' and their own, for a journal that is lost.
+  A few agents also remember the digests of exports, in case the gateways are lost with it.
 """
 
 from collections.abc import Iterable
@@ -15,6 +16,9 @@ from ringserve.loader.fleet import Fleet
 from ringserve.loader.journal import Journal
 from ringserve.loader.state import LiveRing, State
 from ringserve.protocol.usage import NEVER, Run
+
+DIGEST_KEEPERS = 8
+"""Not every host, since the digests add up to 90 KB to each of its assignments."""
 
 
 def note(journal: Journal, runs: Iterable[Run], dropped: Iterable[int] = ()) -> None:
@@ -73,4 +77,9 @@ def remembered_by(state: State) -> dict[str | None, tuple[Run, ...]]:
     for run in state.runs.values():
         if run.role == "agent":
             shares[run.name] = (*shares.get(run.name, common), run)
+    digests = tuple(run for run in state.runs.values() if run.role == "mark")
+    agents = (run for run in state.runs.values() if run.role == "agent")
+    in_order = sorted(agents, key=lambda run: (-min(run.idle_since, run.ended_at), run.name))
+    for host in list(dict.fromkeys(run.name for run in in_order))[:DIGEST_KEEPERS]:
+        shares[host] += digests
     return shares

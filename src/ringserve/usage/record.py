@@ -20,13 +20,17 @@ import fcntl
 import mmap
 import os
 import time
+from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import numpy.typing as npt
 
 from ringserve.backends.memory import untouched_memory
+from ringserve.protocol.fence import RingId
 from ringserve.rows import MAX_SESSIONS, PROBE, Table
+from ringserve.usage.witness import Witness
 
 ENTRY = np.dtype(
     [
@@ -55,6 +59,14 @@ NOWHERE = 0
 """The entry that takes the marks of dropped sessions. It is never read."""
 
 Marks = npt.NDArray[np.uint64]
+
+
+class Label(msgspec.Struct, frozen=True):
+    ring: RingId
+    layer: int
+    version: int = 2
+    witness: str = ""
+    """Where the writer keeps one, if it does."""
 
 
 class Mapping:
@@ -90,8 +102,9 @@ class Mapping:
         self._file.close()
 
     @property
-    def label(self) -> bytes:
-        return self.memory[LABEL_AT : LABEL_AT + self.header[LABEL_SIZE]]
+    def label(self) -> Label:
+        data = self.memory[LABEL_AT : LABEL_AT + self.header[LABEL_SIZE]]
+        return msgspec.msgpack.decode(data, type=Label)
 
 
 def draft_of(path: Path) -> Path:
@@ -126,6 +139,10 @@ class Record:
     def __init__(self, path: Path) -> None:
         self._map = Mapping(path)
         self._map.lock()
+        self._witness: Witness | None = None
+        with suppress(msgspec.DecodeError):  # The agent names a damaged record.
+            if witness := self._map.label.witness:
+                self._witness = Witness(Path(witness))
         # For each seat: its session, that session's entry, and the mark less the last position.
         self._sessions = np.frombuffer(untouched_memory(8 * MAX_SESSIONS), np.uint64)
         self._slots = np.frombuffer(untouched_memory(8 * MAX_SESSIONS), np.intp)
@@ -150,7 +167,10 @@ class Record:
         if np.count_nonzero(newcomers):
             self._seat(table, seats, newcomers)
         # A session's rows ascend and the last assignment wins, so each mark ends at its highest.
-        self._map.marks[self._slots[seats]] = self._bases[seats] + table["position"]
+        slots, marks = self._slots[seats], self._bases[seats] + table["position"]
+        self._map.marks[slots] = marks
+        if self._witness and len(self._witness.marks) == len(self._map.marks):
+            self._witness.marks[slots] = marks
 
     def _seat(
         self, table: Table, seats: npt.NDArray[np.intp], newcomers: npt.NDArray[np.bool_]
@@ -193,6 +213,8 @@ class Record:
                 mapping.grow(min(end + end // 4, MAX_ENTRIES))
             except OSError:
                 end = len(mapping.entries)
+        if self._witness and len(self._witness.marks) < len(mapping.entries):
+            self._witness.grow(len(mapping.entries))
         self._spare = [*free.tolist(), *range(used, end)]
         if len(self._spare) < needed:
             self._full_until = time.monotonic() + RETRY_FULL_S

@@ -4,12 +4,10 @@ import math
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import numpy.typing as npt
 from msgspec.structs import replace
 
-from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import RANGE, Part
 from ringserve.usage.record import (
     DROPPED,
@@ -29,12 +27,6 @@ CONFIRMED_AT = ENTRY["mark"].itemsize
 END_BITS = np.uint64(0xFFFF_FFFF)
 
 
-class Label(msgspec.Struct, frozen=True):
-    ring: RingId
-    layer: int
-    version: int = 2
-
-
 @dataclass(frozen=True)
 class Ranges:
     """Ranges taken from one record, and what to write there once they are durable."""
@@ -51,13 +43,25 @@ class RecordReader:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.mapping = Mapping(path)
-        self.label = msgspec.msgpack.decode(self.mapping.label, type=Label)
+        self.label = self.mapping.label
         self._seen: dict[int, Marks] = {}
         """The marks of each window that owed something when it was last looked at."""
 
     @property
     def ever_used(self) -> bool:
         return self.mapping.header[USED] > 0
+
+    def is_behind(self, witnessed: Marks) -> bool:
+        """Whether it lacks something that its stage once wrote. Read the witness first."""
+        mapping = self.mapping
+        mapping.remap()
+        used = min(mapping.header[USED], len(mapping.entries))
+        slots = np.flatnonzero(witnessed[FIRST:]) + FIRST
+        if np.any(slots >= len(mapping.entries)):
+            return True
+        marks = mapping.marks[slots]
+        is_hidden = (slots >= used) & (marks != mapping.confirmed[slots])
+        return bool(np.any(is_hidden | (marks < witnessed[slots])))
 
     def close(self) -> None:
         """Also unmap it. A traceback may hold on to this object until the next collection."""

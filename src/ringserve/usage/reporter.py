@@ -24,7 +24,7 @@ from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link, stay_with_loader
 from ringserve.protocol.usage import Collect, Delivery, LedgerToNode, Offer, Trouble
 from ringserve.usage.log import Disk
-from ringserve.usage.record_reader import Label
+from ringserve.usage.record import Label
 from ringserve.usage.returns import Returns
 from ringserve.usage.scribe import Scribe
 from ringserve.usage.streams import Streams, path_of
@@ -55,6 +55,8 @@ class Reporter:
         self._syncer = Worker(lambda: None)
         """Apart, so that a delivery is written without waiting for a sync."""
         self._waiting: deque[tuple[Delivery, int | None]] = deque()
+        self._unsynced: deque[int] = deque()
+        """The slots of requests whose ends are logged. Storage may yet drop those in silence."""
         self._has_lost = self._noted_streams = False
         self._returns: dict[RingId, Returns] = {}
         self._memory = disk.memory
@@ -133,8 +135,11 @@ class Reporter:
         while taken := [self._waiting.popleft() for _ in range(len(self._waiting))]:
             lost, self._has_lost = self._has_lost, False
             self._scribe.deliver(self._now(), [delivery for delivery, _ in taken], lost=lost)
-            for _, slot in taken:
-                self.streams.free(slot)
+            self._unsynced += (slot for _, slot in taken if slot is not None)
+
+    def _free_slots(self, count: int) -> None:
+        for _ in range(count):
+            self.streams.free(self._unsynced.popleft())
 
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
@@ -165,9 +170,12 @@ class Reporter:
             await self._writer.call(partial(scribe.checkpoint, *facts, last=last))
             self._is_all_booked = False
             self._news.set()
-            await self._remove_idle_streams()
+            logged = len(self._unsynced)
             synced = await self._syncer.call(scribe.log.sync)
             await self._writer.call(partial(scribe.confirm, synced))
+            # If the sync has failed, the log is marked as not intact until one succeeds.
+            await self._writer.call(partial(self._free_slots, logged))
+            await self._remove_idle_streams()
             self._round_began = None
 
     async def _watch_disk(self) -> NoReturn:

@@ -14,7 +14,7 @@ import numpy as np
 
 from ringserve.rows import ENTRY, PROBE
 from ringserve.usage import record
-from ringserve.usage.record_reader import Label
+from ringserve.usage.record import Label
 
 PREFIX = "ringserve-returned"
 MAX_WAITING_BYTES = 16 << 20

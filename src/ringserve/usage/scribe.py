@@ -25,9 +25,10 @@ from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import SKEW_S, Closed, Delivery, Entry, Report, Trouble
-from ringserve.usage import record, returns, streams
+from ringserve.usage import record, returns, streams, witness
 from ringserve.usage.log import Disk, Log
-from ringserve.usage.record_reader import Label, Ranges, RecordReader
+from ringserve.usage.record import Label
+from ringserve.usage.record_reader import Ranges, RecordReader
 from ringserve.usage.spares import Spares
 
 STEP_S = 60
@@ -99,6 +100,7 @@ class Scribe:
         paths = sorted(path for path in self._folder.iterdir() if path.suffix == ".record")
         for closed in unclosed.values():
             paths += returns.left_by(self._memory, closed.run)
+            paths += witness.records_of(self._memory, closed.run, self._folder)
         self._spares.find()
         self._inherited = set(paths) - self._records.keys()
         self._untaken += (partial(self._take_record, path) for path in sorted(self._inherited))
@@ -108,16 +110,29 @@ class Scribe:
 
     def _take_record(self, path: Path) -> None:
         try:
-            self._records[path] = RecordReader(path)
+            witnessed = witness.read(witness.path_of(self._memory, path))
+            reader = RecordReader(path)
+            if reader.is_behind(witnessed):
+                log.warning("the usage record %s has lost some of what was written to it", path)
+                self._note_loss()
+            self._records[path] = reader
         except (FileNotFoundError, ValueError, TypeError, msgspec.DecodeError) as error:
             log.warning("the usage record %s is damaged: %s", path, error)
             if path.suffix == ".record":  # Any other is only a second record.
-                # Safeguard: a damaged record is a loss
-                self._closing = [replace(each, whole=False) for each in self._closing]
-                for folder in filter(Path.is_dir, self.log.unclosed):  # For a later run to see.
-                    (folder / "intact").unlink(missing_ok=True)
+                self._note_loss()
+            self._drop_witness(path)
             path.unlink(missing_ok=True)
             self._inherited.discard(path)
+
+    def _note_loss(self) -> None:
+        # Safeguard: a damaged record is a loss
+        self._closing = [replace(each, whole=False) for each in self._closing]
+        for folder in filter(Path.is_dir, self.log.unclosed):  # For a later run to see.
+            (folder / "intact").unlink(missing_ok=True)
+
+    def _drop_witness(self, path: Path) -> None:
+        with suppress(OSError):
+            witness.path_of(self._memory, path).unlink()
 
     def _take_streams(self, folder: Path, closed: Closed) -> None:
         path = streams.path_of(self._memory, closed.run)
@@ -156,6 +171,7 @@ class Scribe:
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._made += 1
         path = self._folder / f"{label.ring.generation}-{self._run:x}-{self._made}.record"
+        label = replace(label, witness=str(witness.path_of(self._memory, path)))
         self._spares.move_one(record.draft_of(path))
         record.create(path, msgspec.msgpack.encode(label))
         try:
@@ -188,6 +204,7 @@ class Scribe:
 
     def _release(self, path: Path, *, is_used: bool) -> None:
         self._records.pop(path).close()
+        self._drop_witness(path)
         self._inherited.discard(path)
         if path.suffix != ".record":
             with suppress(OSError):

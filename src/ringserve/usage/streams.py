@@ -1,6 +1,6 @@
 """What a gateway has passed on and not yet logged, in a file that outlives its process.
 
-- A request has a slot from its first token until its end is in the log. Each count is written
+- A request has a slot from its first token until its end is durably logged. Each count is written
   before its token leaves, so the next run can bill a killed gateway's streams exactly.
 - The file is in memory, so no disk can hold a token up. It exists only while a slot is in use.
 """
@@ -18,7 +18,7 @@ import msgspec
 from msgspec.structs import replace
 
 from ringserve.protocol.usage import Delivery
-from ringserve.usage import returns
+from ringserve.usage import returns, witness
 
 SLOTS = 65_536
 SLOT_BYTES = 1024
@@ -76,7 +76,7 @@ class Streams:
             self._counts[slot] = tokens
 
     def end(self, client: int) -> int | None:
-        """Give the result to `free`, once the request's end is in the log."""
+        """Give the result to `free`, once the request's end is logged and synced."""
         return self._slots.pop(client, None)
 
     def free(self, slot: int | None) -> None:
@@ -120,7 +120,8 @@ def left_in(path: Path) -> Iterator[Delivery]:
 
 def remove_abandoned(memory: Path) -> None:
     """Those of nodes that never came back. Should a gateway still come, it names a gap."""
-    for path in *memory.glob("ringserve-streams-*"), *memory.glob(f"{returns.PREFIX}-*"):
+    prefixes = "ringserve-streams", returns.PREFIX, witness.PREFIX
+    for path in [path for prefix in prefixes for path in memory.glob(f"{prefix}-*")]:
         with suppress(OSError):
             found = path.lstat()
             if found.st_uid == os.geteuid() and found.st_mtime < time.time() - ABANDONED_S:

@@ -35,8 +35,7 @@ from ringserve.usage.booking import Arrival
 from ringserve.usage.exports import CHANGED
 from ringserve.usage.ledger import Ledger
 from ringserve.usage.log import Disk
-from ringserve.usage.record import Record
-from ringserve.usage.record_reader import Label
+from ringserve.usage.record import Label, Record
 from ringserve.usage.scribe import Scribe
 from ringserve.usage.search import Collected, Search
 from ringserve.usage.streams import Streams, path_of

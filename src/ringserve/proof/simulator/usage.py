@@ -13,7 +13,7 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import Delivery
 from ringserve.rows import PROBE, Table
 from ringserve.usage.accounting import REPEATED, ROWS, Request, by_stage
-from ringserve.usage.record_reader import Label
+from ringserve.usage.record import Label
 
 _Range = tuple[int, bytes, int, str, int, float, int, int, float]
 """Generation, request, and then what `Request.learn` takes."""
