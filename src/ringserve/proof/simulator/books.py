@@ -147,7 +147,7 @@ class Books:
         """By a loss of power, or of the whole disk."""
         self._boots[machine] = self._boots.get(machine, 0) + 1
         folder = Path(self._scratch.name, machine)
-        for path in *folder.glob("usage/*.record"), *folder.glob("ringserve-streams-*"):
+        for path in *folder.glob("usage/*.record"), *folder.glob("ringserve-*"):
             path.unlink()
         if self._random.random() < 0.5:
             shutil.rmtree(folder, ignore_errors=True)
