@@ -17,10 +17,6 @@ fault test showed. A silent gateway is now excused if one that holds its copies 
 
 **Cost.** After a restore with a gateway down, requests with their own key get 503 until it returns or is forgotten.
 
-**Still open:** a store that is lost together with every gateway's disk, as on one machine.
-`test_a_key_has_one_answer_when_the_store_is_lost_with_the_only_gateway` is expected to fail. Hosts' usage logs name
-each request and its generation, so a rebuilt ledger could refuse such a key. That has not been tried.
-
 **Afterwards.** An independent tester of the fix, a model, showed that a later loader waited again for a gateway
 that had given its keys back (`keys-wait-again-for-a-gateway-that-gave-them-back.py`). That is now journaled:
 `test_a_gateway_that_has_given_its_keys_back_is_not_waited_for_again`.

@@ -13,7 +13,7 @@ SOURCE = Path(ringserve.__file__).parent
 SHELLS = {
     "agent": "children data_plane keeping pool sender_process shell stages verify",
     "api": "",
-    "gateway": "parse_pool key_keeper key_log metrics reply shell site tenants",
+    "gateway": "parse_pool metrics reply shell site tenants",
     "head": "",
     "health": "",
     "keeper": "handover messages process",
@@ -27,7 +27,7 @@ IO = {
     *("asyncio", "select", "selectors", "socket", "ssl", "subprocess", "threading", "uvloop"),
     *("concurrent", "fcntl", "io", "logging", "mmap", "os", "pathlib", "shutil", "sqlite3"),
     *("datetime", "secrets", "time", "uuid", "ringserve.clock", "ringserve.files", "ringserve.sql"),
-    "ringserve.web",
+    *("ringserve.key_keeper", "ringserve.key_log", "ringserve.web"),
     *(f"ringserve.{package}.{name}" for package in SHELLS for name in SHELLS[package].split()),
 }
 SHAPES = {"ringserve.protocol.handshake.Hello"}

@@ -301,6 +301,19 @@ def test_a_key_outlives_the_store_and_its_own_gateway_together(cluster, start, g
     run.judge()
 
 
+def test_a_key_has_one_answer_when_the_store_is_lost_with_the_only_gateway(cluster, start):
+    run = start(cluster.plan(EAST, stand_in=BRISK))
+    first = run.ask(completion(), key="k")
+    reload(cluster, 2)
+    for node in "gw1", "loader":
+        cluster.wipe(node)
+    cluster.run("recover", "--state-dir", cluster.node("loader").state_dir)
+    for node in "gw1", "loader":
+        cluster.restart(node)
+    wait_for(lambda: run.ask(completion(seed=1), key="other").generation, "an answer")
+    assert (first.generation, run.ask(first.body, key="k").status) == (1, 410)
+
+
 def test_usage_is_not_complete_after_the_ledger_and_all_its_witnesses_forgot(cluster, start):
     run = start(cluster.plan(ring("east", "h1", 12), stand_in=BRISK))
     assert run.ask(completion()).generation == 1 and usage(cluster).complete

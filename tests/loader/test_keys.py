@@ -6,18 +6,19 @@ import struct
 import threading
 import time
 from contextlib import closing
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
-from ringserve import clock
-from ringserve.gateway import key_log
-from ringserve.gateway.key_keeper import KeyKeeper
-from ringserve.gateway.key_log import KeyLog
+from ringserve import clock, key_log
+from ringserve.key_keeper import KeyKeeper
+from ringserve.key_log import KeyLog
 from ringserve.loader.keys import Keys, KeyService
 from ringserve.loader.shell import Leadership
-from ringserve.protocol.control import Bind, Bound, Restore, Restored
+from ringserve.protocol.control import Bind, Bound, OfferKeys, Restore, Restored
+from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.keys import MAX_HOLD_S, MIN_HOLD_S, PAGE, RETENTION_S, Hold, Offer, copy_to
 from ringserve.sql import Database, FileGoneError
 from tests.loader.world import World
@@ -28,6 +29,10 @@ COUNT, AT = 4 * PAGE + 7, time.time()
 def bind(store, numbers, generation):
     binds = [Bind(n, n.to_bytes(16), bytes(16), generation) for n in numbers]
     return store.bind(binds, AT)
+
+
+def link_of(role, sent):
+    return Mock(send=sent.append, peer=SimpleNamespace(role=role, name="n1"))
 
 
 def give_back(offer, store, pages=100):
@@ -214,7 +219,7 @@ def test_a_gateway_that_links_is_sent_the_keys_that_it_has_missed(tmp_path, had)
     async def link():
         service = KeyService(tmp_path, list, lost=False)
         running = asyncio.create_task(service.run())
-        service.restore(Mock(send=sent.append), Restore(tuple(logged)))
+        service.restore(link_of("gateway", sent), Restore(tuple(logged)))
         while service._missed and not running.done():
             await asyncio.sleep(0.01)
         running.cancel()
@@ -241,3 +246,40 @@ def test_keys_are_dated_on_the_clock_of_usage_whatever_the_machines_says(tmp_pat
     before = core.unix_time(clock.now())
     asyncio.run(ask())
     assert before <= sent[0].at <= core.unix_time(clock.now())
+
+
+def test_a_copy_that_a_restart_cut_off_is_finished_though_the_log_has_newer_keys(tmp_path):
+    with closing(Keys(tmp_path)) as store:
+        bind(store, range(COUNT), 1)
+        newer = store.bind([Bind(0, b"n" * 16, bytes(16), 1)], AT + 0.01)
+
+    async def link(logged, most):
+        service, sent = KeyService(tmp_path, list, lost=False), []
+        running = asyncio.create_task(service.run())
+        gateway = link_of("gateway", sent)
+        gateway.send = lambda key: (sent.append(key), len(sent) == most and running.cancel())
+        service.restore(gateway, Restore(tuple(logged)))
+        while service._missed and not running.done():
+            await asyncio.sleep(0.01)
+        running.cancel()
+        await asyncio.wait([running])
+        return {key.request for key in sent if isinstance(key, Bound)}
+
+    first = asyncio.run(link((), PAGE))
+    assert len(first | asyncio.run(link(newer, None))) == COUNT + 1
+    assert asyncio.run(link(newer, None)) == {newer[0].request}
+
+
+def test_a_host_may_offer_keys_only_when_it_is_asked_and_is_then_waited_for(tmp_path):
+    service, sent = KeyService(tmp_path, list, lost=False), []
+    host = link_of("agent", sent)
+    service.host_linked(host)
+    with pytest.raises(LinkError):
+        service.restore(host, Restore(()))
+    assert service._hold.holds(-MIN_HOLD_S)
+    asked_at = clock.now()
+    for _ in range(2):
+        service.ask_hosts()
+    assert sent == [OfferKeys()] and service._hold.holds(asked_at)
+    service.restore(host, Restore(()))
+    assert not service._hold.holds(asked_at)

@@ -1,5 +1,7 @@
 """Promises that the loader does not keep yet. The README describes each."""
 
+import shutil
+
 import pytest
 
 from ringserve.proof.local import wait_for
@@ -39,13 +41,15 @@ def test_a_stage_has_one_process_when_a_new_machine_takes_a_cut_off_ones_name():
     assert not (first.running() and world["h2"].running())
 
 
-@known("nothing is left of a key that the store and every gateway which logged it have lost")
-def test_a_key_has_one_answer_when_the_store_is_lost_with_the_only_gateway(cluster, start):  # noqa: F811
+@known("nothing is left of a key that the store and every node which logged it have lost")
+def test_a_key_has_one_answer_when_the_store_is_lost_with_every_copy(cluster, start):  # noqa: F811
     run = start(cluster.plan(EAST, stand_in=BRISK))
     first = run.ask(completion(), key="k")
     cluster.load(cluster.plan(EAST, model=cluster.model(2), stand_in=BRISK))
     for node in "gw1", "loader":
         cluster.wipe(node)
+    for host in "h1", "h2":
+        shutil.rmtree(cluster.node(host).state_dir / "keys")
     cluster.run("recover", "--state-dir", cluster.node("loader").state_dir)
     for node in "gw1", "loader":
         cluster.restart(node)

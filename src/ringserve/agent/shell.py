@@ -28,15 +28,20 @@ from ringserve.agent.link import Transmit
 from ringserve.agent.stages import Stages
 from ringserve.agent.verify import verify
 from ringserve.keeper.messages import Parcel
+from ringserve.key_keeper import KeyKeeper
+from ringserve.key_log import KeyLog
 from ringserve.mirror.feed import CopyBlocks, MirrorTo
 from ringserve.mirror.shell import Mirrors
 from ringserve.protocol.control import (
     SILENT_S,
     AgentStatus,
     Assignment,
+    Bound,
     Current,
     Join,
     LoaderToAgent,
+    OfferKeys,
+    Restored,
     Verify,
 )
 from ringserve.protocol.handshake import Identity
@@ -51,7 +56,7 @@ from ringserve.usage.reporter import Reporter
 LAST_WORD_S = 0.005
 """The event loop writes what is sent only on a later turn."""
 SHUT_DOWN_S = 3.0
-_FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent)
+_FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent | Bound | OfferKeys | Restored)
 _FROM_GATEWAY = msgspec.msgpack.Decoder(GatewayToHead | Delivered)
 log = logging.getLogger(__name__)
 
@@ -72,6 +77,7 @@ async def run(
     state = StateFile(state_dir, identity.cluster.id)
     core = AgentCore(identity.name, identity.incarnation, state.read())
     reporter = Reporter(identity, state_dir)
+    keys = KeyKeeper(KeyLog(state_dir))
     async with asyncio.TaskGroup() as tasks:
         shell = Shell(
             identity, address, core, state, tasks, children, reporter, model_root, inherited
@@ -81,7 +87,8 @@ async def run(
         ticking = tasks.create_task(shell.tick())
         for work in (
             serve(identity, listener, shell.converse, take_rows=shell.data_plane.take),
-            stay_with_loader(identity, "control", shell.obey, shell.name_taken),
+            stay_with_loader(identity, "control", partial(shell.obey, keys), shell.name_taken),
+            keys.run(lambda _: None),
             state.run(shell.stored),
             shell.data_plane.run(),
             children.run(),
@@ -185,8 +192,8 @@ class Shell:
         self._core.stored(known.sequence, problem, clock.now())
         self._drain()
 
-    async def obey(self, link: Link) -> None:
-        link.send(Join(self._address, self._core.known))
+    async def obey(self, keys: KeyKeeper, link: Link) -> None:
+        link.send(Join(self._address, self._core.known, keeps_keys=True))
         self._loader = link
         self._core.send_status(clock.now())
         self._drain()
@@ -197,6 +204,10 @@ class Shell:
                 self._core.assign(message, clock.now())
             elif isinstance(message, Current):
                 self._core.current(message.asked_at, clock.now())
+            elif isinstance(message, OfferKeys):
+                keys.linked(link.send)
+            elif isinstance(message, Bound | Restored):
+                keys.take(link.send, message)
             else:
                 self._tasks.create_task(self._answer(message, link))
             self._drain()

@@ -39,11 +39,11 @@ from ringserve.gateway.instructions import (
     Tokenize,
     ToLoader,
 )
-from ringserve.gateway.key_keeper import KeyKeeper
-from ringserve.gateway.key_log import KeyLog
 from ringserve.gateway.rings import context_tokens
 from ringserve.gateway.site import Access, Site
 from ringserve.gateway.trials import trial_prompt
+from ringserve.key_keeper import KeyKeeper
+from ringserve.key_log import KeyLog
 from ringserve.net.tcp import keep_alive
 from ringserve.node import raise_file_limit
 from ringserve.plan.schema import Plan

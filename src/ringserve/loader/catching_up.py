@@ -86,7 +86,7 @@ def advance(review: Review) -> None:
     """Call it last before assignments are made, so that no node hears of a doubtful number."""
     state = review.state
     journal = review.journal
-    if _may_lack_keys(review):
+    if may_lack_keys(review):
         # The assignment that follows makes every gateway look up to date to a later loader.
         for name, generation in review.fleet.first_knew.items():
             if name not in state.first_knew:
@@ -122,7 +122,7 @@ def _doubt(absent: list[str]) -> str:
     )
 
 
-def _may_lack_keys(review: Review) -> bool:
+def may_lack_keys(review: Review) -> bool:
     return review.state.lost_at > max(0, review.journal.unix_time - RETENTION_S)
 
 
@@ -134,7 +134,7 @@ def sole_keepers(review: Review) -> list[str]:
     the same load only while none serves that is newer than the oldest which it had in use.
     """
     state = review.state
-    if not _may_lack_keys(review):
+    if not may_lack_keys(review):
         return []
     oldest_kept = review.journal.unix_time - RETENTION_S
     first = state.load(1)

@@ -239,6 +239,9 @@ class Loader:
         catching_up.take_word(self._journal, "gateway", gateway)
         self._news |= bool(self._journal.unsaved)
 
+    def may_lack_keys(self) -> bool:
+        return catching_up.may_lack_keys(self._review)
+
     def sole_keepers(self) -> list[str]:
         return catching_up.sole_keepers(self._review)
 

@@ -2,7 +2,7 @@
 
 Keys have a connection and a SQLite file of their own, so a flood of them never delays the journal.
 They need no term, because the store itself decides each race. Keys that it has lost come back
-from the gateways: see `protocol.keys`.
+from the nodes: see `protocol.keys`.
 """
 
 import asyncio
@@ -17,9 +17,9 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from ringserve import clock
-from ringserve.protocol.control import Bind, Bound, Restore, Restored
+from ringserve.protocol.control import Bind, Bound, OfferKeys, Restore, Restored
 from ringserve.protocol.handshake import LinkError
-from ringserve.protocol.keys import PAGE, RETENTION_S, Hold, SureClock, copy_to
+from ringserve.protocol.keys import PAGE, RETENTION_S, Hold, SureClock, copy_to, hosts_to_copy_to
 from ringserve.protocol.link import Link
 from ringserve.protocol.operator import Problem
 from ringserve.sql import LAGGING, Database, FileGoneError, StoreError
@@ -88,6 +88,23 @@ class Keys:
             for input_hash, generation, request, at, load_id in rows
         ]
 
+    def begin_copy(self, gateway: str, since: float, unix_time: float) -> float:
+        """From when the gateway lacks keys. Its log cannot say, if an earlier copy was cut off."""
+        database = self._database
+        with database.transaction():
+            self._oldest_kept(unix_time)
+            earlier = database.execute("SELECT since FROM keys_owed WHERE gateway = ?", (gateway,))
+            since = min([since, *(at for (at,) in earlier)])
+            database.execute(
+                "INSERT INTO keys_owed VALUES (?, ?) ON CONFLICT (gateway) DO UPDATE SET since = ?",
+                (gateway, since, since),
+            )
+        return since
+
+    def end_copy(self, gateway: str) -> None:
+        with self._database.transaction():
+            self._database.execute("DELETE FROM keys_owed WHERE gateway = ?", (gateway,))
+
     def _insert(
         self, keys: Sequence[Bound], unix_time: float, *, confirms: bool = False
     ) -> list[Bound]:
@@ -154,6 +171,10 @@ class Keys:
             database.execute("ALTER TABLE keys ADD COLUMN load_id BIGINT NOT NULL DEFAULT 0")
             database.execute("CREATE TABLE keys_format (version BIGINT NOT NULL)")
             database.execute("INSERT INTO keys_format VALUES (?)", (FORMAT,))
+        if not database.has_table("keys_owed"):
+            database.execute(
+                "CREATE TABLE keys_owed (gateway TEXT PRIMARY KEY, since DOUBLE PRECISION NOT NULL)"
+            )
         [(version,)] = database.execute("SELECT version FROM keys_format")
         if version > FORMAT:
             raise StoreError(f"the keys have format {version}, but this release reads {FORMAT}")
@@ -192,7 +213,12 @@ class KeyService:
         self._hold = Hold(gateways, lost=lost, needed=needed)
         self._keepers: dict[str, Link] = {}
         """The linked gateways that keep a log."""
-        self._offers: dict[str, tuple[Restore, Link]] = {}
+        self._hosts: dict[str, Link] = {}
+        """The linked agents that do."""
+        self._asked: set[Link] = set()
+        """Those of them whose offer is wanted, or has been made."""
+        self._offers: dict[tuple[str, str], tuple[Restore, Link]] = {}
+        self._just_linked: list[str] = []
         self._missed: dict[str, tuple[Place, float]] = {}
         """For each gateway, the last key that it has and the time at which it linked again."""
         self._copy_at = 0.0
@@ -210,24 +236,47 @@ class KeyService:
             self._waiting.append((bind, link))
             self._wanted.set()
 
+    def host_linked(self, link: Link) -> None:
+        self._hosts[link.peer.name] = link
+
+    def ask_hosts(self) -> None:
+        """After a loss, ask each host that has not been asked on its link."""
+        for link in set(self._hosts.values()) - self._asked:
+            self._asked.add(link)
+            self._hold.heard_host(clock.now(), link.peer.name, offering=True)
+            link.send(OfferKeys())
+
     def restore(self, link: Link, page: Restore) -> None:
         if len(page.keys) > PAGE:
             raise LinkError(f"a page may have {PAGE} keys")
         gateway = link.peer.name
-        if self._keepers.get(gateway) is not link:
+        if link.peer.role == "agent":
+            if link not in self._asked:
+                raise LinkError("no keys were asked for")
+        elif self._keepers.get(gateway) is not link:
             newest = (max((key.at for key in page.keys if _storable(key)), default=0), b"")
             place, _ = self._missed.get(gateway, (newest, 0))
             self._missed[gateway] = min(place, newest), self._unix_time()
+            self._keepers[gateway] = link
+            if gateway not in self._just_linked:
+                self._just_linked.append(gateway)
             self._wanted.set()
-        self._keepers[gateway] = link
-        self._hold.heard(clock.now(), gateway, page)
+        self._heard(link, page)
         if page.keys:
-            self._offers[gateway] = page, link
+            self._offers[link.peer.role, link.peer.name] = page, link
             self._wanted.set()
 
+    def _heard(self, link: Link, page: Restore) -> None:
+        if link.peer.role == "agent":
+            self._hold.heard_host(clock.now(), link.peer.name, offering=bool(page.keys))
+        else:
+            self._hold.heard(clock.now(), link.peer.name, page)
+
     def disconnected(self, link: Link) -> None:
-        if self._keepers.get(link.peer.name) is link:
-            del self._keepers[link.peer.name]
+        self._asked.discard(link)
+        for linked in self._keepers, self._hosts:
+            if linked.get(link.peer.name) is link:
+                del linked[link.peer.name]
 
     async def run(self) -> NoReturn:
         saved_at = 0.0
@@ -247,6 +296,8 @@ class KeyService:
             behind = [name for name in self._missed if name in self._keepers]
             if self._offers:
                 await self._restore_a_page(keys, worker)
+            elif self._just_linked:
+                await self._begin_copy(keys, worker)
             elif behind and clock.now() >= self._copy_at:
                 await self._copy_a_page(behind[0], keys, worker)
             elif behind and not self._waiting:
@@ -266,10 +317,21 @@ class KeyService:
 
     def _hand_out(self, links: list[Link], answers: list[Bound]) -> None:
         others = {link: copy_to(link.peer.name, self._keepers) for link in set(links)}
+        hosts = [self._hosts[name] for name in hosts_to_copy_to(self._keepers, self._hosts)]
         for link, bound in zip(links, answers, strict=True):
-            for name in others[link] if bound.generation else ():
-                self._keepers[name].send(replace(bound, question=0))
+            if bound.generation:
+                for keeper in (*(self._keepers[name] for name in others[link]), *hosts):
+                    keeper.send(replace(bound, question=0))
             link.send(bound)
+
+    async def _begin_copy(self, keys: Keys, worker: Worker) -> None:
+        """Before any newer key reaches that gateway's log, and hides what it lacks."""
+        gateway = self._just_linked[0]
+        (newest, _), _ = self._missed[gateway]
+        since = await worker.call(partial(keys.begin_copy, gateway, newest, self._unix_time()))
+        place, until = self._missed[gateway]
+        self._missed[gateway] = min(place, (since, b"")), until
+        self._just_linked.remove(gateway)
 
     async def _copy_a_page(self, gateway: str, keys: Keys, worker: Worker) -> None:
         """Send a gateway the keys that were bound while it was away, or before it existed."""
@@ -280,17 +342,20 @@ class KeyService:
         if self._missed[gateway] is missed and (link := self._keepers.get(gateway)):
             for key in page:
                 link.send(key)
-            del self._missed[gateway]
             if len(page) == PAGE:
                 self._missed[gateway] = (page[-1].at, page[-1].request), until
+                return
+            await worker.call(partial(keys.end_copy, gateway))
+            if self._missed[gateway] is missed:
+                del self._missed[gateway]
 
     async def _restore_a_page(self, keys: Keys, worker: Worker) -> None:
-        gateway, offer = next(iter(self._offers.items()))
+        node, offer = next(iter(self._offers.items()))
         page, link = offer
         if missing := await worker.call(partial(keys.restore, page.keys, self._unix_time())):
-            log.warning("gateway %s offered %d keys that the store once lost", gateway, missing)
+            log.warning("%s %s offered %d keys that the store once lost", *node, missing)
         self._error = ""
-        if self._offers[gateway] is offer:
-            del self._offers[gateway]
-            self._hold.heard(clock.now(), gateway, page)  # A slow store is no silent gateway.
+        if self._offers[node] is offer:
+            del self._offers[node]
+            self._heard(link, page)  # A slow store is no silent node.
             link.send(Restored(missing))

@@ -21,7 +21,7 @@ from ringserve.loader.election import POLL_S, Standby
 from ringserve.loader.keys import KeyService
 from ringserve.loader.review import listed
 from ringserve.loader.store import Store
-from ringserve.protocol.control import AgentToLoader, Bind, GatewayToLoader, Restore
+from ringserve.protocol.control import AgentToLoader, Bind, GatewayToLoader, Join, Restore
 from ringserve.protocol.handshake import Hello, Identity, LinkError
 from ringserve.protocol.link import Link, serve
 from ringserve.protocol.operator import OperatorToLoader, Status
@@ -92,10 +92,14 @@ class Leadership:
                         self._keys.ask(link, said)
                     elif isinstance(said, Restore):
                         self._keys.restore(link, said)
-                        if not said.keys:
+                        if not said.keys and peer.role == "gateway":
                             core.keys_given_back(peer.name)
                     else:
                         core.node_said(clock.now(), number, said)
+                        if isinstance(said, Join) and said.keeps_keys:
+                            self._keys.host_linked(link)
+                        if isinstance(said, Join) and core.may_lack_keys():
+                            self._keys.ask_hosts()
                         self._wake_for_news()
         except LinkError as error:
             if isinstance(error.__cause__, EOFError):

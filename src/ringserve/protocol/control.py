@@ -163,6 +163,8 @@ class Join(Struct, frozen=True, tag=True):
     """Where others reach this node."""
     known: Assignment | None
     """The newest assignment that it has, with every tombstone that it has learnt since."""
+    keeps_keys: bool = False
+    """For an agent: it logs each `Bound`, and offers its log when it gets `OfferKeys`."""
 
 
 class StageStatus(Struct, frozen=True):
@@ -346,9 +348,13 @@ class Bound(Struct, frozen=True, tag=True):
 
 
 class Restore(Struct, frozen=True, tag=True):
-    """A page of a gateway's log of keys: see `protocol.keys`. An empty one ends the offer."""
+    """A page of a node's log of keys: see `protocol.keys`. An empty one ends the offer."""
 
     keys: tuple[Bound, ...]
+
+
+class OfferKeys(Struct, frozen=True, tag=True):
+    """The store may have lost keys. A gateway is not asked: it offers them on every new link."""
 
 
 class Restored(Struct, frozen=True, tag=True):
@@ -356,7 +362,7 @@ class Restored(Struct, frozen=True, tag=True):
     """How many keys of the page the store lacked, or has only from some gateway. It has all now."""
 
 
-AgentToLoader = Join | AgentStatus | Verified
+AgentToLoader = Join | AgentStatus | Verified | Restore
 LoaderToAgent = Assignment | Current | Verify
 GatewayToLoader = Join | GatewayStatus | Verified | Bind | Restore | Leave
 LoaderToGateway = Assignment | Current | Bound

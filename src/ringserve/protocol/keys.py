@@ -5,7 +5,8 @@ So a gateway logs each `Bound` before the first token leaves, and offers its log
 newest first. A loader binds no key until the gateways have had their say. It waits for a silent one
 only briefly, unless it alone may have what the store has lost. A gateway may share the store's
 fate, so the loader also sends each `Bound` to two other gateways. A gateway that
-links is sent the keys that it has missed.
+links is sent the keys that it has missed. While there are too few gateways for that, some hosts log
+the keys too. They are asked for them only after a known loss, so a host can bind no key otherwise.
 
 A store that went back in time lacks only the newest keys. So an offer ends at a page of which
 nothing was ever missing, usually the first. A key that any offer has restored counts as missing.
@@ -13,6 +14,7 @@ That page must hold a key that was new when it was logged, since resends log old
 beyond all that an interrupted offer has sent.
 """
 
+import heapq
 import math
 from collections.abc import Callable, Collection, Iterator
 from itertools import islice
@@ -35,8 +37,13 @@ def copy_to(gateway: str, linked: Collection[str]) -> list[str]:
     return others[:COPIES]
 
 
+def hosts_to_copy_to(gateways: Collection[str], hosts: Collection[str]) -> list[str]:
+    """Of those that are linked. Two of them may share the loader's and the gateway's machines."""
+    return [] if len(gateways) > COPIES else heapq.nsmallest(COPIES + 1, hosts)
+
+
 class Offer:
-    """The gateway's end."""
+    """A node's end."""
 
     def __init__(self, newest_first: Callable[[], Iterator[Bound]]) -> None:
         self._newest_first = newest_first
@@ -94,15 +101,19 @@ class Hold:
         self._began_at = math.inf
         """When the first gateway spoke. Until then the others may not have got through either."""
         self._done: set[str] = set()
-        self._offering: dict[str, float] = {}
+        self._offering: dict[tuple[str, str], float] = {}
 
     def heard(self, now: float, gateway: str, page: Restore) -> None:
         self._began_at = min(self._began_at, now)
         if page.keys:
-            self._offering[gateway] = now
+            self._offering["gateway", gateway] = now
         else:
-            self._offering.pop(gateway, None)
+            self._offering.pop(("gateway", gateway), None)
             self._done.add(gateway)
+
+    def heard_host(self, now: float, host: str, *, offering: bool) -> None:
+        """A host is waited for only while it is in contact, and until its offer ends."""
+        self._offering["host", host] = now if offering else -math.inf
 
     def holds(self, now: float) -> bool:
         self._began_at = min(self._began_at, now)

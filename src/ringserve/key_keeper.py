@@ -1,4 +1,4 @@
-"""Stands between the gateway's core and its loader, for all that concerns idempotency keys.
+"""Stands between a node's core and its loader, for all that concerns idempotency keys.
 
 The log is used on a thread, so a slow disk delays only the requests that have a key. Messages keep
 their order. So a `Bound` is logged before the core hears of it, and on a new link no `Bind` gets
@@ -9,7 +9,7 @@ import asyncio
 from collections.abc import Callable
 from typing import NoReturn
 
-from ringserve.gateway.key_log import KeyLog
+from ringserve.key_log import KeyLog
 from ringserve.protocol.control import Bind, Bound, Restore, Restored
 from ringserve.protocol.keys import Offer
 

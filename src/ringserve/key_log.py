@@ -1,4 +1,4 @@
-"""A gateway's copy of idempotency keys, a file an hour. `protocol.keys` has why.
+"""A node's copy of idempotency keys, a file an hour. `protocol.keys` has why.
 
 Every call blocks. Writes are not synced: the copy is there for the loss of another machine's disk.
 """
@@ -41,7 +41,7 @@ class KeyLog:
                 file.write(b"".join(entries))
         except OSError as error:
             if not self._failing:
-                log.warning("this gateway keeps no copy of new idempotency keys: %s", error)
+                log.warning("this node keeps no copy of new idempotency keys: %s", error)
             self._failing = True
             self._hour = 0
         else:
