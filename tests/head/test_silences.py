@@ -11,6 +11,7 @@ from tests.head.ring import Pipeline
 from tests.head.test_answers import play
 from tests.head.test_sharing import FIXED, small
 from tests.schedule.model_ring import ModelRing, Shape
+from tests.schedule.test_schedule import offer
 
 SILENCE_S = 120
 
@@ -54,9 +55,6 @@ def test_a_long_prompt_shuts_out_no_short_ones(tenant, rows):
     assert all(each.finished and each.times[0] - each.arrived < 10 for each in short)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="two long prompts take another tenant's share"
-)
 def test_two_long_prompts_leave_another_tenant_its_share():
     ring = Pipeline(1, step_s=0.005, row_s=0.0024)
     for tenant in "ac":
@@ -65,6 +63,66 @@ def test_two_long_prompts_leave_another_tenant_its_share():
     short = ring.offer(1, 60, 90, 5, tenant="b")
     ring.run(300)
     assert all(each.finished and each.times[0] - each.arrived < 10 for each in short)
+
+
+@pytest.mark.parametrize(("tenants", "streams"), [("aa", 0), ("aa", 60), ("acde", 0), ("bbb", 0)])
+def test_long_prompts_that_are_pressed_get_no_short_ones_refused(tenants, streams):
+    ring = Pipeline(1, step_s=0.005, row_s=0.0024)
+    for _ in range(streams):
+        ring.ask(2, 3000, options=FIXED, tenant="a")
+    ring.run(3)
+    long = [ring.ask(30_000, 5, tenant=tenant, resumed=True) for tenant in tenants]
+    ring.run(3)
+    for request in long:
+        ring.head.work.sessions[request.session].pressed = True
+    short = []
+    for _ in range(60):
+        short.append(ring.ask(70, 2, tenant="b"))
+        ring.run(1)
+    ring.run(5)
+    assert all(each.finished and each.times[0] - each.arrived < 5 for each in short)
+    assert all(each.longest_standstill(ring.now) < 5 for each in long)
+
+
+def test_a_long_prompt_is_read_in_time_beside_its_own_crowd_and_another_tenant():
+    ring = Pipeline(4, step_s=0.004, row_s=8e-4)
+    for _ in range(100):
+        ring.ask(20, 600, options=FIXED)
+    ring.run(2)
+    long = ring.ask(30_000, 2)
+    ring.offer(20, SILENCE_S, 20, 600, options=FIXED)
+    others = ring.offer(1, 100, 100, 20, tenant="b")
+    ring.run(SILENCE_S)
+    assert long.finished
+    assert all(each.finished and each.longest_gap < 2 for each in others)
+
+
+@pytest.mark.parametrize("streams", [0, 5])
+def test_long_prompts_of_one_generation_leave_the_other_its_share(streams):
+    ring = ModelRing(Shape(layers=(1, 1, 1, 1), batch_ms=5, row_us=2400))
+    for _ in range(streams):
+        ring.ask(2, 3000, tenant="a")
+    long = []
+    for _ in range(2):
+        long.append(ring.ask(30_000, 5, tenant="a"))
+        ring.run(1.5)
+    ring.load(2)
+    ring.run(8)
+    short = offer(ring, 1, 100, 90, 2, tenant="b", generation=2)
+    ring.run(240)
+    assert all(each.count == 2 and each.first - each.arrived < 10 for each in short)
+    assert all(each.count == 5 for each in long)
+
+
+def test_short_prompts_pass_an_answer_that_waits_for_anothers_turn_to_end():
+    ring = Pipeline(1, step_s=0.005, row_s=52e-5, cache_rows=33_000, stall_s=10, queue_s=2)
+    large = [ring.ask(30_000, 1500, options=FIXED, tenant="a")]
+    ring.run(19)
+    large += [ring.ask(7000, 1000, options=FIXED, tenant=tenant) for tenant in "bc"]
+    short = ring.offer(2, 90, 20, 2, options=FIXED, tenant="e")
+    ring.run(120)
+    assert all(each.finished for each in (*large, *short))
+    assert 10 < max(each.longest_gap for each in large) < 30
 
 
 def test_a_pressed_prompt_leaves_its_own_tenants_short_ones_a_part():
@@ -163,14 +221,31 @@ def test_taking_turns_changes_no_answer(seed, tmp_path, monkeypatch):
     assert ring.head.report(True, 0).preempted
 
 
-def test_a_slow_ring_takes_no_answers_whose_turns_would_outlast_the_gateways_patience():
+@pytest.fixture(scope="module")
+def outgrown():
+    """Four answers that each come to fill the cache, on a ring that needs 140 s to read one."""
     ring = Pipeline(1, step_s=0.1, row_s=0.02, cache_rows=8000)
     ring.offer(1, 20, 5, 7000, 5)
     ring.run(30)
     requests = [ring.ask(5, 7000) for _ in range(4)]
-    ring.run(3000)
-    assert not any(each.ended for each in requests)
+    ring.run_dry(6000)
+    return ring, requests
+
+
+def test_answers_that_outgrow_a_slow_rings_cache_all_finish_and_pause_for_a_stated_time(outgrown):
+    ring, requests = outgrown
+    assert all(len(each.tokens) == 7000 and each.finished for each in requests)
     assert max(each.longest_standstill(ring.now) for each in requests) < SILENCE_S
+    read_s = 7005 * 0.02
+    assert max(each.longest_gap for each in requests) < read_s + 3 * 2.5 * read_s
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an answer's length is unknown when it is taken"
+)
+def test_a_slow_ring_takes_no_answers_whose_turns_would_outlast_the_gateways_patience(outgrown):
+    _, requests = outgrown
+    assert max(each.longest_gap for each in requests) < 180
 
 
 @pytest.mark.parametrize("stages", [1, 4])

@@ -14,12 +14,13 @@ A backlog is forgotten once it has cleared and refusals have stopped. An answer 
 never refused for load.
 
 Gateways end whatever has stood still for too long. So a session that has started is *pressed* once
-its share may no longer be enough. It then has what it needs ahead of all prefill and most streams,
-and in a full cache it takes its turn from running answers. journal/admission.md has the
-measurements.
+its share may no longer be enough. A begun answer then has what it needs ahead of all prefill and
+most streams. A prompt goes ahead only of its own tenant's, and takes nothing of another's share. In
+a full cache, both take their turn from running answers. journal/admission.md has the measurements.
 """
 
 import math
+from collections import Counter
 from dataclasses import dataclass
 
 from ringserve.head.session import Priority, Session, Tenant
@@ -59,8 +60,7 @@ LEADING_SPEED = 0.75
 MOST_PRESSED_SHARE = 7 / 8
 """Of a step's prefill, while other sessions wait."""
 LONG_PROMPT_SPEED = 0.4
-"""Of the top speed. A prompt that this would not read in the longest silence is given longer. It is
-under half, so that one huge prompt takes nothing from the share of a second tenant."""
+"""Of the top speed. A prompt that this would not read in the longest silence is given longer."""
 
 
 @dataclass(slots=True)
@@ -221,7 +221,10 @@ class Admission:
                 tenant.stuck_s = tenant.stuck_s + served_s if has_prompts else 0
 
     def _press(self, limits: Limits) -> None:
-        """Find the last session that would be late, and press it and all that are due before it."""
+        """Find the last session that would be late, and press it and all that are due before it.
+
+        Answers are judged all together, and prompts with their own tenant's sessions alone.
+        """
         waiting = self._work.waiting
         top_speed = self._work.capacity.most_rows_per_s
         rows_per_s = PRESSED_SPEED * top_speed
@@ -246,19 +249,26 @@ class Admission:
         begun = sorted(since, key=lambda each: since[each] + each.unsent_rows / rows_per_s)
         rows = count = 0
         needed_speed = 0.0
+        own_rows: Counter[Tenant] = Counter()
+        own_count: Counter[Tenant] = Counter()
         for place, session in enumerate(begun, 1):
             rows += session.unsent_rows
+            own_rows[session.tenant] += session.unsent_rows
             left_s = since[session] + USABLE * limits.silence_s - self._served_s
             speed = rows / left_s if left_s > 0 else math.inf
             needed_speed = max(needed_speed, speed)
-            if speed > rows_per_s:
+            if speed > rows_per_s and session.ending.count:
                 count = place
+            if own_rows[session.tenant] > rows_per_s * left_s:
+                own_count[session.tenant] = place
         share = needed_speed / (LEADING_SPEED * top_speed)
         self._work.pressed_share = min(share, MOST_PRESSED_SHARE)
         for place, session in enumerate(begun):
-            session.pressed |= place < count
+            session.pressed |= place < (
+                count if session.ending.count else own_count[session.tenant]
+            )
             session.has_turn = session.pressed and session.silent_since < long_ago
-        waiting.press(session for session in begun if session.pressed)
+        waiting.press((session for session in begun if session.pressed), self._work.leads)
 
     def _watch_backlogs(self, limits: Limits) -> None:
         backlogged = {

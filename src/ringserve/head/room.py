@@ -13,9 +13,9 @@ from operator import attrgetter
 
 from ringserve.head.cache import KvCache
 from ringserve.head.forecast import CacheForecast
-from ringserve.head.session import Session, Tenant
+from ringserve.head.session import Priority, Session, Tenant
 from ringserve.head.tenants import Tenants
-from ringserve.rows import BLOCK_ROWS, blocks_for
+from ringserve.rows import BLOCK_ROWS, MAX_BATCH_ROWS, blocks_for
 
 
 class Room:
@@ -109,16 +109,24 @@ class Shortage:
         self._room = room
         self._tenants: set[Tenant] = set()
         self._least = math.inf
+        self._turn_waits = False
 
     def note(self, session: Session) -> None:
         session.lacks_room = True
         self._tenants.add(session.tenant)
-        self._least = 0 if session.has_turn else self._would_hold(session)
+        self._turn_waits |= session.has_turn
+        self._least = min(self._least, 0 if session.room_is_coming else self._would_hold(session))
 
     def lets_pass(self, session: Session) -> bool:
-        """Another tenant's prompt may, if that tenant would then hold less."""
+        """Another tenant's prompt may, if that tenant would then hold less.
+
+        Only a short new prompt passes one that has its turn. Others could not be paused again soon.
+        """
+        is_short = session.priority is Priority.PROMPT and session.unsent_rows <= MAX_BATCH_ROWS
+        if self._turn_waits and (session.pressed or not is_short):
+            return False
         if not self._tenants or session.has_turn:
-            return self._least > 0
+            return True
         return session.tenant not in self._tenants and self._would_hold(session) < self._least
 
     def _would_hold(self, session: Session) -> float:

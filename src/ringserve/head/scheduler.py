@@ -8,8 +8,10 @@ In this order:
 3. Replays, in the same way and in large steps, if every tenant has some or one has waited long.
    Streams then get a token with each trip, which can take a second. While some tenant has no
    replays, the steps are short and never queue, so that its trips stay short. Otherwise replays
-   are only their tenant's most urgent prefill. Whatever is `pressed` goes in large steps too.
-   Such steps may leave no time for rounds, so each other generation has a step after each of them.
+   are only their tenant's most urgent prefill. An answer that is `pressed` goes in large steps
+   too. So does a pressed prompt among its own tenant's streams, or in short ones if other tenants
+   are there. Such steps may leave no time for rounds, so each other generation has a step after
+   each of them.
 4. Whatever the timetable has next. It decides when a step leaves and how many rows it has, and
    `work` decides whose rows those are.
 """
@@ -35,7 +37,8 @@ would waste over a quarter of the ring, and a longer one slows that tenant's str
 RESUMED_SHARE = 0.125
 """Of such a step, for the streams of tenants with replays. They pay for their own replays."""
 BESIDE_SHARE = 0.25
-"""Of a replay step's rows: the step that each other generation on the devices then has."""
+"""Of a replay step's rows: the step that each other generation on the devices then has.
+If only prompts lead, it is as large as theirs."""
 
 
 class Scheduler:
@@ -67,7 +70,10 @@ class Scheduler:
             if step := _catch_up_step(epoch):
                 return self._bypass(step, now)
             if step := _replay_step(epoch, now):
-                rows = math.ceil(BESIDE_SHARE * rows_of(step.spans))
+                for each in epochs:  # They may share no round for long.
+                    each.work.meet((other.work for other in epochs), now)
+                share = 1 if epoch.work.prompts_lead else BESIDE_SHARE
+                rows = math.ceil(share * rows_of(step.spans))
                 self._passed_over = {each.ring: rows for each in epochs if each is not epoch}
                 return self._bypass(step, now)
         if epochs and all(map(_is_full_of_shared_steps, epochs)):
@@ -139,7 +145,7 @@ def _is_full_of_shared_steps(epoch: Epoch) -> bool:
     work, costs = epoch.work, epoch.costs
     if not costs or epoch.decode_steps < len(costs.stages):
         return False
-    return work.replays_lead and not (work.all_replaying or work.is_pressed)
+    return work.replays_lead and not (work.all_replaying or work.takes_the_ring)
 
 
 def _replay_step(epoch: Epoch, now: float) -> Step | None:
@@ -152,11 +158,11 @@ def _replay_step(epoch: Epoch, now: float) -> Step | None:
         return None
     # Each step adds a fixed cost, and each row of the last step adds to its trip. This is the size
     # at which their sum is least. A few replays thus go in steps that hold no stream up for long.
-    lacking = max(work.waiting.replay_rows, work.waiting.pressed_rows)
+    lacking = max(work.waiting.replay_rows, work.waiting.leading_rows)
     best = math.sqrt(lacking * costs.slowest_stage.step(0) / costs.row_s)
     rows = min(max(math.ceil(best), CATCH_UP_ROWS), MAX_STEP_ROWS)
     most_resumed = rows
-    if work.is_pressed:
+    if work.takes_the_ring:
         most_resumed = int(RESUMED_SHARE * rows)
     elif not work.all_replaying:
         stage = costs.slowest_stage

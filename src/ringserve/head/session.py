@@ -144,6 +144,8 @@ class Session:
         """When some of its prefill last returned, by the same clock."""
         self.lacks_room = False
         """Its turn has come, and it could not start."""
+        self.room_is_coming = False
+        """At its last try it had its turn, and others were giving up enough blocks for it."""
         self.replay_rows = 0
         """What it lacked when its replay was queued."""
         self.deadline = 0.0

@@ -17,6 +17,7 @@ from collections.abc import Callable, Sequence
 
 from ringserve.head.capacity import Capacity
 from ringserve.head.epoch import Epoch, Step
+from ringserve.head.generations import Generations
 from ringserve.head.round import Round, has_prefill
 from ringserve.head.session import Session
 from ringserve.head.tables import rows_of
@@ -45,6 +46,7 @@ class Timetable:
         self.wake_at = math.inf
         """When to ask again, if nothing else happens first."""
         self._planner = Planner()
+        self._generations = Generations()
         self._round: Round | None = None
         self._prefills: deque[tuple[Step, float]] = deque()
         """The steps that are in the ring, and when each is expected back."""
@@ -191,7 +193,7 @@ class Timetable:
         in_flight = sum(epoch.prefill_rows for epoch in epochs)
         rows = min(rows, max(window, MAX_BATCH_ROWS) - in_flight, MAX_STEP_ROWS)
         if len(epochs) > 1:
-            epochs = sorted(epochs, key=lambda epoch: epoch.work.waiting.most_urgent)
+            epochs = self._generations.in_order(epochs)
         for epoch in epochs:
             batches = MAX_PREFILL_BATCHES - len(epoch.flights[Lane.PREFILL])
             room = int(min(rows, batches * plan.batch_rows))
@@ -200,6 +202,7 @@ class Timetable:
                 continue
             if spans := epoch.work.take_prefill(room, Lane.PREFILL, now, _not_riding(epoch.work)):
                 self._planner.prefilled.add(rows_of(spans), now)
+                self._generations.served(epoch, rows_of(spans))
                 hint = this.hint(0 if epoch.work.decoding else math.inf)
                 step = Step(epoch, Lane.PREFILL, spans, hint, plan.batch_rows)
                 self._prefills.append((step, now + transit_s))

@@ -53,9 +53,11 @@ class Waiting:
         """The tenants whose next session is a replay."""
         self.pressed: dict[Session, None] = {}
         """In the order in which they run."""
-        self.pressed_rows = 0
+        self.leading: dict[Session, None] = {}
+        """Those of them that go ahead of the rounds."""
+        self.leading_rows = 0
         """The most that those have lacked together, since none was waiting."""
-        self.pressed_tenants: set[Tenant] = set()
+        self.leading_tenants: set[Tenant] = set()
         self.started: dict[Session, None] = {}
         self._rows: dict[Session, int] = {}
         """What each session adds to `rows`."""
@@ -63,7 +65,8 @@ class Waiting:
         """None of them is empty."""
         self._turns: list[_Queue] = []
         """The same, by virtual time."""
-        self._weights = 0.0
+        self.weights = 0.0
+        """Of the tenants that have a queue."""
         self._virtual_time = 0.0
         """What each queue would have had if all were served at once. New ones start there, since at
         the front an endless supply of them would pass one that has had a turn."""
@@ -108,7 +111,7 @@ class Waiting:
             ends = [each.virtual_time for each in self._turns[:1] + self._turns[-1:]] or [0, 0]
             self._virtual_time = min(max(self._virtual_time, ends[0]), ends[1])
             self._queues[session.tenant] = _Queue(self._virtual_time, session.tenant.share.weight)
-            self._weights += session.tenant.share.weight
+            self.weights += session.tenant.share.weight
             bisect.insort(self._turns, self._queues[session.tenant], key=_VIRTUAL_TIME)
         bisect.insort(self._queues[session.tenant].sessions, session, key=_order)
         self._rows[session] = 0
@@ -120,11 +123,12 @@ class Waiting:
         # Those in front may all be waiting for the blocks that one of these holds.
         return found or next(filter(suits, self.started), None)
 
-    def press(self, sessions: Iterable[Session]) -> None:
+    def press(self, sessions: Iterable[Session], leads: Callable[[Session], bool]) -> None:
         self.pressed = dict.fromkeys(sessions)
-        self.pressed_tenants = {session.tenant for session in self.pressed}
-        rows = sum(session.unsent_rows for session in self.pressed)
-        self.pressed_rows = rows and max(rows, self.pressed_rows)
+        self.leading = dict.fromkeys(filter(leads, self.pressed))
+        self.leading_tenants = {session.tenant for session in self.leading}
+        rows = sum(session.unsent_rows for session in self.leading)
+        self.leading_rows = rows and max(rows, self.leading_rows)
 
     def postpone(self, session: Session, seconds: float) -> None:
         sessions = self._queues[session.tenant].sessions
@@ -136,7 +140,7 @@ class Waiting:
         queue = self._queues[session.tenant]
         self._turns.remove(queue)
         queue.virtual_time += rows / session.tenant.share.weight
-        self._virtual_time += rows / self._weights
+        self._virtual_time += rows / self.weights
         bisect.insort(self._turns, queue, key=_VIRTUAL_TIME)
         if session.unsent_rows:
             self.recount(session)
@@ -153,7 +157,7 @@ class Waiting:
         self._count(session, 0)
         del self._rows[session]
         queue = self._queues[session.tenant]
-        for sessions in (self.started, queue.started, self.pressed):
+        for sessions in (self.started, queue.started, self.pressed, self.leading):
             sessions.pop(session, None)
         queue.sessions.remove(session)
         if not queue.sessions or queue.sessions[0].priority is not Priority.REPLAY:
@@ -161,7 +165,7 @@ class Waiting:
         if not queue.sessions:
             del self._queues[session.tenant]
             self._turns.remove(queue)
-            self._weights = self._weights - queue.weight if self._turns else 0
+            self.weights = self.weights - queue.weight if self._turns else 0
 
     def _count(self, session: Session, rows: int) -> None:
         more = rows - self._rows[session]
@@ -215,7 +219,7 @@ class Waiting:
     def check_invariants(self) -> None:
         assert all(rows == session.unsent_rows > 0 for session, rows in self._rows.items())
         assert set(self.started) == {session for session in self if session.started}
-        assert self.pressed.keys() <= self._rows.keys()
+        assert self.leading.keys() <= self.pressed.keys() <= self._rows.keys()
         assert self._turns == sorted(self._turns, key=_VIRTUAL_TIME)
         assert set(self._turns) == set(self._queues.values())
         for tenant, queue in self._queues.items():

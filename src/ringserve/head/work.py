@@ -18,7 +18,7 @@ A session with rows to send is in exactly one queue:
   What was computed again then runs for a time, or the ring would do nothing but compute again.
 """
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Container, Iterable
 from operator import attrgetter
 
@@ -45,6 +45,8 @@ LATE_SHARE = 0.5
 """A late prompt takes at most this much of the room while others wait."""
 TURN = 1.5
 """A preempted answer's turn, in times that the ring at top speed needs to compute it again."""
+OWN_STREAMS = 0.75
+"""A pressed prompt leads if its tenant has this share of all streams. The rest fit beside it."""
 FLOOD_ROWS = 2**31
 MET_S = 5.0
 """Another head shares the devices for this long after their last round together."""
@@ -173,11 +175,31 @@ class Work:
 
     @property
     def is_pressed(self) -> bool:
-        """Whether some session that is pressed can run."""
-        first = next(iter(self.waiting.pressed), None)
+        """Whether some session that is pressed, and leads, can run."""
+        leading = self.waiting.leading
+        first = next(iter(leading), None)
         if first is None:
             return False
-        return not first.lacks_room or any(each.pressed for each in self.waiting.started)
+        return not first.lacks_room or any(each in leading for each in self.waiting.started)
+
+    @property
+    def prompts_lead(self) -> bool:
+        """Whether none of those is a begun answer."""
+        return self.is_pressed and not any(each.ending.count for each in self.waiting.leading)
+
+    @property
+    def takes_the_ring(self) -> bool:
+        """Whether it may also slow every stream, which no prompt does to another tenant's."""
+        if not self.prompts_lead:
+            return self.is_pressed
+        return self.tenants.is_alone(next(iter(self.tenants)), self.tenants.on_devices)
+
+    def leads(self, session: Session) -> bool:
+        """Leading takes time from streams, so a prompt does it only among its own tenant's."""
+        tenant, others = session.tenant, self.tenants.on_devices
+        own = tenant.answers + others.of(tenant).answers
+        streams = self.decoding + self._resting + others.answers
+        return bool(session.ending.count) or own > OWN_STREAMS * streams
 
     @property
     def replays_lead(self) -> bool:
@@ -216,7 +238,7 @@ class Work:
         return has_few_streams and not self.tenants.is_alone(tenant, others)
 
     def _leading_tenants(self) -> set[Tenant]:
-        return self.waiting.replaying.keys() | self.waiting.pressed_tenants
+        return self.waiting.replaying.keys() | self.waiting.leading_tenants
 
     def goes_with_replays(self) -> Callable[[Session], bool]:
         """Replay steps leave no time for other prefill, so every tenant has its share in them.
@@ -327,20 +349,22 @@ class Work:
         """Take up to `rows` rows of waiting prompts."""
         spans: list[Span] = []
         shortage = Shortage(self.room)
-        served: set[Tenant] = set()
+
+        def may_go(session: Session) -> bool:
+            is_barred = only and session not in self.waiting.leading and not only(session)
+            return not is_barred and self._may_go(session, lane, shortage)
+
+        served: set[Session] = set()
         if first := next(iter(self.waiting.pressed), None):
             own = (each for each in self.waiting.pressed if each.tenant is first.tenant)
             others = self.waiting.rows - sum(each.unsent_rows for each in own)
             most = rows - min(others, int(rows * (1 - self.pressed_share)))
-            spans = self._take_pressed(most, lane, shortage)
+            spans = self._take_pressed(most, lane, shortage, may_go, by_share=others > 0)
             rows -= rows_of(spans)
-            if rows_of(spans) == most:
-                served = {session.tenant for session, _, _ in spans}
+            served = self._served_for_now({session.tenant for session, _, _ in spans})
 
         def suits(session: Session) -> bool:
-            if (session.pressed and session.tenant in served) or (only and not only(session)):
-                return False
-            return self._may_go(session, lane, shortage)
+            return session not in served and may_go(session)
 
         while rows > 0 and (session := self.waiting.first(suits)):
             if self._will_be_late(session, lane, now):
@@ -353,31 +377,59 @@ class Work:
             else:
                 shortage.note(session)
         if served:  # What the others have left.
-            spans = joined(spans + self._take_pressed(rows, lane, shortage))
-        return spans
+            spans += self._take_pressed(rows, lane, shortage, may_go)
+        return joined(spans) if first else spans
 
-    def _take_pressed(self, rows: int, lane: Lane, shortage: Shortage) -> list[Span]:
+    def _served_for_now(self, tenants: Container[Tenant]) -> set[Session]:
+        """Of these tenants' pressed sessions, those that leave the rest of a step to others.
+
+        A prompt goes on in its tenant's turn, unless that tenant has something else waiting.
+        """
+        pressed = [each for each in self.waiting.pressed if each.tenant in tenants]
+        rows: Counter[Tenant] = Counter()
+        for session in pressed:
+            rows[session.tenant] += session.unsent_rows
+        has_more = {tenant for tenant in rows if self.waiting.rows_of(tenant) > rows[tenant]}
+        return {each for each in pressed if each.ending.count or each.tenant in has_more}
+
+    def _take_pressed(
+        self,
+        most: int,
+        lane: Lane,
+        shortage: Shortage,
+        may_go: Callable[[Session], bool],
+        *,
+        by_share: bool = False,
+    ) -> list[Span]:
+        """If `by_share`, a tenant's prompts have only a part of its share of the `most` rows."""
         spans: list[Span] = []
+        left = most
+        had: Counter[Tenant] = Counter()
         for session in list(self.waiting.pressed):
-            if rows <= 0:
-                break
-            if not self._may_go(session, lane, shortage):
+            tenant, rows = session.tenant, left
+            if by_share and not session.ending.count:
+                due = int(most * LATE_SHARE * self.tenants.share_of(tenant))
+                rows = min(left, max(1, due) - had[tenant])
+            if rows <= 0 or not may_go(session):
                 continue
-            if session.started or self._start(session):
+            if not (session.started or self._start(session)):
+                shortage.note(session)
+                continue
+            if session.ending.count:
                 # Its tenant is not charged, or it would have nothing for long afterwards.
                 spans.append(self._take(session, rows, lane))
                 self.waiting.served(session, 0)
-                self.served_pressed = True
-                rows -= session.sent - spans[-1][1]
             else:
-                shortage.note(session)
+                spans.append(self._take_waiting(session, rows, lane))
+            had[tenant] += session.sent - spans[-1][1]
+            left -= session.sent - spans[-1][1]
         return spans
 
     def _may_go(self, session: Session, lane: Lane, shortage: Shortage) -> bool:
         if len(session.attachment) > self.attachment_room:
             return False
         if session.started:
-            if session.pressed and lane is Lane.PREFILL:
+            if session in self.waiting.leading and lane is Lane.PREFILL:
                 return False  # It can lead only once its rows in that lane are back.
             # Safeguard: a session's rows use one lane at a time
             return session.lane == lane or session.returned == session.sent
@@ -405,6 +457,7 @@ class Work:
         start = session.sent
         session.sent += min(rows, session.unsent_rows)
         session.lane = lane
+        self.served_pressed |= session.pressed
         if not session.unsent_rows:
             self.attachment_room -= len(session.attachment)
         return session, start, session.sent
@@ -528,6 +581,7 @@ class Work:
     def _start(self, session: Session) -> bool:
         """Give a session its blocks and a seat, if there is room."""
         prefix = self._estimate(session)
+        session.room_is_coming = False
         if session in self.waiting:
             self.waiting.recount(session)
         if self._needs_block or not self._seats.free:
@@ -561,9 +615,18 @@ class Work:
             is_greedy = owner is not session.tenant and self.room.is_beyond_share(owner)
             return session.has_turn or is_greedy
 
+        if session.has_turn and not self._can_free(self.cache.lacking(session, prefix)):
+            return  # Whoever it paused would wait with it, and gain it nothing.
+        session.room_is_coming = session.has_turn
         # Preempting frees blocks, and evicts none, so the prefix stays.
         if blocks := self._free(lambda: self.cache.lacking(session, prefix), must_give, self.turns):
             self.asked_blocks = max(self.asked_blocks, blocks + SLACK_BLOCKS)
+
+    def _can_free(self, blocks: int) -> bool:
+        holders = (each for tenant in self.tenants for each in tenant.started)
+        may_pause = (each for each in holders if not (each.pressed or each in self.turns))
+        held = sum(len(each.blocks) for each in (*may_pause, *self._leaving))
+        return held + len(self.cache.pool.withheld) >= blocks
 
     # Sharing the stages with another head
 
