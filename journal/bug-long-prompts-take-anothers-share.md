@@ -12,6 +12,7 @@ takes from other tenants**:
 
 - A prompt is pressed for its own tenant's rows alone, and is charged to that tenant. It is sure of about half of the tenant's share.
 - It goes ahead of the rounds only where nearly all streams are its tenant's, and then in short steps if other tenants are there.
+- While a begun answer's turn waits for its room, it goes as that answer would. Otherwise the answer would pause for longer than before.
 
 The first version made reloads worse: in a model of the ring, 73 of 200 short prompts on the new generation were answered, against 187 before.
 Prefill steps went to the generation with the earliest deadline, whoever's it was, and two late prompts always had that. 325b3d3 answers

@@ -271,3 +271,15 @@ def test_a_prompt_stays_pressed_to_its_last_row(rows):
     ring.head.work.sessions[long.session].pressed = True
     ring.run(10)
     assert long.finished
+
+
+def test_a_prompt_whose_room_a_begun_answer_waits_for_is_not_held_to_its_share():
+    ring = Pipeline(1, step_s=0.005, row_s=0.0024, cache_rows=40_000)
+    long = ring.ask(30_000, 2, tenant="a")
+    ring.run(1)
+    ring.head.work.sessions[long.session].pressed = True
+    for tenant in "bcde":
+        ring.offer(1, 200, 150, 2, tenant=tenant)
+    paused = ring.replay(12_000, 2, tenant="f")
+    ring.run(210)
+    assert long.finished and paused.finished

@@ -268,6 +268,9 @@ class Admission:
                 count if session.ending.count else own_count[session.tenant]
             )
             session.has_turn = session.pressed and session.silent_since < long_ago
+        self._work.prompts_block = not self._work.turns and any(
+            each.ending.count and each.has_turn and each.lacks_room for each in begun
+        )
         waiting.press((session for session in begun if session.pressed), self._work.leads)
 
     def _watch_backlogs(self, limits: Limits) -> None:

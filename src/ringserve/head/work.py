@@ -78,6 +78,8 @@ class Work:
         """Those that were computed again, and for how long each still keeps its blocks."""
         self.pressed_share = 1.0
         """What admission finds that the pressed sessions need, of each step's prefill."""
+        self.prompts_block = False
+        """A begun answer's turn waits for the room of pressed prompts, so they go as it would."""
         self.served_pressed = False
         """Some of their rows have left since the head last reported progress."""
         self.flooded = False
@@ -199,7 +201,7 @@ class Work:
         tenant, others = session.tenant, self.tenants.on_devices
         own = tenant.answers + others.of(tenant).answers
         streams = self.decoding + self._resting + others.answers
-        return bool(session.ending.count) or own > OWN_STREAMS * streams
+        return bool(session.ending.count) or self.prompts_block or own > OWN_STREAMS * streams
 
     @property
     def replays_lead(self) -> bool:
@@ -359,7 +361,8 @@ class Work:
             own = (each for each in self.waiting.pressed if each.tenant is first.tenant)
             others = self.waiting.rows - sum(each.unsent_rows for each in own)
             most = rows - min(others, int(rows * (1 - self.pressed_share)))
-            spans = self._take_pressed(most, lane, shortage, may_go, by_share=others > 0)
+            by_share = others > 0 and not self.prompts_block
+            spans = self._take_pressed(most, lane, shortage, may_go, by_share=by_share)
             rows -= rows_of(spans)
             served = self._served_for_now({session.tenant for session, _, _ in spans})
 
