@@ -12,10 +12,11 @@ head's never had over 3,100. So the indexes of retired heads were staying.
   may remember one old step for ever, and that would keep every later generation's index alive.
 - A retired head is in a cycle, so its index waits for a full collection, which is rare in an agent.
 
-**Fix.** A work forgets its neighbours when it ends. The cycle is still there.
+**Fix.** A work forgets its neighbours when it ends. The cycle was between a placement's pipeline and its stages' queues, so
+a pipeline drops those when it leaves its ring.
 
-**Tests.** `test_a_retired_head_keeps_no_later_one_alive`. `test_a_retired_head_frees_its_index_of_the_cache` is expected
-to fail. No soak was run after the fix, so it is not shown which cause made that host grow, nor that the growth has stopped.
+**Tests.** `test_a_retired_head_keeps_no_later_one_alive` and `test_a_retired_head_frees_its_index_of_the_cache`.
+No soak was run after the fix, so it is not shown which cause made that host grow, nor that the growth has stopped.
 The references between works are newer than the first soaks, so they cannot explain those.
 
 **Cost.** None.

@@ -1,7 +1,5 @@
 """What still goes wrong with sick hosts and restarts. The README describes each."""
 
-import gc
-import weakref
 from contextlib import suppress
 
 import pytest
@@ -56,24 +54,6 @@ def test_a_restarted_agent_starts_its_stages_with_no_loader():
     for tick in range(240):
         agent.tick(tick * rig.TICK_S)
     assert agent.rings
-
-
-@known("a retired head's index of its cache is in a cycle, which only a rare full collection frees")
-def test_a_retired_head_frees_its_index_of_the_cache():
-    agent = rig.Leader()
-    agent.open(1, list(range(200)))
-    agent.finish()
-    cache = weakref.ref(agent.head.work.cache)
-    gc.disable()
-    try:
-        agent.assign(sequence=2, tombstones=rig.RETIRED)
-        agent.call("stage_exited", rig.RING, 0)
-        del agent.head, agent.member, agent.stage
-        agent.out.clear()
-        agent.sent.clear()
-        assert cache() is None
-    finally:
-        gc.enable()
 
 
 @known("no right value is known for what a step is computing")

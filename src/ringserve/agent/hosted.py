@@ -194,6 +194,7 @@ class HostedRing:
         pipeline.end_epoch()
         for index, queue in pipeline.queues.items():
             pipeline.slots[index].queues.remove(queue)
+        pipeline.queues.clear()  # They refer back to it, and a cycle waits for a rare collection.
         # Safeguard: a retired ring's lease is cancelled
         self._host.out.append(SetLease(ring, 0))
         self.publish_lease()
