@@ -7,4 +7,4 @@ looked for thinking only at the very start. Both now follow the tags through all
 
 Tests: `test_calls_are_told_from_content`, one of whose cases had asserted the old result, and
 `test_a_strict_tool_leaves_thinking_free_and_holds_the_call_after_it`. Cost: a model that only mentions `<think>`
-makes no call until it closes the tag.
+made no call until it closed the tag: see [bug-mention-of-think.md](bug-mention-of-think.md).

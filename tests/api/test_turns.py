@@ -231,9 +231,9 @@ def test_an_answer_in_json_that_holds_a_tools_name_is_content(tmp_path):
     assert (found["message"]["content"], found["finish_reason"]) == (said, "stop")
 
 
-def of_version_1(folder):
+def of_version_1(folder, version=1):
     """The model as a generation that an earlier release loaded."""
-    old = arithmetic(Checkpoint(folder, None).config, 1)
+    old = arithmetic(Checkpoint(folder, None).config, version)
     return Reference(folder, pin=replace(Reference(folder).pin, arithmetic=old))
 
 
@@ -245,6 +245,40 @@ def test_a_generation_of_an_earlier_release_keeps_its_prompts(tmp_path):
     assert {prompt(old, **body) for body in OFF} == {prompt(old)}
     said = [[*HI, {"role": "assistant", "content": "No.", name: "X"}] for name in names]
     assert [prompt(old, chat).rpartition("=")[2] for chat in said] == ["X||", "||", "X||"]
+
+
+@pytest.mark.parametrize("strict", [False, True])
+@pytest.mark.parametrize("lead", ["See `<think>`.", 'See "<think>".'])
+def test_a_mention_of_thinking_swallows_no_call(tmp_path, lead, strict):
+    call = ['{"unit": "K"}}</tool_call>', '{"unit": "°C"}}</tool_call>']
+    pieces = [lead[:-6], lead[-6:], OPENING]
+    # The model would rather write what a strict tool forbids.
+    model = scripted(
+        tmp_path, ["<asked>", *pieces, call[0]], [OPENING, call[0]], [OPENING, call[1]]
+    )
+    found = choice(model, tools=tools(strict=strict))
+    assert (found["message"]["content"], found["finish_reason"]) == (lead, "tool_calls")
+    assert ("°C" in found["message"]["tool_calls"][0]["function"]["arguments"]) == strict
+    with pytest.raises(ApiError, match="earlier release"):
+        choice(of_version_1(tmp_path, 2), tools=tools(strict=strict))
+    assert choice(of_version_1(tmp_path), tools=tools(strict=strict)) == found
+
+
+@pytest.mark.xfail(strict=True, reason="it reads like a block that begins after some text")
+def test_a_bare_mention_of_thinking_swallows_no_call(tmp_path):
+    model = scripted(tmp_path, ["<asked>", f"See the <think> tag.{OPENING}{{}}}}</tool_call>"])
+    assert choice(model, tools=tools())["finish_reason"] == "tool_calls"
+
+
+def test_a_call_s_arguments_are_an_object_even_if_its_schema_allows_more(tmp_path):
+    null, whole = "null}</tool_call>", '{"city": "X"}}</tool_call>'
+    model = scripted(tmp_path, ["<asked>", OPENING, null], [OPENING, null], [OPENING, whole])
+    parameters = PLACE | {"type": ["object", "null"], "required": ["city"]}
+    body = {"tools": tools(strict=True, parameters=parameters), "tool_choice": "required"}
+    (call,) = choice(model, **body)["message"]["tool_calls"]
+    assert call["function"]["arguments"] == '{"city": "X"}'
+    with pytest.raises(ApiError, match="earlier release"):
+        choice(of_version_1(tmp_path, 2), **body)
 
 
 def formatted(**schema):

@@ -261,7 +261,7 @@ def test_under_tls_even_an_http_1_0_stream_has_chunks_to_show_its_end(tmp_path):
 @pytest.mark.parametrize("stream", [0, 1])
 @pytest.mark.parametrize("lead", [b"So ", b"So <think>"])
 def test_an_earlier_release_s_answer_ends_well_only_once_it_is_checked(tmp_path, stream, lead):
-    style = Style(Calling("hermes", frozenset("f"), False, b""), pinned=Pinned("", ""))
+    style = Style(Calling("hermes", frozenset("f"), False, b""), pinned=Pinned(1, "", ""))
 
     async def main():
         async with asked(tmp_path, False, b"1.1", stream) as (front, sock):

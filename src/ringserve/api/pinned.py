@@ -1,7 +1,7 @@
-"""Holds an answer of a generation of version 1 to both its own rules and today's.
+"""Holds an answer of an earlier release's generation to both its own rules and today's.
 
 Other grammars would steer such a generation to other answers than it has always given, so it keeps
-its own. But those let some invalid text through, and it took some text for calls that is none. So
+its own. But those let some invalid text through, and it misread some calls. So
 an answer ends well only if today's rules agree with its own about all of it.
 """
 
@@ -11,6 +11,7 @@ from ringserve.api.errors import ApiError
 from ringserve.api.prompt import blaming
 from ringserve.api.response import Calling, Pinned, Style
 from ringserve.api.tool_calls import CallParser
+from ringserve.backends.features import NEWEST
 from ringserve.backends.prompts import on_schema
 from ringserve.confined import postponable
 
@@ -22,7 +23,7 @@ def check_answer(style: Style, text: str) -> None:
 
 
 def _check(pinned: Pinned, calling: Calling | None, text: str) -> None:
-    if _is_misread(calling, text) or _is_invalid(pinned, text):
+    if _is_misread(pinned, calling, text) or _is_invalid(pinned, text):
         raise ApiError(
             "model_error",
             "this answer is invalid under the schema or the tools, which a generation that an "
@@ -30,11 +31,11 @@ def _check(pinned: Pinned, calling: Calling | None, text: str) -> None:
         )
 
 
-def _is_misread(calling: Calling | None, text: str) -> bool:
+def _is_misread(pinned: Pinned, calling: Calling | None, text: str) -> bool:
     if not calling:
         return False
     how = calling.format, calling.names, calling.one_call, calling.thinking, calling.or_json
-    old, new = (CallParser(*how, first_version=v).feed(text, last=True) for v in (True, False))
+    old, new = (CallParser(*how, version=v).feed(text, True) for v in (pinned.version, NEWEST))
     return old != new
 
 

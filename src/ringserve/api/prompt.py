@@ -21,7 +21,7 @@ from ringserve.api.logprobs import Notes
 from ringserve.api.request import PLAIN, Ask, Extras
 from ringserve.api.response import Calling, Pinned, Style
 from ringserve.api.text import AnswerText
-from ringserve.backends.features import THINK, Chat, Features
+from ringserve.backends.features import NEWEST, THINK, Chat, Features
 from ringserve.backends.interface import PromptError, Tokenizer
 from ringserve.confined import Postponed, postponable
 from ringserve.rows import TokenIds
@@ -184,10 +184,10 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
     with blaming("tools" if constraint.schema is None else "response_format"):
         shape = constraint, features.call_format, bool(calling and calling.thinking)
         in_force = newest = grammar(*shape)
-        if getattr(features, "first_version", False):
-            in_force = grammar(*shape, first_version=True)
+        if (version := getattr(features, "version", NEWEST)) < NEWEST:
+            in_force = grammar(*shape, version)
             if calling or in_force != newest:
-                pinned = Pinned(in_force, newest)
+                pinned = Pinned(version, in_force, newest)
         sampling = replace(
             ask.extras.sampling,
             grammar=in_force,

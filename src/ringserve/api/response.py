@@ -42,6 +42,7 @@ class Style(Struct, frozen=True):
 class Pinned(Struct, frozen=True):
     """An answer that is made by a generation's old rules, and must also pass today's."""
 
+    version: int
     old_grammar: str
     grammar: str
 

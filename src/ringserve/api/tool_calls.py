@@ -10,6 +10,7 @@
 - The result depends on the text alone, and not on how it is divided. So a stream adds up to the
   whole answer, also across a failover.
 - Thinking is content, wherever it begins and whatever it holds: a call in it is only a draft.
+  A tag that is only mentioned begins none.
 - Under a `response_format`, only what begins as the grammar's calls do is a call. The rest is JSON.
 - Arguments are passed on as the model writes them, so only `all_whole` says that they are JSON.
 - What turns out to be no call is content. No text is lost but the calls' own framing.
@@ -23,7 +24,7 @@ from typing import Any
 import msgspec
 
 from ringserve.api.constraints import NAME
-from ringserve.backends.features import THINK, THOUGHT, CallFormat
+from ringserve.backends.features import NEWEST, THINK, THOUGHT, CallFormat
 
 _FRAMES: dict[CallFormat, tuple[str, str]] = {
     "hermes": ("<tool_call>", "</tool_call>"),
@@ -34,6 +35,9 @@ _FRAMES: dict[CallFormat, tuple[str, str]] = {
 _SPACE = " \t\r\n"
 _OPENING_LENGTH = 512
 _OPENING = re.compile(r'\{\s*"name"\s*:\s*"([^"\\]+)"\s*,\s*"(arguments|parameters)"\s*:\s*')
+MENTION = "[`\"']"
+"""After a quote, `<think>` is only spoken of."""
+_TAG = re.compile(f"({MENTION})?{THINK}|{THOUGHT}")
 _NAMED = re.compile(r"\s*([^[\s]+)\s*(?:\[CALL_ID\][^[]*)?\[ARGS\]\s*")
 
 
@@ -64,13 +68,13 @@ class CallParser:
         thinking: bool = False,
         or_json: bool = False,
         *,
-        first_version: bool = False,
+        version: int = NEWEST,
     ) -> None:
         """`thinking`: the prompt has opened a thinking block. `or_json`: there is a schema.
 
-        `first_version`: know nothing of a schema, or of thinking that does not come first.
+        `version` 1 knew nothing of a schema or of thinking after text, and 2 nothing of mentions.
         """
-        self._first_version = first_version
+        self._version = version
         self._opener, self._closer = _FRAMES[call_format]
         self._name_first = call_format == "mistral_args"
         self._names = names
@@ -79,7 +83,7 @@ class CallParser:
         """Of each call so far."""
         self._read: Callable[[str], None] = self._in_thought if thinking else self._at_start
         """The state, as the method that takes the next character."""
-        if or_json and not first_version:
+        if or_json and version > 1:
             self._read = self._call_or_json
         self._thinking = thinking
         self._tail = ""
@@ -124,10 +128,10 @@ class CallParser:
     def _say(self, text: str) -> None:
         self._content.append(text)
         seen = self._tail + text
-        opened, closed = seen.rfind(THINK), seen.rfind(THOUGHT)
-        if opened != closed:
-            self._thinking = opened > closed
-        self._tail = seen[1 - len(THOUGHT) :]
+        for tag in _TAG.finditer(seen):
+            if tag.end() > len(self._tail) and not (tag[1] and self._version > 2):
+                self._thinking = tag[0] != THOUGHT
+        self._tail = seen[-len(THOUGHT) :]
 
     def _call_or_json(self, character: str) -> None:
         self._held += character
@@ -168,7 +172,7 @@ class CallParser:
             self._read(character)
 
     def _in_text(self, character: str) -> None:
-        if (self._thinking and not self._first_version) or not self._opener:
+        if (self._thinking and self._version > 1) or not self._opener:
             self._say(character)
             return
         self._held += character

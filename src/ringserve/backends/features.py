@@ -10,6 +10,9 @@ from ringserve.rows import TokenIds
 CallFormat = Literal["hermes", "llama3", "mistral", "mistral_args"]
 """How a model writes a tool call. `api.tool_calls` describes each."""
 
+NEWEST = 3
+"""The version of the rules for grammars and calls. `Features` may name an earlier `version`."""
+
 THINK, THOUGHT = "<think>", "</think>"
 """What opens and closes a model's thinking."""
 RESULT_TAGS = ("<tool_response>", "</tool_response>")

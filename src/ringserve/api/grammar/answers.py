@@ -8,7 +8,8 @@ from msgspec.json import decode, encode
 from ringserve.api.constraints import Constraint, Function
 from ringserve.api.grammar.rules import Rules
 from ringserve.api.grammar.values import json_rule
-from ringserve.backends.features import THINK, THOUGHT, CallFormat
+from ringserve.api.tool_calls import MENTION
+from ringserve.backends.features import NEWEST, THINK, THOUGHT, CallFormat
 from ringserve.backends.prompts import on_schema
 
 _NO_ARGUMENTS = {"type": "object", "properties": {}, "additionalProperties": False}
@@ -40,24 +41,24 @@ def grammar(
     constraint: Constraint,
     call_format: CallFormat | None,
     thinking: bool,
-    first_version: bool = False,
+    version: int = NEWEST,
 ) -> str:
     """Return nothing if the model is free. `thinking`: the prompt has opened a thinking block."""
     if not constraint.has_grammar:
         return ""
-    return on_schema(write, encode(constraint), call_format, thinking, first_version)
+    return on_schema(write, encode(constraint), call_format, thinking, version)
 
 
 def write(
-    encoded: bytes, call_format: CallFormat | None, thinking: bool, first_version: bool = False
+    encoded: bytes, call_format: CallFormat | None, thinking: bool, version: int = NEWEST
 ) -> str:
     """Nothing here bounds the time and memory that this takes."""
     constraint = decode(encoded, type=Constraint)
-    rules = Rules(first_version)
+    rules = Rules(version)
     starts = []
     if constraint.schema is not None:
         unmarked = call_format == "llama3" and constraint.functions and not constraint.must_call
-        also = _no_call(constraint.functions) if unmarked and not first_version else {}
+        also = _no_call(constraint.functions) if unmarked and version > 1 else {}
         answer = json_rule(rules, constraint.schema, lenient=False, also=also)
         starts += [] if constraint.must_call else [answer]
     if constraint.functions and call_format:
@@ -69,7 +70,7 @@ def write(
         rules.define("calls", rest.format(more="" if constraint.one_call else more))
         if constraint.from_first_token:
             starts.append(f"{opener} calls")
-        elif opener and not first_version:
+        elif opener and version > 1:
             starts.append(_text_or_calls(rules, opener, thinking))
         else:
             starts.append(_after_first_thought(rules, opener, thinking))
@@ -86,9 +87,17 @@ def _no_call(functions: tuple[Function, ...]) -> dict[str, Any]:
 
 def _text_or_calls(rules: Rules, opener: str, thinking: bool) -> str:
     """Thinking is free, whatever it holds. Outside it, the first opener starts the calls."""
-    plain = rules.terminal(f'TEXT & ~(TEXT ({opener}|"{THINK}") TEXT)')
-    said = rules.terminal(f'{"THOUGHT " * thinking}({plain} "{THINK}" THOUGHT)* {plain}')
-    free = rules.terminal(f'{said} ("{THINK}" UNFINISHED)?{"|UNFINISHED" * thinking}')
+    if rules.version == 2:
+        plain = rules.terminal(f'TEXT & ~(TEXT ({opener}|"{THINK}") TEXT)')
+        said = rules.terminal(f'{"THOUGHT " * thinking}({plain} "{THINK}" THOUGHT)* {plain}')
+        free = rules.terminal(f'{said} ("{THINK}" UNFINISHED)?{"|UNFINISHED" * thinking}')
+    else:
+        ready = rules.terminal(f"TEXT & ~(TEXT /{MENTION}/)")
+        plain = rules.terminal(f'TEXT & ~((TEXT {opener}|{ready} "{THINK}") TEXT)')
+        opened = rules.terminal(f'({plain} & {ready}) "{THINK}"')
+        thoughts = f"{'THOUGHT ' * thinking}({opened} THOUGHT)*"
+        said = rules.terminal(f"{thoughts} {plain}")
+        free = rules.terminal(f"{said}|{thoughts} {opened} UNFINISHED{'|UNFINISHED' * thinking}")
     return f"{free}|{rules.terminal(f'{said} {opener}')} calls"
 
 
@@ -113,7 +122,9 @@ def _after_first_thought(rules: Rules, opener: str, thinking: bool) -> str:
 def _call(rules: Rules, function: Function, call_format: CallFormat) -> str:
     schema = {"type": "object"} | function.parameters if function.parameters else _NO_ARGUMENTS
     # Only a strict tool asks for all of its schema, so only it is refused for an odd keyword.
-    arguments = json_rule(rules, schema, lenient=not function.strict)
+    is_loose = schema["type"] != "object" and rules.version > 2
+    also = {"type": "object"} if is_loose else True
+    arguments = json_rule(rules, schema, lenient=not function.strict, also=also)
     if call_format == "mistral_args":
         name = rules.terminal(rf'"{function.name}" /(\[CALL_ID\][0-9A-Za-z]{{1,64}})?\[ARGS\]/')
         return f"{name} SPACE? {arguments}"

@@ -1,5 +1,6 @@
 """The rules of one grammar, as they are collected."""
 
+from ringserve.backends.features import NEWEST
 from ringserve.backends.interface import PromptError
 
 MAX_STEPS = 400_000
@@ -21,9 +22,10 @@ class SchemaError(PromptError):
 class Rules:
     """Names each distinct body once. A terminal is regular, and far cheaper to run than a rule."""
 
-    def __init__(self, first_version: bool = False) -> None:
-        self.first_version = first_version
-        """Write what a generation of version 1 has always had, flaws and all: see `api.pinned`."""
+    def __init__(self, version: int = NEWEST) -> None:
+        self.version = version
+        """An earlier one gets what its generations always had, flaws and all: see `api.pinned`."""
+        self.first_version = version == 1
         self._lines: list[str] = []
         self._names: dict[tuple[str, str], str] = {}
         self._count = 0

@@ -100,7 +100,8 @@ class Checkpoint:
         """`kept` has the bytes of files that need not be read again."""
         self.folder = folder
         self.pin = pin
-        self.version = 1 if pin and pin.arithmetic.startswith("llama 1,") else VERSION
+        earlier = (n for n in range(1, VERSION) if pin and pin.arithmetic.startswith(f"llama {n},"))
+        self.version = next(earlier, VERSION)
         self._kept = kept
         self.digests: dict[str, str] = {}
         written = self.object(files.CONFIG)

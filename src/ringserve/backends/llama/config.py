@@ -12,11 +12,12 @@ import numpy as np
 import numpy.typing as npt
 from msgspec import Meta, Struct
 
+from ringserve.backends.features import NEWEST
 from ringserve.backends.folder import convert, refuse_unknown
 from ringserve.backends.interface import Array, ModelError
 
 MAX_CONTEXT_TOKENS = 131_072
-VERSION = 2
+VERSION = NEWEST
 """Raise it with any change to this package or to `api.grammar` that changes an answer. A generation
 keeps the version in its pin, and so its answers, across an upgrade."""
 

@@ -55,7 +55,7 @@ class LlamaTokenizer:
         has_think_token = vocabulary.tokenizer.token_to_id(THINK) is not None
         self.template = load_template(checkpoint, configured, vocabulary.named, has_think_token)
         self.features: Features | None = self
-        self.first_version = checkpoint.version == 1
+        self.version = checkpoint.version
         self.has_chat = self.template is not None
         self.call_format: CallFormat | None = self.template.call_format if self.template else None
         frames_turns = self.template.frames_turns() if self.template else lambda _: False
