@@ -57,3 +57,14 @@ def test_a_gateway_that_missed_drains_tries_every_ring_and_is_unhealthy_if_all_h
     rig.report(1, "a", closed=True)
     rig.assign(loaded)
     assert rig.core.healthy, "a head that has yet to hear of an undrain takes its requests"
+
+
+def test_a_gateway_that_missed_a_move_finishes_its_answers_and_is_unhealthy():
+    rig = Rig(load(1, a=SERVING))
+    begun = rig.ask()
+    rig.report(1, "a", handed_over=True)
+    late = rig.ask()
+    rig.give(rig.opens[0], 0)
+    assert begun.text and len(rig.opens) == 1 and not rig.core.healthy
+    rig.wait(LIMITS.queue_s + 1)
+    assert (begun.code, late.code) == (None, "no_ring")

@@ -277,12 +277,13 @@ class Gateway:
 
     def _hear_report(self, now: float, view: RingView, report: RingReport) -> None:
         was_expected = view.expected
+        has_moved = report.handed_over != view.report.handed_over
         view.hear(now, report)
         self.rings.ring_rows_per_s = report.rows_per_s or self.rings.ring_rows_per_s
         for key, rows in report.conversations:
             self.router.homes.note(key, view.id, rows)
         self.out.append(ToHead(view.head, Confirm(view.id, report.asked_at)))
-        is_news = report.healthy != view.healthy or view.expected != was_expected
+        is_news = report.healthy != view.healthy or view.expected != was_expected or has_moved
         while view.dropped:
             is_news = True
             view.dropped.pop().avoid.pop(view.id, None)

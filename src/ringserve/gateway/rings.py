@@ -162,7 +162,7 @@ class RingView:
             and self.state >= RingState.SERVING
             # Safeguard: a drained ring is never used again
             and not self.drained
-            and not self.outgoing
+            and not (self.outgoing or self.report.handed_over)
             and self.generation.tokenizer is not None
         )
 

@@ -600,6 +600,7 @@ class Head:
             decode_tokens=totals.decode_tokens,
             rows_done=totals.rows_done,
             closed=self.closing.closed,
+            handed_over=self._handed_over,
         )
         if not (work and work.capacity.plan and self._residence and self._residence.costs):
             return report

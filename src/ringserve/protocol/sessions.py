@@ -166,6 +166,8 @@ class RingReport(Struct, frozen=True, tag=True):
     closed: bool | None = None
     """It starts no answer for a gateway that has not heard of a drain or a rest. None from a
     release whose heads never close, or beside a gateway that does not say what it has heard."""
+    handed_over: bool = False
+    """The ring has moved, and this head only finishes the sessions that it has."""
 
 
 GatewayToHead = Open | Cancel | Confirm | Refused
