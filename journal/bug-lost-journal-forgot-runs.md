@@ -13,7 +13,3 @@ as far as some node that is older than the loss kept running. It lives in the jo
 **Test.** `test_a_lost_journal_is_a_gap_unless_a_node_ran_all_the_while`.
 
 **Cost.** After the loss or restore of the loader's disk with every node stopped, reports need one `--accept`.
-
-**What remains.** A node that ran all the while may have been cut off while a wholly new gateway and ring served. To it,
-that looks the same as the loader's death, so only a gap after every loss of the journal could cover it. That would
-break the promise that one lost disk costs nothing.

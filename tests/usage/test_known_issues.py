@@ -26,8 +26,8 @@ def known(reason, raises=AssertionError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
 
 
-@known("a node that was cut off cannot tell that from the loader's death")
-def test_a_lost_journal_is_a_gap_if_its_only_witness_was_cut_off():
+@known("a cut that refuses connections is like the loader's death")
+def test_a_lost_journal_is_a_gap_if_its_only_witness_was_turned_away():
     books = Books(InMemory(), ["g"])
     remembered = dict(books.journal)
     books.begin("h6")
@@ -35,10 +35,7 @@ def test_a_lost_journal_is_a_gap_if_its_only_witness_was_cut_off():
     books.checkpoint(10)
     books.silent.add("h6")
     books.journal = remembered
-    books.db = books.ledger._db = InMemory()
-    books.ledger.open(books.now, has_a_past=True, journal_at=0)
-    books.share()
-    books.resend()
+    books.lose_ledger(forgetting=True, journal_at=0)
     books.checkpoint(10)
     assert books.rows() == 10 or books.gaps()
 

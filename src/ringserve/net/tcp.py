@@ -35,8 +35,9 @@ _INFO = struct.Struct("16xI48xI76xI")
 """`tcpi_snd_mss`, `tcpi_rtt` and `tcpi_min_rtt` of `struct tcp_info`."""
 MAX_JITTER = 4
 """A usual round trip of more than this many times the least one was a passing queue."""
+REFUSED = "refused the connection"
 _CAUSES = {
-    errno.ECONNREFUSED: "refused the connection",
+    errno.ECONNREFUSED: REFUSED,
     errno.EHOSTUNREACH: "has no route from here",
     errno.ENETUNREACH: "has no route from here",
 }

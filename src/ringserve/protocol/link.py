@@ -373,18 +373,24 @@ async def dial_loader(
     purpose: Purpose,
     waiting: Callable[[str], None] = lambda why: None,
     name_taken: Callable[[], None] = lambda: None,
+    refused: Callable[[str], None] = lambda address: None,
 ) -> Link:
-    """Try every loader until the leading one answers. `waiting` hears of each failed try."""
+    """Try every loader until the leading one answers.
+
+    `waiting` hears of each failed try, and `refused` of each address that answered with a no.
+    """
     began = clock.now()
 
-    def failed(error: RingserveError) -> None:
+    def failed(address: str, error: RingserveError) -> None:
         waiting(str(error))
         if isinstance(error, NameTakenError):
             name_taken()
+        elif isinstance(error, RejectedError) or tcp.REFUSED in cause_of(error):
+            refused(address)
 
     async def keep_trying(address: str) -> Link:
         dialling = partial(dial, identity, address, purpose)
-        return await keep_dialling(dialling, failed, began)
+        return await keep_dialling(dialling, partial(failed, address), began)
 
     while True:
         # All at once, because a paused loader accepts the connection and then says nothing.
@@ -406,6 +412,7 @@ async def stay_with_loader(
     purpose: Purpose,
     converse: Callable[[Link], Awaitable[None]],
     name_taken: Callable[[], None] = lambda: None,
+    refused: Callable[[str], None] = lambda address: None,
 ) -> NoReturn:
     """Run `converse` on a link to the leading loader, and again whenever that link ends."""
     reasons: set[str] = set()
@@ -417,7 +424,7 @@ async def stay_with_loader(
 
     async def linking() -> Link:
         reasons.clear()
-        return await dial_loader(identity, purpose, waiting, name_taken)
+        return await dial_loader(identity, purpose, waiting, name_taken, refused)
 
     await stay_linked(linking, converse)
 

@@ -177,6 +177,8 @@ class Entry(Struct, frozen=True, omit_defaults=True):
     """The node has had no room for some deliveries."""
     rewinds: bool = False
     """The loader's clock has gone back, and this checkpoint replaces the later ones."""
+    away: tuple[Time, Time] | None = None
+    """The node could not tell whether a loader led. The end is `NEVER` until it is back."""
 
 
 class Offer(Struct, frozen=True, tag=True):

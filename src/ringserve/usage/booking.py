@@ -179,6 +179,8 @@ class Booking:
         now = arrival.at
         if has_hole or entry.follows_a_loss:
             self._note_hole(account, min(entry.at or now, now))
+        if entry.away:
+            account.note_away(*entry.away)
         author = account
         if entry.left_by and not (earlier := self._account(arrival, entry.left_by)).whole:
             author = earlier

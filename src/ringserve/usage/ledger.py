@@ -192,7 +192,7 @@ def _witness(accounts: Collection[Account]) -> list[Account]:
     for loss in (each for each in accounts if each.run.role == UNWITNESSED):
         lost_at = loss.run.idle_since
         older = (each for each in accounts if each.run.name and each.run.since < lost_at)
-        through = min(max((each.through for each in older), default=0), lost_at)
+        through = max((each.witnessed(lost_at) for each in older), default=0)
         if through > loss.through:
             loss.through = through
             changed.append(loss)

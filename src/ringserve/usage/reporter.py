@@ -28,6 +28,7 @@ from ringserve.usage.record import Label
 from ringserve.usage.returns import Returns
 from ringserve.usage.scribe import Scribe
 from ringserve.usage.streams import Streams, path_of
+from ringserve.usage.touch import Touch
 from ringserve.worker import Worker
 
 ROUND_S = 2.0
@@ -63,6 +64,7 @@ class Reporter:
         self._ahead_s: float | None = None
         """By how much the loader's Unix time is ahead of `clock.now`."""
         self._asked = 0.0
+        self._touch = Touch()
         self._in_round = asyncio.Lock()
         self._round_began: float | None = None
         self._hurry = asyncio.Event()
@@ -73,6 +75,14 @@ class Reporter:
 
     def _now(self) -> float:
         return 0 if self._ahead_s is None else clock.now() + self._ahead_s
+
+    def _note_away(self, away: tuple[float, float] | None) -> None:
+        if away:
+            self._writer.begin(partial(self._scribe.note_away, away))
+
+    def _refused(self, address: str) -> None:
+        self._note_away(self._touch.check(self._now()))
+        self._touch.vacant(self._now(), address)
 
     def assigned(self, assignment: Assignment) -> None:
         """Take an agent's assignment, before any row of it runs."""
@@ -143,7 +153,9 @@ class Reporter:
 
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(stay_with_loader(self._identity, "usage", self._converse))
+            tasks.create_task(
+                stay_with_loader(self._identity, "usage", self._converse, refused=self._refused)
+            )
             tasks.create_task(self._watch_disk())
             while True:
                 await self._round()
@@ -166,6 +178,7 @@ class Reporter:
         scribe = self._scribe
         async with self._in_round:
             self._round_began = clock.now()
+            self._note_away(self._touch.check(self._now()))
             facts = self._now(), self._asked, self.running()
             await self._writer.call(partial(scribe.checkpoint, *facts, last=last))
             self._is_all_booked = False
@@ -194,6 +207,7 @@ class Reporter:
         replies: asyncio.Queue[dict[int, int]] = asyncio.Queue()
         link.send(Offer((*self._scribe.log.ends, self._identity.incarnation)))
         self._link = link
+        loaders = self._identity.cluster.settings.loaders
         sending = asyncio.create_task(self._send(link, replies))
         try:
             while True:
@@ -201,7 +215,9 @@ class Reporter:
                 if not isinstance(message, Collect):
                     replies.put_nowait(message.positions)
                     continue
+                self._note_away(self._touch.check(self._now()))
                 self._ahead_s = message.now - clock.now()
+                self._note_away(self._touch.heard(message.now, loaders))
                 self._scribe.clock_went_back = message.went_back
                 if message.through > self._asked:
                     self._asked = message.through

@@ -15,11 +15,14 @@ from msgspec.structs import replace
 
 from ringserve.protocol.usage import NEVER, Cut, Gap, Run
 from ringserve.sql import Database
+from ringserve.usage.touch import AWAY_S
 
 FORGOTTEN = 0
 """The number of a made-up run, which stands for all that the journal has dropped."""
 UNWITNESSED = "journal"
 """The role of a made-up run, which stands for any that only a lost journal knew of."""
+MAX_ABSENCES = 8
+"""Past this, a run's two oldest count as one."""
 
 
 class Account(msgspec.Struct, array_like=True):
@@ -35,6 +38,19 @@ class Account(msgspec.Struct, array_like=True):
     """How many entries that later runs logged for it are booked. They continue its own log."""
     has_worked: bool = False
     """Its log has a time or a fact, so a loader has known it."""
+    away: tuple[tuple[float, float], ...] = ()
+    """When it could not tell whether a loader led, oldest first."""
+
+    def note_away(self, since: float, until: float) -> None:
+        away = [*(each for each in self.away if each[0] != since), (since, until)]
+        if len(away) > MAX_ABSENCES:
+            away[:2] = [(away[0][0], away[1][1])]
+        self.away = tuple(away)
+
+    def witnessed(self, lost_at: float) -> float:
+        """Until when its node would have heard of any new run, from a journal lost by that time."""
+        absences = (since for since, until in self.away if since + AWAY_S < lost_at <= until)
+        return min([self.through, lost_at, *absences])
 
     def note_work(self) -> None:
         self.has_worked = True

@@ -220,6 +220,9 @@ class Scribe:
             some = tuple(deliveries[at : at + AT_ONCE])
             self._append(Entry(now, some, left_by=left_by, follows_a_loss=lost))
 
+    def note_away(self, away: tuple[float, float]) -> None:
+        self._append(Entry(0, away=away))
+
     def _append(self, entry: Entry) -> None:
         if not self._has_stopped:
             self.log.append(entry)
