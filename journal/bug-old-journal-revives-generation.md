@@ -34,8 +34,7 @@ now rewrites the anchor, which costs one more commit. Each has a test in the sam
 A second tester, also a model, showed that one host is too few: a load needs only one of the ring's hosts too, and
 they may differ (`unfenced-host-vouches.py`). It now takes all of them:
 `test_a_host_that_a_later_load_did_not_fence_does_not_vouch_for_a_backup`. The looser rule stays for PostgreSQL,
-where a promotion loses nothing unless the replica had stopped being synchronous. A restored dump cannot be told
-from a promotion there, and so has the looser rule too.
+where a promotion loses nothing unless the replica had stopped being synchronous.
 
 **Why the snapshot stays open.** One machine runs h2 and gateway g2. In one history the power fails, and all but that
 machine come back. In the other, a load completes on that machine while h1 and g1 are off, it dies, and the loader's

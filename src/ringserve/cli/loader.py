@@ -53,10 +53,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> None:
     identity = Identity(Cluster(args.cluster), "loader", args.name)
     identity.cluster.tls("loader", server=True)  # Without its credential it must not take the lead.
-    node = LoaderNode(identity, location(args))
+    state_dir = options.state_dir(args, "loader")
+    node = LoaderNode(identity, location(args), state_dir)
     listener = bind(args.listen)
     page = bind(args.monitor)
-    state_dir = options.state_dir(args, "loader")
 
     async def status() -> Status | None:
         return node.status()

@@ -169,6 +169,8 @@ class Loader:
                 self.fleet.hung_up_at[node.name] = now
                 if node.restarting:
                     self.fleet.restarting.add(node.name)
+            if node.role == "gateway" and now - node.heard_at > SILENT_S:
+                self.fleet.fell_silent[node.name] = node
             self.fleet.rivals.pop((node.role, node.hello.name), None)
             self._news = True
 
@@ -293,6 +295,7 @@ class Loader:
             self.fleet.hung_up_at.pop(node.name, None)
             self.fleet.restarting.discard(node.name)
         if node.role == "gateway":
+            self.fleet.fell_silent.pop(node.name, None)
             self.fleet.first_knew.setdefault(node.name, catching_up.oldest_in_use(known))
         node.joined = True
         node.came_with = catching_up.open_rings(known, node.hello.incarnation)

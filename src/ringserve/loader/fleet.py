@@ -160,6 +160,8 @@ class Fleet:
         resets. So does a process that ends with data unread, but hardly on all its links."""
         self.restarting: set[str] = set()
         """Hosts whose last agent said that another would follow."""
+        self.fell_silent: dict[str, Node] = {}
+        """Gateways that fell silent without closing their link, as they were last heard."""
         self.times_given_up: Counter[str] = Counter()
         self.disk_problem = ""
         """Why the journal's disk takes no more than moves, as the shell last found."""

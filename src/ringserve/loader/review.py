@@ -125,6 +125,8 @@ class Review:
             return False
         if all(name in gateways for name in self.state.gateways):
             return True
+        if self._may_lack_tokens(ring):
+            return False
         # A silent gateway may still be streaming, and only the head can tell.
         report = self.fleet.report(ring)
         # A head that is recovering has no sessions, although its streams wait at the gateways.
@@ -133,6 +135,18 @@ class Review:
             return False
         # The report is old, so it counts only if no request can have begun since.
         return report.closed is not False and report.running + report.waiting == 0
+
+    def _may_lack_tokens(self, ring: LiveRing) -> bool:
+        """A head may have finished an answer into the link of a gateway that is cut off.
+
+        That gateway waits for `stall_s`. No ring is kept for it while that keeps all from serving.
+        """
+        stall_s = self.state.live[ring.id.generation].load.plan.limits.stall_s
+        return bool(self.state.answering()) and any(
+            node.requests and ring.id in node.healthy and ring.id not in node.drained
+            for name, node in self.fleet.fell_silent.items()
+            if name in self.state.gateways and self.now - node.heard_at < stall_s
+        )
 
 
 def placement_s(plan: Plan, pin: Pin) -> float:

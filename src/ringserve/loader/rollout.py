@@ -138,7 +138,8 @@ class _Rollout:
     @property
     def can_fail(self) -> bool:
         """Otherwise an error fails the command that waits, but does not end the load."""
-        return not self.live.complete and (self.faulty or not self.last_resort)
+        placed = self.live.complete or self.live.was_whole
+        return not placed and (self.faulty or not self.last_resort)
 
     def advance(self) -> Outlook:
         removed = (ring for ring in self.old if ring.id.generation == self.live.generation)
@@ -229,7 +230,12 @@ class _Rollout:
         return self._in_service(ring) and self.fleet.healthy(ring)
 
     def _answered_lately(self, ring: LiveRing) -> bool:
-        return self.fleet.healthy(ring) or self.review.waited("paused", ring.id) < PAUSE_S
+        """It may be the loader that is cut off, so its own silence alone shows nothing."""
+        fleet = self.fleet
+        if fleet.healthy(ring) or any(ring.id in node.healthy for node in fleet.gateways.values()):
+            return True
+        unheard = self.state.gateways and not fleet.gateways and ring.ring.head not in fleet.agents
+        return bool(unheard) or self.review.waited("paused", ring.id) < PAUSE_S
 
     def _wait(self, why: str, step: str, ring: RingId | None = None) -> None:
         """Note what holds the load up, which becomes an error at the placement deadline."""

@@ -17,7 +17,7 @@ from ringserve import clock, credentials
 from ringserve.errors import RingserveError
 from ringserve.loader import records
 from ringserve.loader.core import TICK_S, Close, Commit, Loader, Send
-from ringserve.loader.election import POLL_S, Standby
+from ringserve.loader.election import POLL_S, Lead, Standby
 from ringserve.loader.keys import KeyService
 from ringserve.loader.review import listed
 from ringserve.loader.store import Store
@@ -166,7 +166,10 @@ class Leadership:
 
 
 class LoaderNode:
-    def __init__(self, identity: Identity, location: str | Path) -> None:
+    def __init__(
+        self, identity: Identity, location: str | Path, state_dir: Path | None = None
+    ) -> None:
+        self._state_dir = state_dir
         self._identity = identity
         self._location = location
         self._signer = credentials.signer(identity.cluster)
@@ -208,29 +211,32 @@ class LoaderNode:
     async def _stand(self) -> NoReturn:
         standby = Standby()  # It outlasts errors, or a wait for the lead would hide their cause.
         while True:
-            store = Store(self._location, self._identity.cluster.id)
+            store = Store(self._location, self._identity.cluster.id, self._state_dir)
             with closing(Worker(store.close, store.abort)) as worker:
                 try:
-                    await self._lead(store, worker, await self._claim(standby, store, worker))
+                    await self._lead(store, worker, await self._await_turn(standby, store, worker))
                 except (StoreError, FileGoneError) as error:
                     self._explain(f"is waiting for its store: {error}")
             await asyncio.sleep(POLL_S)
 
-    async def _claim(self, standby: Standby, store: Store, worker: Worker) -> int:
+    async def _await_turn(self, standby: Standby, store: Store, worker: Worker) -> Lead:
         while True:
             lead = await worker.call(store.lead)
             if standby.should_claim(clock.now(), lead):
-                return await worker.call(partial(store.claim, lead, self._identity.name))
+                return lead
             if lead.holder == self._identity.name:
                 self._explain("is waiting for its own earlier lead to lapse")
             else:
                 self._explain(f"is a standby, and {lead.holder} leads")
             await asyncio.sleep(POLL_S)
 
-    async def _lead(self, store: Store, worker: Worker, term: int) -> None:
+    async def _lead(self, store: Store, worker: Worker, seen: Lead) -> None:
         self._explain("is reading its journal")
+        # Before the claim: a leader that is still reading has no beat, and would be deposed.
         state, replayed = await worker.call(store.replay, within_s=REPLAY_S)
         name = self._identity.name
+        term = await worker.call(partial(store.claim, seen, name))
+        replayed += await worker.call(partial(store.catch_up, state))
         core = Loader(name, self._signer, term, state, clock.now(), time.time(), replayed)
         self._leadership = leadership = Leadership(core, term, self._location)
         self._explain(f"leads, in term {term}")

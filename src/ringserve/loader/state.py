@@ -94,6 +94,8 @@ class LiveLoad(Struct):
     outlasted: int = 0
     """It was seen to serve on after every load up to this number had ended."""
     was_held: bool = False
+    was_whole: bool = False
+    """All its rings have served at once. One that an amendment adds later cannot fail it."""
     unloaded: bool = False
     """An operator has unloaded it, in whatever state."""
     unload_missed: bool = False
@@ -430,6 +432,8 @@ class State(Struct):
     def _note_takeovers(self) -> None:
         older_serves = False
         for live in self.live.values():
+            whole = all(ring.state == RingState.SERVING for ring in live.planned())
+            live.was_whole |= whole and not self.undescribed(live)
             in_use = [ring for ring in live.planned() if not self.rests(ring)]
             serving = sum(ring.state == RingState.SERVING for ring in in_use)
             if serving and not live.held and not self.stopped(live):

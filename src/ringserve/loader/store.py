@@ -38,6 +38,8 @@ TABLES = (
     " state BYTEA NOT NULL, PRIMARY KEY (sequence, term))",
 )
 PROMOTED = "a promoted replica, or a copy"
+OID_MASK = 0xFFFFFFFF
+"""The part of a lineage that a promotion leaves as it is."""
 APPEND = "INSERT INTO journal VALUES (?, ?, ?)"
 ENTRY = msgspec.msgpack.Decoder(Entry)
 log = logging.getLogger(__name__)
@@ -65,8 +67,12 @@ def create(location: str | Path, cluster_id: str, *, lost: bool = False) -> None
 
 
 class Store:
-    def __init__(self, location: str | Path, cluster_id: str) -> None:
+    def __init__(
+        self, location: str | Path, cluster_id: str, state_dir: Path | None = None
+    ) -> None:
         self._database = Database(location, "journal")
+        self._seen = state_dir / "journal.seen" if state_dir and isinstance(location, str) else None
+        """The entry of this loader's last change of weights. A server's own backup lacks it."""
         self._cluster_id = cluster_id
         self._anchor = location / "journal.anchor" if isinstance(location, Path) else None
         self._reserve = location / "journal.reserve" if isinstance(location, Path) else None
@@ -116,26 +122,46 @@ class Store:
                 (name, seen.term, seen.beat),
             )
             if won:
+                [(last,)] = self._database.execute("SELECT COALESCE(MAX(sequence), 0) FROM journal")
                 self._database.execute("UPDATE leader SET format = ?", (FORMAT,))
-                self._note_restore(seen.term + 1)
+                self._note_restore(seen.term + 1, last)
         # Safeguard: a claim is a compare-and-set
         if not won:
             raise DeposedError("another loader has the lead")
+        if self._seen and self._has_seen() > last:
+            self._note_seen(last)
         return seen.term + 1
 
-    def _restored_from(self) -> str:
+    def _has_seen(self) -> int:
+        with suppress(OSError, ValueError):
+            return int(self._seen.read_text()) if self._seen else 0
+        return 0
+
+    def _note_seen(self, sequence: int) -> None:
+        if self._seen:
+            with suppress(OSError):  # A full disk on the loader must not stop its commits.
+                write_durably(self._seen, b"%d\n" % sequence)
+
+    def _restored_from(self, term: int, last: int) -> str:
         """What was put back, if anything. `ringserve backup` marks its copies."""
         database = self._database
-        copied = self._has_moved()
+        moved = self._has_moved()
         if not database.has_table("backup"):
-            copy = "a copy of its folder" if database.path else PROMOTED
-            return copy if copied else ""
+            if database.path:
+                return "a copy of its folder" if moved else ""
+            if moved & OID_MASK:
+                return "a restored dump"
+            if term > 1 and self._has_seen() > last:
+                return "a backup, or a promoted replica that lagged"
+            return PROMOTED if moved else ""
         [(taken_at,)] = database.execute("SELECT MAX(taken_at) FROM backup")
         database.execute("DROP TABLE backup")
         return f"the backup of {time.strftime('%Y-%m-%d %H:%M:%S UTC', time.gmtime(taken_at))}"
 
-    def _has_moved(self) -> bool:
-        """No tool that copies files can keep the time at which an inode last changed.
+    def _has_moved(self) -> int:
+        """The bits of the anchor that differ.
+
+        No tool that copies files can keep the time at which an inode last changed.
 
         Every promotion counts: a replica cannot know whether its primary went on without it.
         """
@@ -150,14 +176,13 @@ class Store:
         before = database.execute("SELECT changed_at FROM anchor")
         database.execute("DELETE FROM anchor")
         database.execute("INSERT INTO anchor VALUES (?)", (changed_at,))
-        return before not in ([], [(changed_at,)])
+        return int(before[0][0] ^ changed_at) if before else 0
 
-    def _note_restore(self, term: int) -> None:
+    def _note_restore(self, term: int, last: int) -> None:
         """A copy that is put back has missed some of the past."""
         database = self._database
-        if not (source := self._restored_from()):
+        if not (source := self._restored_from(term, last)):
             return
-        [(last,)] = database.execute("SELECT COALESCE(MAX(sequence), 0) FROM journal")
         now = time.time()
         event = Event(now, "restore", detail=f"the store is {source}")
         for sequence, record in (
@@ -180,8 +205,12 @@ class Store:
         if snapshots:
             with suppress(msgspec.DecodeError, TypeError):  # The entries hold all that it did.
                 state = checksums.decode_snapshot(snapshots[0][0])
-        with database.transaction():
-            rows = database.execute(
+        return state, self.catch_up(state)
+
+    def catch_up(self, state: State) -> int:
+        """Apply the entries that the state lacks, and count them."""
+        with self._database.transaction():
+            rows = self._database.execute(
                 "SELECT sequence, entry FROM journal WHERE sequence > ? ORDER BY sequence",
                 (state.sequence,),
             )
@@ -193,7 +222,7 @@ class Store:
                     f"journal entry {sequence} is damaged ({error}); restore a copy of the "
                     "journal, or move it away and run `ringserve recover`"
                 ) from error
-        return state, len(rows)
+        return len(rows)
 
     def commit(self, commit: Commit) -> str:
         """Return the store's weakness, if it has one."""
@@ -205,8 +234,8 @@ class Store:
             snapshot = None  # It is only a cache, and must not use up the reserve.
         if rows and self._reserve and (snapshot or self._inner_bytes < reserve.INNER_BYTES // 2):
             self._inner_bytes = database.hold_room(reserve.INNER_BYTES) - len(snapshot or b"")
-        changes_weights = (isinstance(each.record, LoadSaved | Retired) for each in commit.entries)
-        moves_anchor = self._anchor is not None and any(changes_weights)
+        changes_weights = any(isinstance(e.record, LoadSaved | Retired) for e in commit.entries)
+        moves_anchor = self._anchor is not None and changes_weights
         # Safeguard: the journal has room on a full disk
         room = self._room(sum(len(row[2]) for row in rows)) if rows else nullcontext()
         with room, database.transaction():
@@ -237,6 +266,8 @@ class Store:
                 database.execute("DELETE FROM anchor")
         if moves_anchor:
             self._move_anchor(rows[-1][0])
+        if changes_weights:
+            self._note_seen(rows[-1][0])
         return weakness
 
     def _move_anchor(self, sequence: int) -> None:

@@ -1,0 +1,61 @@
+"""Rollouts and drains while something is cut off, or an added ring fails."""
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.protocol import operator as op
+from ringserve.protocol.control import GatewayStatus
+from tests.loader.test_drains import STALL_S, Answering
+from tests.loader.test_succession import EAST, begin, loaded
+from tests.loader.world import PIN, World, plan, why
+
+
+def rings_of(gateway):
+    return tuple(ring_id for _, _, ring_id, _ in gateway.rings())
+
+
+@pytest.mark.parametrize("share", [0.5, None])
+def test_an_added_ring_that_fails_does_not_fail_a_load_that_serves(share):
+    world = loaded("a")
+    world["g1"].busy = True
+    begin(world, plan("b", EAST, place_s=2), share=share)
+    world.ask(op.Amend(plan("b", EAST | {"west": "typo"}, place_s=2), PIN))
+    assert "no agent has joined as host typo" in why(world.ask(op.Wait(2)))
+    assert world.states()[2] == "serving"
+    assert world.ask(op.Amend(plan("b", EAST, place_s=2), PIN)) == op.Saved(2)
+    world["g1"].busy = False
+    world.ask(op.Promote(2))
+    assert world.ask(op.Wait(2)) == op.Settled(2)
+
+
+@pytest.mark.parametrize("cut", ["h1", "h1 h2 g1"])
+def test_a_loader_that_is_cut_off_puts_no_third_generation_on_a_host(cut):
+    world, rings = Answering("h1 h2"), {"east": "h1 h2"}
+    world.load(plan("a", rings))
+    world["g1"].busy = True
+    for model in "bc":
+        begin(world, plan(model, rings))
+    world["g1"].answering = rings_of(world["g1"])
+    for is_cut, seconds in (True, 40), (False, 3):
+        for name in cut.split():
+            world[name].cut_from_loader = is_cut
+        world.run(seconds)
+    assert {generation for generation, *_ in world.placed()} == {1, 2}
+
+
+@pytest.mark.parametrize(
+    ("requests", "strategy", "waits"),
+    [(1, "overlap", True), (0, "overlap", False), (1, "swap", False)],
+)
+def test_a_drain_waits_for_a_gateway_that_fell_silent_in_mid_answer(requests, strategy, waits):
+    world = World("h1", "g1 g2")
+    world.load(plan("a", EAST))
+    gateway = world["g2"]
+    status = GatewayStatus(world.now, gateway.known.sequence, healthy=rings_of(gateway))
+    world.core.node_said(world.now, gateway.link, replace(status, requests=requests))
+    gateway.up = False
+    begin(world, plan("b", EAST, strategy=strategy))
+    world.run(STALL_S / 2)
+    assert (world.states()[1] == "draining") == waits
+    world.run(STALL_S / 2)
+    assert world.states()[1] == "retired"

@@ -1,0 +1,93 @@
+"""A PostgreSQL database that is put back, and one that is slow to read."""
+
+import asyncio
+from contextlib import closing
+from unittest.mock import Mock
+
+import pytest
+
+from ringserve.loader import shell, store
+from ringserve.loader.core import Commit
+from ringserve.loader.records import Entry, Retired
+from ringserve.loader.store import Store
+from ringserve.protocol.fence import Tombstones
+from ringserve.sql import Database
+from ringserve.sql_worker import Worker
+from tests.postgres import postgres  # noqa: F401
+
+UNLOAD = Entry(5, 0, Retired(Tombstones(((1, 1),))))
+
+
+@pytest.fixture
+def url(postgres):  # noqa: F811
+    store.create(made := postgres.database(), "c")
+    return made
+
+
+def lead(url, state_dir, *entries):
+    with closing(Store(url, "c", state_dir)) as leader:
+        term = leader.claim(leader.lead(), "l")
+        leader.commit(Commit(term, term, entries, None))
+        return leader.replay()[0]
+
+
+def change(url, *statements):
+    with closing(Database(url, "test")) as database, database.transaction():
+        for statement in statements:
+            database.execute(statement)
+
+
+def test_a_restored_dump_does_not_pass_for_a_promotion(url):
+    lead(url, None)
+    change(url, "CREATE TABLE copy AS TABLE leader", "DROP TABLE leader")
+    change(url, "ALTER TABLE copy RENAME TO leader")
+    state = lead(url, None)
+    assert state.lost and not state.promoted
+
+
+def test_a_database_that_lacks_what_this_loader_committed_is_known_for_old_once(url, tmp_path):
+    lead(url, tmp_path, UNLOAD)
+    assert not lead(url, tmp_path).lost
+    change(url, "DELETE FROM journal")
+    lead(url, tmp_path)
+    state = lead(url, tmp_path)
+    assert state.lost and not state.promoted and len(state.events) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a base backup looks like a crash")
+def test_a_base_backup_is_known_for_old_by_a_loader_on_a_new_machine(url, tmp_path):
+    lead(url, None, UNLOAD)
+    change(url, "DELETE FROM journal")
+    assert lead(url, tmp_path).lost
+
+
+def test_a_loader_has_read_the_journal_before_it_takes_the_lead(tmp_path, monkeypatch):
+    store.create(tmp_path, "c")
+    with closing(Store(tmp_path, "c")) as first:
+        first.claim(first.lead(), "l")
+    (tmp_path / "journal.anchor").unlink()
+    journal, terms, states = Store(tmp_path, "c"), [], []
+    replay = journal.replay
+    journal.replay = lambda: (terms.append(journal.lead().term), replay())[1]
+
+    class Leadership:
+        def __init__(self, core, term, _):
+            terms.append(term)
+            states.append(core.state)
+
+        async def run(self, *_):
+            pass
+
+    monkeypatch.setattr(shell, "Leadership", Leadership)
+    monkeypatch.setattr(shell.credentials, "signer", Mock())
+    node = shell.LoaderNode(Mock(), tmp_path)
+    node._identity.name = "l"
+
+    async def take_over():
+        with closing(Worker(journal.close)) as worker:
+            await node._lead(
+                journal, worker, await node._await_turn(shell.Standby(), journal, worker)
+            )
+
+    asyncio.run(take_over())
+    assert terms == [1, 2] and states[0].lost
