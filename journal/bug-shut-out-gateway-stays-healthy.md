@@ -12,6 +12,8 @@ new requests, but `/health` stayed 200. With three such rings, a request could b
 in use has refused in this way, until one reports that it is open or a new assignment comes. A head's report alone will not
 do: one that has missed an undrain also says that it is closed, and yet takes the requests of a gateway that has heard.
 
+My first fix missed a rollback, which a head's host refuses in another place and gave no reason for. It now does.
+
 The tester also showed it after a live move, where each request hung for 60 s: the old head sent every new session back
 as lost, and reported itself healthy. Its report now says that it has handed over, and gateways then send it nothing new.
 

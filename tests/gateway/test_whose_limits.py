@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from ringserve.api.request import parse
 from ringserve.gateway.requests import Arrival
-from ringserve.head.closing import WHY
+from ringserve.head.closing import ROLLED_BACK, WHY
 from ringserve.plan.schema import Limits
 from ringserve.protocol.control import Current
 from ringserve.protocol.sessions import Ended, Share
@@ -57,6 +57,14 @@ def test_a_gateway_that_missed_drains_tries_every_ring_and_is_unhealthy_if_all_h
     rig.report(1, "a", closed=True)
     rig.assign(loaded)
     assert rig.core.healthy, "a head that has yet to hear of an undrain takes its requests"
+
+
+def test_a_gateway_that_missed_a_rollback_is_unhealthy_while_old_answers_still_run():
+    rig = Rig(load(1, a=SERVING))
+    client = rig.ask()
+    rig.hear(Ended(rig.opens[0].ring, rig.opens[0].session, "overloaded", 1, ROLLED_BACK))
+    rig.report(1, "a", closed=False)
+    assert client.code == "overloaded" and not rig.core.healthy
 
 
 def test_a_gateway_that_missed_a_move_finishes_its_answers_and_is_unhealthy():

@@ -25,6 +25,7 @@ from ringserve.agent.link import Links
 from ringserve.agent.membership import Connection, Membership, Way, hosts_to_ask
 from ringserve.agent.pipeline import Pipeline
 from ringserve.agent.supervisor import KILLED
+from ringserve.head.closing import ROLLED_BACK
 from ringserve.head.core import Head
 from ringserve.health.links import links, row_links
 from ringserve.health.watch import Watch
@@ -452,7 +453,7 @@ class AgentCore:
             return
         match message:
             case Open(generated=0) if self.known and message.ring.generation < self.known.rollback:
-                refusal = Ended(message.ring, message.session, "overloaded", 1)
+                refusal = Ended(message.ring, message.session, "overloaded", 1, ROLLED_BACK)
                 self.out.append(do.ToGateway(gateway, refusal))
             case Open():
                 head.open(gateway, message, now)

@@ -217,6 +217,8 @@ class Answers:
             )
             if message.why == closing.WHY and (known := self._rings.assignment):
                 ring.shut_at = known.sequence  # That says nothing of how busy the others are.
+            elif message.why == closing.ROLLED_BACK:
+                ring.rejected = True
             else:
                 request.refusals += 1
             is_late = now - request.offered_at >= ring.generation.limits.queue_s

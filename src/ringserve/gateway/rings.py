@@ -149,6 +149,8 @@ class RingView:
     """What this gateway has sent since the report, so that a burst does not all go one way."""
     shut_at: int | None = None
     """The assignment that was in force here when its head said that it had closed to that."""
+    rejected: bool = False
+    """Its head has said that its generation was rolled back, which is for good."""
 
     @property
     def leaving(self) -> bool:

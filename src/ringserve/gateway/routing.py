@@ -45,10 +45,11 @@ class Router:
 
     @property
     def is_shut_out(self) -> bool:
-        """Whether every ring that would take a new request drains, unknown to this gateway."""
+        """Whether every ring that would take a new request knows of a drain that this gateway missed."""
         known = self._rings.assignment
         return all(
-            known and ring.shut_at == known.sequence and ring.report.closed is not False
+            ring.rejected
+            or (known and ring.shut_at == known.sequence and ring.report.closed is not False)
             for ring in self._main_pool(None).rings
         )
 
