@@ -6,8 +6,7 @@ but another body must get 422.
 **Cause.** The input's hash held only what shapes the answer.
 
 **Fix.** It now holds `cache_salt` and `extra_key` too, if they are given. Labels such as `user`, and `model`,
-are still left out: nearly every stored key and completion id would stop matching its own body, and clients
-would pay for second answers.
+came later: see [bug-resend-with-another-label.md](bug-resend-with-another-label.md).
 
-**Test.** `test_a_resend_in_which_a_field_differs_gets_422`, whose `user` case is expected to fail. Cost: a
+**Test.** `test_a_resend_in_which_a_field_differs_gets_422`. Cost: a
 salted request from before the upgrade gets 422 when it is resent after it.

@@ -5,6 +5,7 @@ import json
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from ringserve.api.errors import ApiError
 from ringserve.api.fields import LABELS, NEUTRAL
@@ -40,7 +41,9 @@ def test_every_spelling_of_a_request_is_the_same_request():
     saved = b"\xef\xbb\xbf" + json.dumps({"messages": HELLO, "max_tokens": 5}, indent=1).encode()
     assert plain == read(messages=[{"role": "user", "content": parts}], max_completion_tokens=5)
     assert plain == read(messages=HELLO, **{**nulls, "max_tokens": 5})
-    assert plain == read(messages=HELLO, max_tokens=5, stop="", user="me", novel=[{}], **neutral)
+    assert plain == read(messages=HELLO, max_tokens=5, stop="", **neutral)
+    labelled = read(messages=HELLO, max_tokens=5, user="me", novel=[{}])
+    assert plain != labelled and plain == replace(labelled, labels_hash=plain.labels_hash)
     assert plain == parse(saved.replace(b"\n", b"\r\n"), chat=True)
     assert read(prompt="hi") == read(prompt=["hi"]) and read(prompt=[1]) == read(prompt=[[1]])
 

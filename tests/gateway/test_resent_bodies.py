@@ -1,17 +1,88 @@
 """A resend with another body is refused."""
 
+from functools import partial
+from types import SimpleNamespace
+
 import pytest
 
+from ringserve.api.request import parse
+from ringserve.protocol import control
+from ringserve.protocol.control import Bind, Bound, Current, GatewayStatus
 from tests.gateway.rig import SERVING, Rig, load
+from tests.loader.world import World
 
-LABEL = pytest.mark.xfail(strict=True, reason="stored keys hold a hash that leaves labels out")
+CHANGES = [
+    *(({field: "one"}, {field: "two"}) for field in ("cache_salt", "extra_key", "user", "other")),
+    ({}, {"user": "one"}),
+    ({"metadata": {"a": "1"}}, {"metadata": {"a": "2"}}),
+    ({"model": "m"}, {"model": None}),
+    ({"model": None}, {"model": "m"}),
+]
 
 
-@pytest.mark.parametrize("field", ["cache_salt", "extra_key", pytest.param("user", marks=LABEL)])
-def test_a_resend_in_which_a_field_differs_gets_422(field):
+def answered(rig, **body):
+    client = rig.ask("hello", **body)
+    rig.give(rig.opens[-1], 0)
+    return client.heading.id
+
+
+@pytest.mark.parametrize(("first", "second"), CHANGES)
+def test_a_resend_in_which_a_field_differs_gets_422(first, second):
     rig = Rig(load(1, a=SERVING))
-    first = rig.ask("hello", **{field: "one"})
-    rig.give(rig.opens[0], 0)
-    key = str(first.heading.id)
-    assert rig.ask("hello", key=key, **{field: "one"}).code is None
-    assert rig.ask("hello", key=key, **{field: "two"}).code == "idempotency_key_reused"
+    key = str(answered(rig, **first))
+    assert rig.ask("hello", key=key, **first).code is None
+    assert rig.ask("hello", key=key, **second).code == "idempotency_key_reused"
+
+
+def test_the_same_json_written_otherwise_is_the_same_body():
+    def labels(text):
+        return parse(b'{"prompt": "a", %b}' % text, chat=False).labels_hash
+
+    same = b'"user":"\\u0061","n":1,"store":null,"stream_interval":2,"metadata":{"b":2,"a":1}'
+    assert labels(b'"metadata": {"a": 1, "b": 2}, "user": "a"') == labels(same)
+    assert labels(b'"user": 1e999') != labels(b'"user": "\xff"')
+
+
+def test_the_loader_says_whether_some_gateway_would_refuse_a_hash_with_labels(monkeypatch):
+    rig, world, heard = Rig(load(1, a=SERVING)), World(), []
+    rig.wait(2)
+    assert rig.sent[GatewayStatus][-1].hashes_labels
+    hear = world._hear
+    monkeypatch.setattr(world, "_hear", lambda *both: heard.append(both[1]) or hear(*both))
+    for is_new in (False, True):
+        status = partial(GatewayStatus, hashes_labels=is_new)
+        messages = SimpleNamespace(**vars(control) | {"GatewayStatus": status})
+        monkeypatch.setattr("tests.loader.world.control", messages)
+        world.run(3)
+        assert [each for each in heard if isinstance(each, Current)][-1].older_gateways != is_new
+
+
+def earlier_id():
+    rig = Rig(load(1, a=SERVING))
+    rig.call("from_loader", Current(rig.now, older_gateways=True))
+    name = answered(rig, user="one")
+    (request,) = rig.core.answers.requests.values()
+    assert name.input_hash == request.arrival.ask.input_hash(request.arrival.tenant)
+    return name
+
+
+def test_an_earlier_release_s_id_gets_its_answer():
+    name = earlier_id()
+    assert answered(Rig(load(1, a=SERVING)), key=str(name), user="one") == name
+
+
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_an_earlier_release_s_key_gets_its_answer_or_is_told_to_try_again(has_begun):
+    stored = earlier_id().input_hash
+    rig = Rig(load(1, a=SERVING))
+    rig.keys_are_free = has_begun
+    client = rig.ask("hello", key="k", user="one")
+    if has_begun:
+        rig.give(rig.opens[0], 0)
+    rig.call("from_loader", Bound(rig.sent[Bind][-1].question, stored, 1, load_id=1001))
+    if has_begun:
+        assert client.error.status == 503 and client.heading is None
+    else:
+        rig.give(rig.opens[0], 0)
+        assert client.heading.id.input_hash == stored
+        assert client.heading.id.request == rig.opens[0].request

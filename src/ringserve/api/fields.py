@@ -14,6 +14,7 @@ import msgspec
 from msgspec import Raw
 
 from ringserve.api.errors import ApiError
+from ringserve.api.ids import digest
 
 MAX_UNKNOWN_FIELDS = 32
 
@@ -100,6 +101,20 @@ def check_other_fields(fields: Mapping[str, Raw], supported: frozenset[str]) -> 
             raise ApiError("unsupported_parameter", message, param=name[:64])
         if bytes(value) != b"null" and (meant := _meant(name[:64], supported)):
             raise unsupported(name[:64], f"is not a field; did you mean `{meant}`?")
+
+
+def labels_hash(fields: Mapping[str, Raw], supported: frozenset[str]) -> bytes:
+    """Of the fields that change no answer. Like JSON, it ignores spacing and the order of keys."""
+    names = fields.keys() - supported - NEUTRAL.keys() - {"stream_interval"}
+    given = {name: _plainly(fields[name]) for name in names if bytes(fields[name]) != b"null"}
+    return digest(msgspec.msgpack.encode(given, order="sorted"))
+
+
+def _plainly(raw: Raw) -> bytes:
+    try:
+        return digest(msgspec.json.encode(msgspec.json.decode(raw), order="sorted"))
+    except (msgspec.DecodeError, UnicodeError, RecursionError):  # A label need not be readable.
+        return digest(bytes(raw))
 
 
 def check_neutral(name: str, raw: Raw, neutral: tuple[Any, ...]) -> None:

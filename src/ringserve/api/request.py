@@ -21,7 +21,7 @@ from ringserve.api.constraints import (
     read_constraint,
 )
 from ringserve.api.errors import ApiError
-from ringserve.api.fields import check_other_fields, invalid, unsupported
+from ringserve.api.fields import check_other_fields, invalid, labels_hash, unsupported
 from ringserve.api.ids import digest
 from ringserve.api.messages import Message, read_message
 from ringserve.backends.features import RESULT_TAGS, THINK, THOUGHT, Chat, Sampling
@@ -65,7 +65,7 @@ RULES = b"3"
 """The version of the rules for schemas, tools and templates. Raise it when their answers change, so
 that a resend across the upgrade is refused, and never answered differently."""
 _PINNED = b".1"
-"""Under `RULES` alone, a generation of version 1 was given the grammars of version 2."""
+"""Under `RULES` alone, a generation of version 1 had the grammars and calls of version 2."""
 _TAGS = re.compile("|".join((THINK, THOUGHT, *RESULT_TAGS)))
 
 
@@ -91,6 +91,7 @@ class Ask(Struct, frozen=True):
     extras_hash: bytes = b""
     chat_size: int = 0
     """The length of `extras.chat` as JSON."""
+    labels_hash: bytes = b""
 
     @property
     def chat(self) -> bool:
@@ -114,6 +115,10 @@ class Ask(Struct, frozen=True):
         sampling = self.seed, self.temperature, self.top_p
         rest = self.extras_hash + self.cache_salt
         return digest(msgspec.msgpack.encode((prompt, ending, sampling)) + rest)
+
+    def body_hash(self, input_hash: bytes) -> bytes:
+        """With `model` and the labels too. Keys and ids of earlier releases hold `input_hash`."""
+        return digest(msgspec.msgpack.encode((input_hash, self.model, self.labels_hash)))
 
 
 class _StreamOptions(Struct):
@@ -165,8 +170,10 @@ def parse(data: bytes | bytearray, *, chat: bool | None) -> Ask:
     """Return what the body asks for, or raise `ApiError`. With `chat=None` the body decides."""
     with reading(data) as text:
         body = _decode(text)
-        check_other_fields(_decode_fields(text), SUPPORTED)
-        return _ask(body, body.prompt is None if chat is None else chat)
+        fields = _decode_fields(text)
+        check_other_fields(fields, SUPPORTED)
+        is_chat = body.prompt is None if chat is None else chat
+        return _ask(body, is_chat, labels_hash(fields, SUPPORTED))
 
 
 @contextmanager
@@ -185,7 +192,7 @@ def reading(data: bytes | bytearray) -> Iterator[bytes | bytearray]:
         raise ApiError("invalid_json", "the body is nested too deeply") from None
 
 
-def _ask(body: _Body, is_chat: bool) -> Ask:
+def _ask(body: _Body, is_chat: bool, labels: bytes) -> Ask:
     messages, chat = _chat(body) if is_chat else ((), None)
     prompt = "" if is_chat else _prompt(body)
     constraint = read_constraint(
@@ -225,6 +232,7 @@ def _ask(body: _Body, is_chat: bool) -> Ask:
         extras=PLAIN if plain else extras,
         extras_hash=_hash_of(extras, _may_spell_tokens(messages, stops)),
         chat_size=len(msgspec.json.encode(chat)) if chat else 0,
+        labels_hash=labels,
     )
 
 
@@ -238,7 +246,7 @@ def _hash_of(extras: Extras, spells_tokens: bool) -> bytes:
     if extras == PLAIN and not spells_tokens:
         return b""
     ruled = spells_tokens or extras.chat or extras.constraint != Constraint()
-    rules = RULES + _PINNED if extras.constraint.has_grammar else RULES
+    rules = RULES + _PINNED if extras.constraint != Constraint() else RULES
     return digest(msgspec.json.encode(extras) + (rules if ruled else b""))
 
 

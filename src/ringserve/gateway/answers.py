@@ -81,6 +81,8 @@ class Answers:
         """Set when a leaving ring may have seen its last session."""
         self.loader_clock = -NEVER, NEVER
         """The least and the most by which the loader's Unix time is ahead of `now`."""
+        self.hashes_labels = True
+        """Not while some gateway is of an earlier release, which would refuse a true resend."""
         self._sessions: dict[int, Request] = {}
         self._questions: dict[int, Request] = {}
         self._backlog = Backlog(rings)
@@ -88,12 +90,15 @@ class Answers:
         self.pacing = Pacing(out)
 
     def arrive(self, now: float, arrival: Arrival) -> None:
-        input_hash = arrival.ask.input_hash(arrival.tenant)
+        bare = arrival.ask.input_hash(arrival.tenant)
+        hashes = bare, arrival.ask.body_hash(bare)
+        input_hash = hashes[self.hashes_labels]
         key = arrival.key
         earlier = parse_completion_id(key) if key else None
         if earlier:
             # Safeguard: the usage key is the same for a resend
             nonce = earlier.nonce
+            input_hash = earlier.input_hash if earlier.input_hash in hashes else input_hash
         else:
             nonce = key_nonce(arrival.tenant, key) if key else self._random.randbytes(ID_BYTES)
         request = self.requests[arrival.client] = Request(
@@ -102,6 +107,7 @@ class Answers:
             recognise(arrival.tenant, arrival.ask),
             nonce,
             input_hash,
+            hashes,
             must_bind=bool(key and not earlier),
             # Safeguard: a completion id fixes the generation
             fixed=earlier.generation if earlier else arrival.generation,
@@ -243,6 +249,13 @@ class Answers:
             return
         request.must_bind = False
         asked_for = request.arrival.generation
+        if message.input_hash != request.input_hash and message.input_hash in request.hashes:
+            # Its seed and its rows' usage go by its id, so only one that has not begun can change.
+            if request.draft or request.prompts or request.tokenizing:
+                text = "another gateway has just bound this key; send the request again"
+                self.fail(request, ApiError("store_unavailable", text))
+                return
+            request.rename(message.input_hash)
         # Safeguard: a key's input
         # Safeguard: a key's generation, if one is asked for
         if message.input_hash != request.input_hash or asked_for not in (None, message.generation):

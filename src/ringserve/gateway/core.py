@@ -181,6 +181,7 @@ class Gateway:
                     message.unix_time - now,
                     message.unix_time - message.asked_at,
                 )
+            self.answers.hashes_labels = not message.older_gateways
             self._current_at = max(self._current_at, message.asked_at)
             for ring in message.recovering:
                 view = self.rings.views.get(ring)
@@ -345,6 +346,7 @@ class Gateway:
             tuple(self._unreachable.values()),
             healthy=tuple(view.id for view in self.rings.views.values() if view.healthy),
             held=sum(request.ring is None for request in self.answers.waiting.values()),
+            hashes_labels=True,
         )
         if not (only_news and last and _news(last) == _news(status)):
             self._status = status

@@ -79,6 +79,8 @@ class Request:
     conversation: Conversation
     nonce: bytes
     input_hash: bytes
+    hashes: tuple[bytes, bytes]
+    """Its hash without labels, and with them. Its key or id says which is its `input_hash`."""
     must_bind: bool
     """Nothing may leave until the store has said which generation the key is bound to."""
     fixed: int | None
@@ -128,6 +130,10 @@ class Request:
 
     def __post_init__(self) -> None:
         self.id = request_id(self.nonce, self.input_hash)
+
+    def rename(self, input_hash: bytes) -> None:
+        self.input_hash = input_hash
+        self.id = request_id(self.nonce, input_hash)
 
     def avoids(self, now: float, ring: RingView) -> bool:
         return self.avoid.get(ring.id, now) > now

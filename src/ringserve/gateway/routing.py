@@ -45,7 +45,7 @@ class Router:
 
     @property
     def is_shut_out(self) -> bool:
-        """Whether every ring that would take a new request knows of a drain that this gateway missed."""
+        """Whether every ring that would take new requests has closed, unknown to this gateway."""
         known = self._rings.assignment
         return all(
             ring.rejected

@@ -379,10 +379,11 @@ class Loader:
         if due := [node for node in nodes if fresh or node.sent is None]:
             self._assign(due)
         recovering = moves.recovering(review)
+        older = any(gateway.lacks_labels for gateway in self.fleet.gateways.values())
         for node in nodes:
             if node.asked_at is not None:
                 rings = recovering if node.role == "gateway" else ()
-                current = control.Current(node.asked_at, rings, self.unix_time(review.now))
+                current = control.Current(node.asked_at, rings, self.unix_time(review.now), older)
                 review.messages.append((node.link, current))
                 node.asked_at = None
 

@@ -75,6 +75,7 @@ class Node:
     unready: dict[int, str] = field(default_factory=dict)
     requests: int = 0
     held: int = 0
+    lacks_labels: bool = False
     traffic: tuple[Traffic, ...] = ()
     trials: dict[RingId, Trial] = field(default_factory=dict)
     unreachable: tuple[Unreachable, ...] = ()
@@ -125,6 +126,7 @@ class Node:
             self.unready = status.unready
             self.requests = status.requests
             self.held = status.held
+            self.lacks_labels = not status.hashes_labels
             self.traffic = status.traffic
             self.trials = {trial.ring: trial for trial in status.trials}
         self.unreachable = status.unreachable

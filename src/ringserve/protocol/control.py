@@ -262,6 +262,8 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     """The rings that answer this gateway. The loader may have lost touch with their heads."""
     held: int = 0
     """Requests that wait here for a ring."""
+    hashes_labels: bool = False
+    """It knows the ids and keys whose hash holds a request's labels."""
 
 
 class Leave(Struct, frozen=True, tag=True):
@@ -276,6 +278,8 @@ class Current(Struct, frozen=True, tag=True):
     """For a gateway: broken rings whose stages are starting again, or moving to another host."""
     unix_time: float = 0
     """The loader's, between the status and this answer. Usage is dated by that clock alone."""
+    older_gateways: bool = False
+    """Some gateway in contact lacks `hashes_labels`."""
 
 
 class Verify(Struct, frozen=True, tag=True):
