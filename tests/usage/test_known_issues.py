@@ -2,7 +2,6 @@
 
 import socket
 import struct
-from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
@@ -11,7 +10,6 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.simulator.books import InMemory
 from ringserve.usage import log, witness
 from ringserve.usage.record import HEADER_BYTES
-from ringserve.usage.spares import MIN_SPARES
 from tests.usage.books import NOW, Books
 from tests.usage.model import part
 from tests.usage.test_billing import RING
@@ -89,21 +87,6 @@ def test_a_lost_ledger_has_the_totals_that_are_older_than_the_logs(story, monkey
             async with world.loader(has_a_past=True):
                 assert (await world.usage())[0] == 25
 
-    story(tell)
-
-
-@known("a stage runs only with a record on its host's disk", OSError)
-def test_a_stage_starts_on_a_full_disk_with_no_spare_record(story, monkeypatch):
-    def open_with_no_room(path, mode="r", *more, **options):
-        return (full if mode in ("wb", "xb") else real_open)(path, mode, *more, **options)
-
-    async def tell(world):
-        async with world.agent() as reporter:
-            monkeypatch.setattr(Path, "open", open_with_no_room)
-            for _ in range(MIN_SPARES + 1):
-                await run_stage(reporter, [(1, 0, 0, 5)])
-
-    real_open = Path.open
     story(tell)
 
 

@@ -204,3 +204,25 @@ def test_accepting_that_the_clock_went_back_is_not_later_taken_for_a_restore(boo
     books.checkpoint(60)
     with books.db.transaction():
         assert not tables.last_restart(books.db)
+
+
+@pytest.mark.parametrize("its_node", ["ran all the while", "was stopped"])
+def test_a_copy_that_the_journal_has_noticed_is_a_restored_ledger(db, its_node):
+    books = Books(db, ["g"])
+    books.checkpoint(10)
+    if its_node == "was stopped":
+        books.report("g", closed=(Closed(books.runs["g"], 0, whole=True),))
+    books.now += 100
+    restored_at = books.now
+    books.ledger.open(books.now, has_a_past=True, restored_at=restored_at)
+    assert "restored backup" in books.gaps()
+    books.now += 1
+    if its_node == "was stopped":
+        books.begin("g")
+    books.checkpoint(1)
+    assert ("journal was lost" in books.gaps()) == (its_node == "was stopped")
+    accept_all(books)
+    books.now += 1
+    books.ledger.open(books.now, has_a_past=True, restored_at=restored_at)
+    books.checkpoint(1)
+    assert not books.gaps()

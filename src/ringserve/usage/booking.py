@@ -137,6 +137,8 @@ class Booking:
     def take(self, arrival: Arrival) -> Booked:
         report = arrival.report
         account = self._account(arrival, report.run)
+        if account.run.role != arrival.role:  # Its own node may still bring that log.
+            return Booked({report.run: report.end})
         # Safeguard: a ledger that went back is sent the rest again
         if report.after <= account.position < report.end:
             # Safeguard: a hole in a log is a gap
@@ -177,6 +179,8 @@ class Booking:
         except (zlib.error, msgspec.DecodeError, IndexError):
             return True
         now = arrival.at
+        has_hole |= arrival.role != "agent" and bool(entry.parts)
+        entry = self._within_role(arrival, entry)
         if has_hole or entry.follows_a_loss:
             self._note_hole(account, min(entry.at or now, now))
         if entry.away:
@@ -217,6 +221,20 @@ class Booking:
         for closed in entry.closed:
             self._close(arrival, closed, min(entry.at or now, now))
         return False
+
+    def _within_role(self, arrival: Arrival, entry: Entry) -> Entry:
+        """A link's role is proven by its credential. Only a host runs rows."""
+        if arrival.role != "agent" and (entry.parts or entry.rings):
+            entry = replace(entry, parts=(), rings=())
+        if not (entry.left_by or entry.closed):
+            return entry
+        known = read_accounts(self._db, {entry.left_by, *(each.run for each in entry.closed)})
+        foreign = {number for number, each in known.items() if each.run.role != arrival.role}
+        return replace(
+            entry,
+            left_by=0 if entry.left_by in foreign else entry.left_by,
+            closed=tuple(each for each in entry.closed if each.run not in foreign),
+        )
 
     def _close(self, arrival: Arrival, closed: Closed, at: float) -> None:
         is_known = closed.run in self._accounts or read_accounts(self._db, [closed.run])

@@ -11,7 +11,14 @@ from ringserve.protocol.usage import NEVER, Booked, Gap, Run
 from ringserve.sql import Database
 from ringserve.usage import exports, forgotten, gaps, rewind, tables
 from ringserve.usage.booking import Arrival, Booking
-from ringserve.usage.runs import FORGOTTEN, UNWITNESSED, Account, read_accounts, write_accounts
+from ringserve.usage.runs import (
+    FORGOTTEN,
+    UNWITNESSED,
+    Account,
+    all_accounts,
+    read_accounts,
+    write_accounts,
+)
 from ringserve.usage.tables import (
     HOUR_S,
     LONG_S,
@@ -40,10 +47,13 @@ class Ledger:
     def __init__(self, db: Database) -> None:
         self._db = db
 
-    def open(self, now: float, *, has_a_past: bool, journal_at: float = NEVER) -> None:
+    def open(
+        self, now: float, *, has_a_past: bool, journal_at: float = NEVER, restored_at: float = 0
+    ) -> None:
         """Notice a ledger that was lost or restored, even if no node is there to show it.
 
         `journal_at` is the latest time that the journal knows of by itself, or 0 if it was lost.
+        `restored_at` is when it last found that its store is a copy, which may be an old one.
         """
         db = self._db
         with db.transaction():
@@ -61,6 +71,12 @@ class Ledger:
                 if journal_at <= taken_at:
                     write_accounts(db, [_unwitnessed(taken_at, now)])
                 db.execute("DROP TABLE backup")
+            if restored_at and db.has_table("usage_ledger"):
+                tables.upgrade(db)
+                known_at = max((each.through for each in all_accounts(db)), default=0)
+                if max(known_at, last_restart(db)) < restored_at:
+                    add_gap(db, "", RESTORED, None, known_at - HOUR_S, now)
+                    write_accounts(db, [_unwitnessed(known_at, now)])
 
     def follow_clock(self, now: Callable[[], float]) -> tuple[float, list[Gap]]:
         """Return the latest time that a run is booked through, and the times that come twice.

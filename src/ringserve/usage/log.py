@@ -109,7 +109,7 @@ class Log:
         """The end of the log, from where it is not known to be durable."""
         self._unsynced: list[Path] = []
         """What must be durable before any entry of the present segment counts as such."""
-        self._is_marked_intact = self._has_streams = False
+        self._is_marked_intact = self._has_streams = self._relies_on_memory = False
         self.end = 0
         self.lost_through = 0
         """The end of the last stretch that was given up."""
@@ -204,6 +204,11 @@ class Log:
             if error:
                 raise error
 
+    def note_memory(self, *, in_use: bool) -> None:
+        """Whether some rows have no record but in memory, whose loss the next run could not see."""
+        self._relies_on_memory = in_use
+        self._mark_intact()
+
     def mark_closed(self) -> None:
         """Once this run's log durably says that the earlier ones are closed."""
         for path in self.unclosed:
@@ -227,7 +232,11 @@ class Log:
             self.errors.pop(what, None)
         except OSError as error:
             self.errors[what] = error.with_traceback(None)
-        is_intact = self._file is not None and not self.errors.keys() - HARMLESS
+        self._mark_intact()
+
+    def _mark_intact(self) -> None:
+        is_at_risk = self._relies_on_memory or self.errors.keys() - HARMLESS
+        is_intact = self._file is not None and not is_at_risk
         if is_intact != self._is_marked_intact:
             with suppress(OSError):
                 marker = self._own / "intact"
@@ -254,7 +263,12 @@ class Log:
         if self._reserved < self.end - segment.start + self._segment_bytes:
             with self.trying("reserve"):
                 size = self.end - segment.start + self._segment_bytes * 5 // 4
-                os.posix_fallocate(self._file, 0, size)
+                try:
+                    os.posix_fallocate(self._file, 0, size)
+                except OSError:
+                    # A file system may give all or nothing, and the last run has just freed some.
+                    self._reserved = self._reserved or _reserve_some(self._file, size)
+                    raise
                 self._reserved = size
         with self.trying("write"):
             unwritten = self._held[segment.end - self.synced :]
@@ -418,6 +432,15 @@ def _anchor_ns(folder: Path) -> int:
     if not anchor.exists():
         anchor.touch()
     return anchor.stat().st_ctime_ns
+
+
+def _reserve_some(file: int, most: int) -> int:
+    size = 0
+    for step in (most >> halvings for halvings in range(1, 7)):
+        with suppress(OSError):
+            os.posix_fallocate(file, 0, size + step)
+            size += step
+    return size
 
 
 def _write_all(file: int, data: bytes | bytearray, offset: int) -> None:

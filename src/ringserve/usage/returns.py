@@ -26,7 +26,7 @@ log = logging.getLogger(__name__)
 class Returns:
     def __init__(self, memory: Path, run: int, label: Label, watch: Callable[[Path], None]) -> None:
         self.path: Path | None = None
-        self._name = memory / f"{PREFIX}-{run}-{os.urandom(8).hex()}"
+        self._name = new_name(memory, run)
         self._label = label
         self._watch = watch
         self._record: record.Record | None = None
@@ -57,14 +57,27 @@ class Returns:
             self._record.add(np.frombuffer(table, ENTRY))
 
     def _open(self) -> record.Record:
-        descriptor = os.open(self._name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+        create(self._name, self._label)
         try:
-            with open(descriptor, "wb") as file:
-                file.write(record.empty(msgspec.msgpack.encode(self._label)))
             return record.Record(self._name)
         except OSError:
             self._name.unlink()
             raise
+
+
+def new_name(memory: Path, run: int) -> Path:
+    """For a record in memory, which the next run takes as it does one on the disk."""
+    return memory / f"{PREFIX}-{run}-{os.urandom(8).hex()}"
+
+
+def create(path: Path, label: Label) -> None:
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+    try:
+        with open(descriptor, "wb") as file:
+            file.write(record.empty(msgspec.msgpack.encode(label)))
+    except OSError:
+        path.unlink()
+        raise
 
 
 def _has_clients(table: bytes) -> bool:

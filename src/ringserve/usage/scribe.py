@@ -40,6 +40,7 @@ IDLE_S = 10
 """How often a run with no work makes a checkpoint."""
 AT_ONCE = 2000
 """Deliveries in one entry."""
+FULL = errno.ENOSPC, errno.EDQUOT
 
 log = logging.getLogger(__name__)
 
@@ -60,6 +61,8 @@ class Scribe:
         self._records: dict[Path, RecordReader] = {}
         self._made = 0
         self._open: set[Path] = set()
+        self._in_memory: set[Path] = set()
+        """Stages' records for which the disk had no room."""
         self._inherited: set[Path] = set()
         """An earlier agent's records."""
         self._has_inherited = False
@@ -118,7 +121,7 @@ class Scribe:
             self._records[path] = reader
         except (FileNotFoundError, ValueError, TypeError, msgspec.DecodeError) as error:
             log.warning("the usage record %s is damaged: %s", path, error)
-            if path.suffix == ".record":  # Any other is only a second record.
+            if path.suffix == ".record":  # Any other is a second one, or its run is not intact.
                 self._note_loss()
             self._drop_witness(path)
             path.unlink(missing_ok=True)
@@ -146,7 +149,7 @@ class Scribe:
     @property
     def trouble(self) -> Trouble:
         for error in list(self.log.errors.values()):
-            is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+            is_full = error.errno in FULL
             kind: Literal["full", "failing"] = "full" if is_full else "failing"
             return Trouble(kind, error.strerror or str(error))
         return Trouble()
@@ -173,11 +176,19 @@ class Scribe:
         path = self._folder / f"{label.ring.generation}-{self._run:x}-{self._made}.record"
         label = replace(label, witness=str(witness.path_of(self._memory, path)))
         self._spares.move_one(record.draft_of(path))
-        record.create(path, msgspec.msgpack.encode(label))
+        try:
+            record.create(path, msgspec.msgpack.encode(label))
+        except OSError as error:
+            if error.errno not in FULL:
+                raise
+            path = returns.new_name(self._memory, self._run)
+            returns.create(path, replace(label, witness=""))
+            self._in_memory.add(path)
+            self.log.note_memory(in_use=True)
         try:
             reader = RecordReader(path)
         except OSError:
-            self._spares.take_unused(path)
+            self._give_up(path, is_used=False)
             raise
         self._begin_work(now, path)
         self._records[path] = reader
@@ -206,6 +217,11 @@ class Scribe:
         self._records.pop(path).close()
         self._drop_witness(path)
         self._inherited.discard(path)
+        self._give_up(path, is_used=is_used)
+
+    def _give_up(self, path: Path, *, is_used: bool) -> None:
+        self._in_memory.discard(path)
+        self.log.note_memory(in_use=bool(self._in_memory))
         if path.suffix != ".record":
             with suppress(OSError):
                 path.unlink()

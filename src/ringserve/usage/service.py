@@ -90,6 +90,8 @@ class LedgerService:
         self._has_a_past = loader.state.lost or loader.state.highest_generation > 0
         times = (max(run.since, run.revised_at) for run in loader.state.runs.values())
         self._journal_at = 0 if loader.state.lost else max(times, default=wire.NEVER)
+        restores = (event.at for event in loader.state.events if event.action == "restore")
+        self._restored_at = 0 if loader.state.promoted else max(restores, default=0)
         self._ledger = Ledger(database)
         self._worker = SharedWorker(database)
         self._reserve = database.path and database.path.with_suffix(".reserve")
@@ -266,7 +268,12 @@ class LedgerService:
     def _open_and(self, work: Callable[[], T]) -> T:
         if not self._opened:
             began_at = self._loader.unix_time(self._began_at)
-            self._ledger.open(began_at, has_a_past=self._has_a_past, journal_at=self._journal_at)
+            self._ledger.open(
+                began_at,
+                has_a_past=self._has_a_past,
+                journal_at=self._journal_at,
+                restored_at=self._restored_at,
+            )
             self._opened = True
             if self._reserve:
                 reserve.refill(self._reserve)

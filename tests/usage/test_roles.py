@@ -1,0 +1,37 @@
+"""The ledger takes from a node only what its role can know."""
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.proof.simulator.books import InMemory
+from ringserve.protocol.usage import Closed
+from ringserve.usage.booking import Arrival
+from tests.usage.books import NOW, Books
+from tests.usage.model import RINGS, part, ring_id
+
+
+def test_a_gateway_books_no_rows_and_describes_no_ring():
+    books = Books(InMemory())
+    books.report("g", part("east", 3, (1, 1, 0, 10, NOW)), rings=((ring_id("x"), RINGS["solo"]),))
+    books.checkpoint(1)
+    assert (books.rows(), books.size("rings")) == (0, len(RINGS)) and "gateway g" in books.gaps()
+
+
+@pytest.mark.parametrize("how", ["sends its log", "closes it"])
+def test_a_gateway_cannot_speak_for_a_host(how):
+    books = Books(InMemory())
+    books.silent.add("h6")
+    run, position = books.runs["h6"], books.positions[books.runs["h6"]]
+    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW)))
+    books.checkpoint(10)
+    if how == "closes it":
+        books.report("g", closed=(Closed(run, position, whole=True),))
+    else:
+        report = books.arrival("h6", through=books.now).report
+        books.positions[run] = report.after
+        report = replace(report, after=position, start=position, end=2**40)
+        books.ledger.book([Arrival("gateway", "g", books.now, report)])
+    assert "h6 did not report" in books.gaps()
+    books.silent.clear()
+    books.checkpoint(1)
+    assert (books.rows(), books.gaps()) == (10, "")
