@@ -5,15 +5,22 @@ each, and built none of the options below.
 
 **Tokens that a connection lost are billed.** No fix is exact. A connection that breaks after a write looks the same to the
 gateway whether or not the client read it, and OpenAI's protocol has no receipt. Billing only what TCP acknowledged would
-bill too little when only the acknowledgement was lost, and still too much behind a proxy.
+bill too little when only the acknowledgement was lost, and still too much behind a proxy. One part is knowable: bytes
+that the kernel never sent, which its 64 KiB buffer bounds. But a count is booked before its write, so that a kill loses none, and
+booked counts only grow, so that reports may repeat. Taking those bytes off needs a kind of fact that retracts. That was not built.
 
 **A lost ledger with no backup lacks totals older than the logs.** It says so with a gap, and an exported period is refused by its digest.
 The data is then on no disk. A fix is a second copy of all totals on other nodes, which is what `backup` makes.
 
-**Full disks.** With no spare record a start fails by name, and on a full copy-on-write file system a stage may be killed before its row
-leaves. Neither makes a bill wrong. I had no such file system to try `FS_NOCOW_FL` on.
+**A full copy-on-write disk.** A stage may be killed before its row leaves, which makes no bill wrong. I had no such file system
+to try `FS_NOCOW_FL` on. Its test only shows the cause: a stage writes to a mapping of a file on that disk.
 
-**The ledger believes any node's log.** Checking a part against its ring's hosts would be little gain: rings are described by
-the logs themselves, so that a ledger can be rebuilt without the journal, and a head's host keeps a copy of gateways' deliveries, which
-name no ring. Refusing another name's runs would drop the usage of a node that was renamed on its disk. A fix needs signed
+**The ledger believes any host's log.** Refusing a host that was never placed in a ring needs a list that the ledger can trust.
+Rings are described by the logs themselves, so that a ledger can be rebuilt without the journal, and a thief could describe a new
+placement. The journal forgets earlier placements and old runs, so the ledger must take logs that it cannot check, and a thief
+could send one of those. A head's host also keeps a copy of gateways' deliveries, which name no ring. A fix needs signed
 descriptions of rings and signed deliveries, which is a new format of the log. It is possible, and was not done.
+
+**A rebuilt ledger refuses a period that had left a late resend out.** It now has the first sending, so it counts the resend's rows as
+repeated. Which resends were left out depends on when each request's details expired, so the gap's times do not say it: the journal
+would have to keep each such request's id. The refusal says why, and no bill is wrong.
