@@ -49,13 +49,21 @@ LAGGING = (
     "pg_read_all_stats to the loader's role, which can then tell)"
 )
 NO_REPLICA = "an earlier commit is still waiting for the synchronous replica"
-REPLICAS = (
-    "SELECT COUNT(*) FROM pg_stat_replication WHERE application_name NOT IN"
+ARCHIVER = (
+    "an archiver of the log confirms commits in the replica's place, so a failover could lose "
+    "them; name only the replica in synchronous_standby_names"
+)
+LOSES_COMMITS = (LAGGING, ARCHIVER)
+"""With these, no load or key is confirmed."""
+STREAMS = (
+    "SELECT sync_state, application_name NOT IN"
     " ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup')"
     " AND (state IS NULL OR replay_lsn IS NOT NULL) AND NOT EXISTS"
     " (SELECT 1 FROM pg_replication_slots WHERE active_pid = pid AND slot_type = 'logical')"
+    " FROM pg_stat_replication"
 )
-"""Those that could be promoted. An archiver replays nothing, but a plain role sees only names."""
+"""And whether each could be promoted. An archiver replays nothing, but a plain role
+sees only names."""
 OUR_SESSIONS = "FROM pg_stat_activity WHERE datname = current_database() AND usename = session_user"
 
 # Without an adapter, each `bytes` that is bound costs a failed search for one.
@@ -156,10 +164,16 @@ class Database:
         """Inside `transaction`: why a commit is less safe than the set-up suggests, if it is."""
         if self.path:
             return ""
-        [(fsync, whole_pages, synchronous, replicas)] = self.execute(
+        [(fsync, whole_pages, synchronous)] = self.execute(
             "SELECT current_setting('fsync'), current_setting('full_page_writes'),"
-            f" current_setting('synchronous_standby_names'), ({REPLICAS})"
+            " current_setting('synchronous_standby_names')"
         )
+        streams = self.execute(STREAMS)
+        replicas = {state for state, is_replica in streams if is_replica}
+        others = {state for state, is_replica in streams if not is_replica}
+        unseen = None in others and "*" in synchronous and not replicas
+        if self.fails_over and "sync" not in replicas and (others & {"sync", "quorum"} or unseen):
+            return ARCHIVER
         if replicas and not synchronous.strip():
             return LAGGING
         if fsync == "off":

@@ -59,3 +59,15 @@ def test_a_drain_waits_for_a_gateway_that_fell_silent_in_mid_answer(requests, st
     assert (world.states()[1] == "draining") == waits
     world.run(STALL_S / 2)
     assert world.states()[1] == "retired"
+
+
+def test_a_move_is_called_off_if_a_link_fails_while_the_new_host_loads():
+    world = loaded("a", {"east": "h1 h2"}, place_s=10)
+    world["h3"].slow_starts.add("a")
+    replacing = world.begin(op.Replace("h2", "h3"))
+    world.run(2)
+    world["h1"].unreachable.add("h3")
+    world.run(2)
+    world["h3"].slow_starts.clear()
+    why(world.answer(replacing))
+    assert world.placed() >= {(1, "east", "h1"), (1, "east", "h2")}

@@ -283,3 +283,11 @@ def test_a_host_may_offer_keys_only_when_it_is_asked_and_is_then_waited_for(tmp_
     assert sent == [OfferKeys()] and service._hold.holds(asked_at)
     service.restore(host, Restore(()))
     assert not service._hold.holds(asked_at)
+
+
+def test_a_new_store_takes_back_keys_that_a_slow_clock_has_dated(tmp_path):
+    key = Bound(0, bytes(16), 1, (1).to_bytes(16), AT - 2 * RETENTION_S, True)
+    with closing(Keys(tmp_path)) as store:
+        assert store.restore([key], AT) == 1
+    with closing(Keys(tmp_path, store.saved_at)) as store:
+        assert bind(store, [1], 2)[0].generation == 1

@@ -282,3 +282,31 @@ def test_a_node_that_last_saw_a_brief_drain_does_not_make_a_failed_load_the_defa
     assert not world.core.state.live[2].took_over
     world.load(plan("c", BOTH))
     assert previous(world) == "a"
+
+
+def test_a_load_that_failed_beside_a_drained_host_is_no_default_once_that_returns():
+    world = loaded("a", BOTH)
+    world.ask(op.Drain(hosts=("h2",)))
+    world["h2"].bad_models.add("b")
+    why(world.load(plan("b", BOTH, rings_at_a_time=1)))
+    world.ask(op.Undrain(hosts=("h2",)))
+    world.restart()
+    world.load(plan("c", BOTH))
+    assert previous(world) == "a"
+
+
+@pytest.mark.parametrize("then", ["rollback", "swap"])
+def test_a_dead_canary_that_was_promoted_has_not_taken_over(then):
+    world = loaded("a")
+    world.load(plan("b", {"east": "h2"}), share=0.05)
+    world["h2"].up = False
+    world.run(4)
+    world.ask(op.Promote(2))
+    world.run(5)
+    if then == "rollback":
+        world.load(plan("c", EAST))
+        assert previous(world) == "a"
+    else:
+        world.ask(op.Unload(2))
+        fail_a_swap(world)
+        assert serving(world) == {("a", "h1")}

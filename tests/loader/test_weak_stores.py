@@ -237,3 +237,22 @@ def test_a_backup_of_a_damaged_file_fails(journal, damage):
     journal.write_bytes(data)
     with pytest.raises(StoreError, match=r"journal\.sqlite is damaged"):
         back_up(journal.parent)
+
+
+@pytest.mark.parametrize("role", ["ringserve", "plain"])
+def test_an_archiver_does_not_pass_for_the_synchronous_replica(role):
+    with closing(Postgres()) as server:
+        server.execute("CREATE ROLE plain LOGIN")
+        set_on(server, "synchronous_standby_names", "*")
+        (folder := server._root / "archive").mkdir()
+        folder.chmod(0o777)
+        argv = [server._bin / "pg_receivewal", "--synchronous", "-D", folder]
+        url = server.url("postgres", server).replace("ringserve@", f"{role}@")
+        in_step = "SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'"
+        with subprocess.Popen([*argv, "-d", server.url("postgres")], **server._user) as archiver:
+            try:
+                wait_for(lambda: server.execute(in_step), "the archiver")
+                with closing(Keys(url)) as keys, pytest.raises(StoreError, match="an archiver"):
+                    keys.bind(BIND, time.time())
+            finally:
+                archiver.kill()

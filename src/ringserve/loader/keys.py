@@ -22,7 +22,7 @@ from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.keys import PAGE, RETENTION_S, Hold, SureClock, copy_to, hosts_to_copy_to
 from ringserve.protocol.link import Link
 from ringserve.protocol.operator import Problem
-from ringserve.sql import LAGGING, Database, FileGoneError, StoreError
+from ringserve.sql import LOSES_COMMITS, Database, FileGoneError, StoreError
 from ringserve.sql_worker import Worker
 
 MAX_WAITING = 65_536
@@ -67,6 +67,12 @@ class Keys:
         """
         with self._database.transaction():
             oldest = self._oldest_kept(unix_time)
+            newest = max((key.at for key in keys if _storable(key)), default=0)
+            [(held_until,)] = self._database.execute("SELECT COALESCE(MAX(bound_at), 0) FROM keys")
+            if held_until < newest < oldest + RETENTION_S:
+                # The store has lost its clock too, and these may be dated by a slower one.
+                self._clock = SureClock(clock.now(), newest)
+                oldest = self._oldest_kept(unix_time)
         live = [key for key in keys if _storable(key) and key.at >= oldest]
         marked = [replace(key, at=key.at + RESTORED_LATER_S) for key in live]
         held = self._insert(marked, unix_time) if live else []
@@ -112,8 +118,8 @@ class Keys:
         requests = list(dict.fromkeys(key.request for key in keys))
         find = f"SELECT * FROM keys WHERE request IN ({', '.join('?' * len(requests))})"
         with database.transaction():
-            if confirms and database.weakness() == LAGGING:
-                raise StoreError(f"PostgreSQL: {LAGGING}")
+            if confirms and (weakness := database.weakness()) in LOSES_COMMITS:
+                raise StoreError(f"PostgreSQL: {weakness}")
             oldest = self._oldest_kept(unix_time)
             database.execute(
                 "DELETE FROM keys WHERE request IN"

@@ -9,9 +9,11 @@ comes between the two, and lets the running answers finish where they are.
   the host is cleared before the standby has loaded. So patience costs no time.
 - It is made only once the standby and its new neighbours hear each other.
 - If rows still get through, it is a live move, like an operator's.
-- An operator's move waits until all the new links have been dialled, so that it cannot break a ring
-  that works.
+- An operator's move waits until all the new links have been dialled, and while one is down, so that
+  it cannot break a ring that works.
 """
+
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
@@ -23,6 +25,7 @@ from ringserve.loader.standbys import Standbys, name_standbys
 from ringserve.loader.state import LiveLoad, LiveRing
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.health import Neighbour
 from ringserve.protocol.operator import Event
 
 UNLINKED_S = 10.0
@@ -139,6 +142,16 @@ def _takes_back(review: Review, ring: LiveRing, host: str, lost_s: float) -> boo
     return kept_its_stages or review.waited("suspected", ring.id, host) < lost_s
 
 
+def _new_links(fleet: Fleet, ring: LiveRing) -> Iterator[tuple[str, str, Neighbour | None]]:
+    """For each link that the move adds: a host in contact, the other, and what it hears of it."""
+    new = set(ring.substitutions().values())
+    incoming = ring.incoming if ring.state.has_stages else None
+    for link in sorted(links(incoming)) if incoming else ():
+        for host, other in link, link[::-1]:
+            if not new.isdisjoint(link) and host in fleet.agents:
+                yield host, other, fleet.agents[host].neighbours.get(other)
+
+
 def _standby_obstacle(review: Review, live: LiveLoad, ring: LiveRing) -> str:
     """What the standbys of a move still lack. One that has failed is noted as unfit."""
     fleet = review.fleet
@@ -147,18 +160,13 @@ def _standby_obstacle(review: Review, live: LiveLoad, ring: LiveRing) -> str:
         if stage and cannot_start(stage):
             failures[host] = f"stage {stage.index} failed: {stage.error}"
     new = set(ring.substitutions().values())
-    incoming = ring.incoming if ring.state.has_stages else None
     unlinked = ""
-    for link in sorted(links(incoming)) if incoming else ():
-        for host, other in link, link[::-1]:
-            if new.isdisjoint(link) or host not in fleet.agents:
-                continue
-            word = fleet.agents[host].neighbours.get(other)
-            # Safeguard: a standby takes over only once its links work
-            if word is None or word.state != "heard":
-                unlinked = f"host {host} gets no full-size probes from host {other} yet"
-                if review.waited("unlinked", ring.id, host, other) >= UNLINKED_S:
-                    failures |= dict.fromkeys(new.intersection(link), unlinked.removesuffix(" yet"))
+    for host, other, word in _new_links(fleet, ring):
+        # Safeguard: a standby takes over only once its links work
+        if word is None or word.state != "heard":
+            unlinked = f"host {host} gets no full-size probes from host {other} yet"
+            if review.waited("unlinked", ring.id, host, other) >= UNLINKED_S:
+                failures |= dict.fromkeys(new & {host, other}, unlinked.removesuffix(" yet"))
     for host in failures.keys() & fleet.agents.keys():
         failure = StandbyFailure(review.now, failures[host])
         fleet.agents[host].standby_failures[live.generation] = failure
@@ -188,6 +196,10 @@ def _follow_operator(
         obstacle = ""  # A ring that has lost two hosts is mended one move at a time.
     if not obstacle and (loading := loading_hosts(review.fleet, ring)):
         obstacle = f"loading the stages on {listed('host', loading)}"
+    if not obstacle and review.fleet.healthy(ring):  # A link may have failed since it was dialled.
+        for host, other, word in _new_links(review.fleet, ring):
+            if word and word.state == "unheard":
+                obstacle = f"host {host} gets no full-size probes from host {other}"
     limit_s = placement_s(load.plan, load.pin)
     if obstacle and not error and review.waited(*purpose) >= limit_s:
         error = f"gave up after {limit_s:g} s (place_s, and twice the load time): {obstacle}"

@@ -25,7 +25,7 @@ from ringserve.protocol.control import AgentToLoader, Bind, GatewayToLoader, Joi
 from ringserve.protocol.handshake import Hello, Identity, LinkError
 from ringserve.protocol.link import Link, serve
 from ringserve.protocol.operator import OperatorToLoader, Status
-from ringserve.sql import LAGGING, PATIENT_MS, Database, FileGoneError, StoreError
+from ringserve.sql import LOSES_COMMITS, PATIENT_MS, Database, FileGoneError, StoreError
 from ringserve.sql_worker import Worker
 from ringserve.usage.service import LedgerService
 
@@ -150,7 +150,7 @@ class Leadership:
         if weakness and weakness != self.core.fleet.store_weakness:
             log.warning("PostgreSQL: %s", weakness)
         self.core.fleet.store_weakness = weakness
-        self.core.fleet.replica_lags = weakness == LAGGING
+        self.core.fleet.replica_lags = weakness in LOSES_COMMITS
 
     def _obey(self) -> None:
         orders = self.core.out

@@ -439,7 +439,13 @@ class State(Struct):
             if serving and not live.held and not self.stopped(live):
                 excused = 0 if older_serves else live.load.plan.reload.dead_rings
                 missing = len(in_use) - serving + len(self.undescribed(live))
-                live.took_over |= missing <= excused or bool(live.load.rolls_back)
+                # A canary may have broken since it began to serve. If not, the older rings drain.
+                unproven = live.was_held and any(
+                    ring.id.generation < live.generation for ring in self.answering()
+                )
+                live.took_over |= (missing <= excused and not unproven) or bool(
+                    live.load.rolls_back
+                )
                 if live.load.rolls_back:
                     self.rollback = live.generation
             older_serves |= bool(live.within(RingState.SERVING))
@@ -449,7 +455,7 @@ class State(Struct):
         """A load that was stopped part way has taken over too, while it is all that is left."""
         answering = {ring.id.generation for ring in self.answering()}
         for each in self.kept():
-            if each.in_part and any(older < each.generation for older in answering):
+            if any(older < each.generation for older in answering) and self._is_partial(each):
                 each.took_over = each.in_part = False  # The older rings were only resting.
         if len(answering) != 1 or self.doubted:
             return
@@ -459,6 +465,13 @@ class State(Struct):
         overtaken |= live.generation < self.rollback
         if self.stopped(live) and not (live.took_over or overtaken):
             live.took_over = live.in_part = True
+
+    def _is_partial(self, load: LiveLoad) -> bool:
+        """Whether it took over without some of its rings, and never will have them."""
+        if not load.took_over or load.complete:
+            return False
+        unfinished = self.stopped(load) and not (load.was_whole or load.load.rolls_back)
+        return load.in_part or unfinished
 
     def _note_survivors(self) -> None:
         """A load that serves was not replaced by any that has ended, even an unknown one."""
