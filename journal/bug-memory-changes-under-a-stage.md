@@ -31,6 +31,10 @@ stage ends, starts on fresh memory, and its streams are replayed.
 So the real model decodes at about half its speed: a decode step is little more than one read of its weights and cache, and
 now has two. With the weights checked on one thread, one stream took 12.9 ms, so they are checked in parts on several.
 
+One host's share of the brief's ring still carries 800 sessions: `ringserve bench streams --stages 2 --layers 16`, twice each, gave 4,271
+and 4,337 tokens/s before, and 4,272 and 4,341 after, with no failure. Its two stages took 0.27 cores before, and 0.34 to 0.37 after.
+The whole ring was not timed: on 3 cores it is short of CPU with or without the checks.
+
 **Not chosen.** Sealing the weights' memory against writes is free, but does nothing about a bad chip. Checking in the
 background lets a wrong token leave first.
 
