@@ -100,7 +100,7 @@ def test_a_full_disk_costs_no_reload_no_answer_and_no_usage(machines):
         assert run.assert_exact_usage(generation).complete
 
 
-def test_a_full_disk_with_no_spare_record_fails_a_reload_by_name_and_costs_no_answer(machines):
+def test_a_full_disk_with_no_spare_record_costs_no_reload_no_answer_and_no_usage(machines):
     machines.small_disks = {"h1"}
     with start(machines) as run:
         run.load_up(15, ONCE)
@@ -108,9 +108,7 @@ def test_a_full_disk_with_no_spare_record_fails_a_reload_by_name_and_costs_no_an
         for spare in Path(f"/proc/{node.process.pid}/root{node.state_dir}/usage").glob("*.spare"):
             spare.unlink()
         with machines.full_disk("h1"):
-            plan = machines.plan(*RINGS, model=machines.model(2), stand_in=BRISK)
-            error = machines.load(plan, check=False).error
-            assert "h1" in error and "No space" in error
-            run.answers(generation=1)
-        run.answers(generation=reload(machines).generation)
+            generation = reload(machines).generation
+            run.answers(generation=generation)
         run.judge()
+        assert run.assert_exact_usage(generation).complete
