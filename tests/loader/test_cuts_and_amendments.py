@@ -71,3 +71,17 @@ def test_a_move_is_called_off_if_a_link_fails_while_the_new_host_loads():
     world["h3"].slow_starts.clear()
     why(world.answer(replacing))
     assert world.placed() >= {(1, "east", "h1"), (1, "east", "h2")}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new loader has no last status")
+def test_a_drain_waits_for_such_a_gateway_under_the_next_loader_too():
+    world = World("h1", "g1 g2")
+    world.load(plan("a", EAST))
+    gateway = world["g2"]
+    status = GatewayStatus(world.now, gateway.known.sequence, requests=1, healthy=rings_of(gateway))
+    world.core.node_said(world.now, gateway.link, status)
+    gateway.up = False
+    begin(world, plan("b", EAST))
+    world.restart()
+    world.run(STALL_S / 2)
+    assert world.states()[1] == "draining"
