@@ -141,7 +141,8 @@ def test_a_plug_ins_slice_and_tokenizer_need_take_no_new_attribute():
         def load(self, *what, **how):
             return Slots()
 
-        def tokenizer(self, folder, pin):
+        @staticmethod
+        def tokenizer(folder, pin):
             return Slots()
 
     backend = registry._with_defaults(Frozen)()

@@ -98,19 +98,19 @@ def _with_defaults(plug_in: type[Backend]) -> type[Backend]:
         ("memory_bytes", "layout", "read_weights", "open_slice") if lacks("open_slice") else ()
     )
     methods = {name: getattr(_OwnMemory, name) for name in adapted if lacks(name)}
-    open_given = methods.get("open_slice") or plug_in.open_slice
+    given: Any = type(plug_in.__name__, (plug_in, Backend), methods)
 
-    def tokenizer(self: Backend, folder: Path, pin: Pin) -> Tokenizer:
-        made = plug_in.tokenizer(self, folder, pin)
+    def tokenizer(self: Any, folder: Path, pin: Pin) -> Tokenizer:
+        made = super(whole, self).tokenizer(folder, pin)
         names = "random_seed", "has_chat", "features"
         return _completed(made, {name: getattr(Tokenizer, name) for name in names})
 
-    def open_slice(self: Backend, *what: Any, **how: Any) -> Slice:
-        made = open_given(self, *what, **how)
+    def open_slice(self: Any, *what: Any, **how: Any) -> Slice:
+        made = super(whole, self).open_slice(*what, **how)
         return _completed(made, dict.fromkeys(("attach", "wait"), lambda *_: None))
 
-    methods |= {"tokenizer": tokenizer, "open_slice": open_slice}
-    return type(plug_in.__name__, (plug_in, Backend), methods)
+    whole: Any = type(given.__name__, (given,), {"tokenizer": tokenizer, "open_slice": open_slice})
+    return cast(type[Backend], whole)
 
 
 def _completed(made: T, defaults: dict[str, Any]) -> T:
