@@ -27,6 +27,7 @@ from ringserve.backends.features import Sampling
 from ringserve.backends.llama import grammar, matcher
 from ringserve.backends.reference import Reference, sequence_table
 from ringserve.backends.registry import backend_for
+from ringserve.plan.schema import Limits
 from ringserve.rows import HAS_SAMPLER, SAMPLE
 from tests.backends.models import edit_json, tiny_model
 from tests.backends.test_sampler import HI, choice, with_schema
@@ -289,7 +290,7 @@ def test_an_answer_outlives_its_processes(model, monkeypatch):
 
 
 def test_the_process_of_an_answer_that_was_cut_off_goes_by_itself(model, monkeypatch):
-    assert grammar.MASKING.idle_s
+    assert grammar.MASKING.idle_s > Limits().stall_s, "a pause would make every stream replay"
     monkeypatch.setattr(grammar, "MASKING", grammar.MASKING._replace(idle_s=1))
     used = []
     watch_masks(monkeypatch, used.append)

@@ -37,8 +37,9 @@ COMPILE_WAIT_S = 0.015
 COMPILING = Limits(seconds=30, memory_bytes=1 << 30, stack_bytes=32 << 20)
 """Well above a gateway's, so that what it has let in also compiles with the model's tokens."""
 QUICK = COMPILING._replace(seconds=1, memory_bytes=128 << 20)
-MASKING = COMPILING._replace(seconds=2, idle_s=15)
-"""A stage is not told of an answer that the head ends, so its process has to go by itself."""
+MASKING = COMPILING._replace(seconds=2, idle_s=75)
+"""A stage is not told of an answer that the head ends, so its process has to go by itself.
+It outlasts the default `stall_s`, so a pause that streams survive costs them no replay."""
 
 
 class MasksLostError(GrammarError):
