@@ -11,10 +11,13 @@ pytest.importorskip("ml_dtypes")
 from ringserve.api import tokenize
 from ringserve.api.errors import ApiError
 from ringserve.api.request import parse
+from ringserve.backends.interface import ModelError
+from ringserve.backends.llama.backend import Llama
 from ringserve.backends.llama.checkpoint import Checkpoint
 from ringserve.backends.llama.fingerprint import arithmetic
 from ringserve.backends.reference import Reference
 from ringserve.cli.reference import answer
+from ringserve.plan.diff import same_model
 from tests.backends.models import CALLING_TEMPLATES, edit_json, real_model, scripted_model
 
 HI = [{"role": "user", "content": "Hi"}]
@@ -234,7 +237,18 @@ def test_an_answer_in_json_that_holds_a_tools_name_is_content(tmp_path):
 def of_version_1(folder, version=1):
     """The model as a generation that an earlier release loaded."""
     old = arithmetic(Checkpoint(folder, None).config, version)
-    return Reference(folder, pin=replace(Reference(folder).pin, arithmetic=old))
+    pin = Reference(folder).pin
+    digests = {name: digest.split()[0] for name, digest in pin.digests.items()}
+    return Reference(folder, pin=replace(pin, arithmetic=old, digests=digests))
+
+
+def test_a_gateway_that_lacks_a_generation_s_rules_refuses_it(tmp_path, monkeypatch):
+    pin = scripted(tmp_path, ["<:>"]).pin
+    assert same_model(pin, of_version_1(tmp_path).pin), "or it could not be amended"
+    Llama().tokenizer(tmp_path, pin)
+    monkeypatch.setattr("ringserve.backends.llama.checkpoint.VERSION", 2)
+    with pytest.raises(ModelError, match="upgrade a node"):
+        Llama().tokenizer(tmp_path, pin)
 
 
 def test_a_generation_of_an_earlier_release_keeps_its_prompts(tmp_path):

@@ -12,6 +12,8 @@ CallFormat = Literal["hermes", "llama3", "mistral", "mistral_args"]
 
 NEWEST = 3
 """The version of the rules for grammars and calls. `Features` may name an earlier `version`."""
+UNDER_RULES = " under the rules of version "
+"""In a pin, what follows this in a digest says nothing of the file's bytes."""
 
 THINK, THOUGHT = "<think>", "</think>"
 """What opens and closes a model's thinking."""

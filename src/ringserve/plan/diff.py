@@ -5,6 +5,7 @@ from typing import Any
 
 from msgspec.structs import asdict, replace
 
+from ringserve.backends.features import UNDER_RULES
 from ringserve.backends.interface import Pin
 from ringserve.plan.schema import Plan, Ring, Stage
 from ringserve.plan.values import PlanError
@@ -12,12 +13,17 @@ from ringserve.plan.values import PlanError
 
 def same_model(one: Pin, other: Pin) -> bool:
     """Whether the pins are of the same bytes. The day and the release that made them may differ."""
-    return replace(one, date=other.date, arithmetic=other.arithmetic) == other
+    alike = replace(one, date=other.date, arithmetic=other.arithmetic, digests=other.digests)
+    return alike == other and _contents(one) == _contents(other)
+
+
+def _contents(pin: Pin) -> set[tuple[str, str]]:
+    return {(name, digest.partition(UNDER_RULES)[0]) for name, digest in pin.digests.items()}
 
 
 def differences(old: Plan, old_pin: Pin, new: Plan, new_pin: Pin) -> Iterator[str]:
     yield from _changed("", _model(old, old_pin), _model(new, new_pin))
-    changed = old_pin.digests.items() ^ new_pin.digests.items()
+    changed = _contents(old_pin) ^ _contents(new_pin)
     if changed:
         every = old_pin.digests.keys() | new_pin.digests.keys()
         yield f"weights: {len(dict(changed))} of {len(every)} tensors and files differ"

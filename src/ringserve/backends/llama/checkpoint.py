@@ -17,6 +17,7 @@ import numpy.typing as npt
 from msgspec import Struct
 
 from ringserve.backends import folder as files
+from ringserve.backends.features import UNDER_RULES
 from ringserve.backends.interface import ModelError, Pin
 from ringserve.backends.llama.config import (
     GENERATION_SETTINGS,
@@ -91,6 +92,14 @@ class Layer(Struct, frozen=True):
     gate: Tensor
     up: Tensor
     down: Tensor
+
+
+def _under_rules(digest: str, version: int) -> str:
+    """A gateway of any release compares the configuration's digest, though not the arithmetic.
+
+    So this makes one that lacks the pin's rules refuse the generation, and tells its operator why.
+    """
+    return f"{digest}{UNDER_RULES}{version} (upgrade a node that lacks them)"
 
 
 class Checkpoint:
@@ -209,6 +218,9 @@ class Checkpoint:
         return stored
 
     def _account(self, path: Path, name: str, digest: str) -> None:
+        marked = _under_rules(digest, self.version)
+        if name == files.CONFIG and (self.pin is None or self.pin.digests.get(name) == marked):
+            digest = marked
         if self.pin:
             # Safeguard: the digest check (backends llama checkpoint)
             files.check_digest(self.pin, path, name, digest)
