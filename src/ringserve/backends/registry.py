@@ -101,12 +101,12 @@ def _with_defaults(plug_in: type[Backend]) -> type[Backend]:
     given: Any = type(plug_in.__name__, (plug_in, Backend), methods)
 
     def tokenizer(self: Any, folder: Path, pin: Pin) -> Tokenizer:
-        made = super(whole, self).tokenizer(folder, pin)
+        made: Tokenizer = super(whole, self).tokenizer(folder, pin)
         names = "random_seed", "has_chat", "features"
         return _completed(made, {name: getattr(Tokenizer, name) for name in names})
 
     def open_slice(self: Any, *what: Any, **how: Any) -> Slice:
-        made = super(whole, self).open_slice(*what, **how)
+        made: Slice = super(whole, self).open_slice(*what, **how)
         return _completed(made, dict.fromkeys(("attach", "wait"), lambda *_: None))
 
     whole: Any = type(given.__name__, (given,), {"tokenizer": tokenizer, "open_slice": open_slice})
