@@ -146,3 +146,17 @@ def test_details_that_expired_on_a_fast_clock_keep_no_new_request_out_and_let_no
     send(books, 2, first_sent)
     books.checkpoint(1)
     assert bill(books) == [(20, 6, 2)] and "resent" in books.gaps()
+
+
+@pytest.mark.parametrize("order", ["as sent", "at once", "the resend first"])
+def test_a_resend_that_a_slower_clock_dates_before_its_first_sending_is_billed_once(books, order):
+    pass_minutes(books, 20)
+    first = ended(1, "completed", began=books.now + 30)
+    resend = replace(first, began=books.now + 1, first_sent=NOW)
+    books.now += 40
+    batches = {"as sent": [[first], [resend]], "at once": [[first, resend]]}
+    for batch in batches.get(order, [[resend], [first]]):
+        books.deliver(*batch)
+    books.checkpoint(1)
+    assert bill(books) == [(0, 3, 1)]
+    assert not books.gaps() or order == "the resend first"

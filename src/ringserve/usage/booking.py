@@ -99,6 +99,8 @@ class _News(msgspec.Struct, gc=False):
     """When it was last known to be under way."""
     resends: list[tuple[float, float, float]] = []
     """When each arrived, its date, and its `first_sent`."""
+    has_first_sending: bool = False
+    """A sending that was no resend has passed on a token, or ended."""
 
 
 class _Dating(NamedTuple):
@@ -269,6 +271,8 @@ class Booking:
             news.running_at = max(news.running_at, logged_at)
         if delivery.first_sent:
             news.resends.append((began, at, delivery.first_sent))
+        else:
+            news.has_first_sending |= _is_settled(claim)
         news.completion_id = delivery.completion_id
 
     def _about(self, key: Key, tenant: int, began: float, at: float) -> _News:
@@ -431,11 +435,13 @@ class Booking:
             began, at, first_sent = min(news.resends)
             may_be_gone = first_sent <= max(self._expired_through + LONG_S, self._forgot_at)
             known_since = min([request.first, *(each.began for each in request.attempts)])
-            if not may_be_gone or known_since < began:
+            # Under a loader with a slower clock, a resend may seem to have come first.
+            is_counted = news.has_first_sending or any(map(_is_settled, request.claims))
+            if not may_be_gone or known_since < began or is_counted:
                 return
             orphan = Orphan(began, at)
         orphan.began = min([orphan.began, *(began for began, _, _ in news.resends)])
-        if news.began < orphan.began:
+        if news.began < orphan.began or news.has_first_sending:
             orphan.until = min(orphan.until, news.first)
         request.orphan = orphan if orphan.since < orphan.until else None
         # A stretch that ended in a closed period stays as it is, and a later resend begins another.
@@ -459,6 +465,12 @@ class Booking:
             totals = self._totals[hour, generation, request.tenant]
             request.count_into(totals, end, -sign)
         request.count_into(totals, end, sign)
+
+
+def _is_settled(claim: Claim) -> bool:
+    """Until a token or an end, a gateway may have yet to learn that a sending is a resend."""
+    _, rank, _, _, completion_tokens = claim
+    return bool(rank or completion_tokens)
 
 
 def _batches(ids: bytes) -> list[npt.NDArray[np.intp]]:
