@@ -21,6 +21,7 @@ from ringserve.backends.interface import ModelError, Pin
 from ringserve.backends.llama.config import VERSION, parse_config, rotary_table
 from ringserve.backends.reference import Reference
 from ringserve.backends.registry import backend_for
+from ringserve.plan.diff import same_model
 from tests.backends.models import (
     assert_agrees_with_transformers,
     edit_json,
@@ -254,7 +255,7 @@ def test_a_pin_stored_by_0_4_0_opens_and_answers_as_it_did(tmp_path, monkeypatch
     pin = msgspec.convert(stored["pin"], Pin)
     reference = Reference(tiny_model(tmp_path, rope_scaling=stored["rope_scaling"]), pin=pin)
     today = Reference(tmp_path).pin
-    assert today != pin == msgspec.structs.replace(today, arithmetic=pin.arithmetic)
+    assert today != pin and same_model(today, pin) and today.date == pin.date
     assert msgspec.to_builtins(reference.pin) == stored["pin"]
     prompt = reference.tokenizer.chat([("user", "Hello")])
     answer = reference.generate(prompt, Options(30, seed=5, top_p=0.9))
