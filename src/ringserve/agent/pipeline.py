@@ -160,7 +160,7 @@ class Pipeline:
         step = stage.steps[0]
         if isinstance(answer, NearlyDone):
             stage.happen(Event.NEARLY_DONE)
-            self._nearly_done(step, answer.flag, now)
+            self._nearly_done(stage, step, answer.flag, now)
         elif isinstance(answer, Done):
             stage.happen(Event.DONE)
             self._done(stage, stage.steps.popleft(), answer, now)
@@ -177,7 +177,7 @@ class Pipeline:
         else:
             self._buffers.release(*step.buffers)
 
-    def _nearly_done(self, step: Step, flag: int, now: float) -> None:
+    def _nearly_done(self, stage: Supervisor, step: Step, flag: int, now: float) -> None:
         step.flag = flag
         step.freed_at = now
         first = step.buffers[0].batch
@@ -187,7 +187,7 @@ class Pipeline:
             for buffer in step.buffers:
                 # Safeguard: a batch that is passed on early keeps its ready flag
                 buffer.flag = flag
-            self._pass_on(step, now)
+            self._pass_on(stage, step, now)
 
     def _done(self, stage: Supervisor, step: Step, done: Done, now: float) -> None:
         step.freed_at = step.freed_at or now
@@ -204,17 +204,16 @@ class Pipeline:
         if not self.in_epoch(first):
             self._buffers.release(*step.buffers)
         elif first.stage + 1 < len(self.member.ring.stages):
-            self._pass_on(step, now)
+            self._pass_on(stage, step, now)
         else:
             self._return(step, done, now)
 
-    def _pass_on(self, step: Step, now: float) -> None:
+    def _pass_on(self, stage: Supervisor, step: Step, now: float) -> None:
         index = step.buffers[0].batch.stage + 1
         follows = len(step.buffers)
-        summed = self.queues[index - 1].stage.sums
         for buffer in step.buffers:
             follows -= 1
-            buffer.batch = replace(buffer.batch, stage=index, follows=follows, summed=summed)
+            buffer.batch = replace(buffer.batch, stage=index, follows=follows, summed=stage.sums)
             if index in self.queues:
                 self.enqueue(buffer, now)
             else:
