@@ -33,7 +33,7 @@ now has two. With the weights checked on one thread, one stream took 12.9 ms, so
 
 One host's share of the brief's ring still carries 800 sessions: `ringserve bench streams --stages 2 --layers 16`, twice each, gave 4,271
 and 4,337 tokens/s before, and 4,272 and 4,341 after, with no failure. Its two stages took 0.27 cores before, and 0.34 to 0.37 after.
-The whole ring was not timed: on 3 cores it is short of CPU with or without the checks.
+[The whole ring](cost-of-the-fixes.md#800-streams-with-the-checks-of-memory) runs 1 to 2% fewer rows, for about 20% more CPU time.
 
 **Not chosen.** Sealing the weights' memory against writes is free, but does nothing about a bad chip. Checking in the
 background lets a wrong token leave first.

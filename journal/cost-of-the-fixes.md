@@ -1,36 +1,43 @@
-# The cost of the fixes: not measured
+# The cost of the fixes
 
-One attempt was made to time chat through a reload before (`325b3d3`) and after (`723265d`) the correctness fixes. It gave
-no figure: all six runs were stopped at a limit of 190 s, before they had printed a result.
+Each comparison ran its two commits in turn, three times each and with no warm-up run, on an otherwise idle virtual machine with 32 AMD
+EPYC cores. Each was installed with `scripts/setup`. The cluster was one ring of 12 stages on six shaped hosts, and each pair shared a
+seed. No request failed, and every answer was checked and right. The fixes' own costs, such as waits and refusals, are in the bugs' entries.
 
-The commits ran in turn, with no warm-up run, on an otherwise idle virtual machine with 32 AMD EPYC cores. Each was
-installed with `scripts/setup`. Each pair shared a seed, from 71453001 to 71453003. The rate was 3,500 so that about
-3,000 tokens/s would be offered after so short a warm-up.
+## Chat through a reload
 
-```sh
-ringserve bench chat --link 10 --reload --rate 3500 --warm 10 --event-at 5 --window 50 --tail 70 --seed SEED
-```
+`ringserve bench chat --link 10 --reload --rate 3000 --event-at 5 --seed SEED`, before the fixes (`325b3d3`) and after most of them (`682ab0f`).
 
-| Pair | Commit | Outcome | CPU time until then, s | Waited for the host's CPUs, s |
-|---|---|---|---|---|
-| 1 | `325b3d3` | Stopped at 190 s | 681 | 10.9 |
-| 1 | `723265d` | Stopped at 190 s | 637 | 1.1 |
-| 2 | `325b3d3` | Stopped at 190 s | 689 | 4.3 |
-| 2 | `723265d` | Stopped at 190 s | 680 | 0.2 |
-| 3 | `325b3d3` | Stopped at 190 s | 625 | 0.2 |
-| 3 | `723265d` | Stopped at 190 s | 636 | 0.3 |
+| Seed | Commit | Offered | Delivered | Good, % | First token p99, ms | Gap p99, ms | Reload, s | CPU a row, µs |
+|---|---|---|---|---|---|---|---|---|
+| 58210401 | `325b3d3` | 2,740 | 2,737 | 100 | 1,724 | 197 | 272 | 389 |
+| | `682ab0f` | 2,730 | 2,723 | 100 | 1,613 | 199 | 273 | 396 |
+| 58210402 | `325b3d3` | 2,842 | 2,708 | 100 | 1,596 | 189 | 251 | 383 |
+| | `682ab0f` | 2,839 | 2,701 | 100 | 1,666 | 196 | 251 | 435 |
+| 58210403 | `325b3d3` | 2,842 | 2,696 | 100 | 1,733 | 192 | 255 | 400 |
+| | `682ab0f` | 2,839 | 2,694 | 100 | 1,808 | 192 | 255 | 399 |
+
+Clients see no difference at this load. The whole run took 3% more CPU time (medians of 1,747 and 1,796 s). The load is well below the
+ring's limit, so this does not show whether that limit has moved. The requests have no keys of their own, tools or schemas.
+
+## 800 streams, with the checks of memory
+
+`ringserve bench streams --link 10 --seed SEED`, before (`682ab0f`) and after (`5bcbfa7`) stages began to
+[check their memory](bug-memory-changes-under-a-stage.md). Other fixes lie between the two as well.
+
+| Seed | Commit | Tokens/s | Rows/s | Gap p99, ms | Stages' CPU a row, µs | All CPU a row, µs |
+|---|---|---|---|---|---|---|
+| 58210501 | `682ab0f` | 3,342 | 16,346 | 214 | 93 | 291 |
+| | `5bcbfa7` | 3,359 | 16,161 | 217 | 134 | 347 |
+| 58210502 | `682ab0f` | 3,250 | 16,412 | 217 | 92 | 291 |
+| | `5bcbfa7` | 3,255 | 16,178 | 217 | 128 | 332 |
+| 58210503 | `682ab0f` | 3,267 | 16,515 | 220 | 90 | 275 |
+| | `5bcbfa7` | 3,184 | 16,145 | 217 | 134 | 351 |
+
+The ring still carries 800 sessions at over 3,000 tokens/s. It runs 1 to 2% fewer rows, its stages take about 45% more CPU time, and the
+whole cluster about 20% more. A machine that is short of cores will feel that.
 
 ## What went wrong
 
-The limit was badly chosen. A run lasts until its reload has ended, however short its window is, and
-[the manual](../docs/performance.md#chat) gives a reload 3 to 5 minutes. The guess was that an early reload at a lower load
-would end in about two. The runs' progress lines were not kept, so where each one stood is unknown.
-
-## What this does not show
-
-- There is no offered load, good share, latency or reload time, and no result of the check of answers.
-- The CPU times overlap, but the work done in them is unknown. They do not show that the fixes are free.
-- Both commits were stopped alike, which neither shows a hang nor rules one out.
-- Further fixes came after `723265d`.
-
-To measure it, run `ringserve bench chat --link 10 --reload --rate 3000` on each commit in turn, and allow ten minutes a run.
+A first attempt stopped every chat run at 190 s, before it had printed anything. A run lasts until its reload has ended, however short
+its window is: these took 375 to 400 s.
