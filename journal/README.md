@@ -119,7 +119,7 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [The eleventh check](eleventh-check.md) |  |
 | [Why the soaks failed, and what a soak now bounds](soak-levels.md) |  |
 | [A review of tests that were made less strict](review-of-tests.md) |  |
-| [The cost of the fixes: not measured](cost-of-the-fixes.md) |  |
+| [The cost of the fixes](cost-of-the-fixes.md) | Chat through a reload, and 800 streams with the checks of memory |
 
 ## Bugs
 
