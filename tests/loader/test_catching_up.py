@@ -21,6 +21,7 @@ from ringserve.protocol.operator import (
     Done,
     Drain,
     Forget,
+    Promote,
     Replace,
     Settled,
     Unload,
@@ -372,6 +373,18 @@ def test_a_gateway_that_may_lack_the_last_keys_stands_in_only_until_the_next_loa
     assert "g1" not in world.core.sole_keepers()
     world.load(plan("b", {"east": "h1"}, drain_s=1))
     assert ("g1" not in world.core.sole_keepers()) == promoted
+
+
+def test_a_stand_in_counts_after_a_promotion_when_the_canary_of_that_time_takes_over():
+    world, _ = with_two_gateways()
+    world.ask(Wait(world.save(plan("b", {"east": "h1"}), share=0.05).generation))
+    world["g1"].up = False
+    restore(world, world.disk, promoted=True)
+    world.run(10)
+    assert "g1" not in world.core.sole_keepers()
+    world.ask(Promote(2))
+    assert world.ask(Wait(2)) == Settled(2)
+    assert "g1" not in world.core.sole_keepers()
 
 
 def test_a_snapshot_of_the_journal_drains_a_host_that_joined_later_and_is_away():

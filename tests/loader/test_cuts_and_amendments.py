@@ -61,6 +61,18 @@ def test_a_drain_waits_for_a_gateway_that_fell_silent_in_mid_answer(requests, st
     assert world.states()[1] == "retired"
 
 
+def test_a_swap_beside_a_dead_ring_does_not_wait_for_the_gateway_that_died_with_it():
+    world, rings = World("h1 h2", "g1 g2"), {"east": "h1", "west": "h2"}
+    world.load(plan("a", rings))
+    gateway = world["g2"]
+    status = GatewayStatus(world.now, gateway.known.sequence, requests=1, healthy=rings_of(gateway))
+    world.core.node_said(world.now, gateway.link, status)
+    gateway.up = world["h2"].up = False
+    begin(world, plan("b", rings, strategy="swap", dead_rings=1))
+    world.run(STALL_S / 3)
+    assert (2, "east", "h1") in world.placed()
+
+
 def test_a_move_is_called_off_if_a_link_fails_while_the_new_host_loads():
     world = loaded("a", {"east": "h1 h2"}, place_s=10)
     world["h3"].slow_starts.add("a")

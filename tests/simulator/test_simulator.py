@@ -120,6 +120,10 @@ def test_rare_runs(case, models):
     assert not simulate(ONCE_BROKEN[case], models, last_act=False).failure
 
 
+def test_an_unload_in_the_commit_of_a_failure_is_not_held_against_the_failed_load(models):
+    assert not simulate(373408817989, models).failure
+
+
 def _is_hash(line):
     return "-" not in line["id"]
 

@@ -142,7 +142,8 @@ def sole_keepers(review: Review) -> list[str]:
     serving = [g for g, live in state.live.items() if live.within(RingState.SERVING)]
     newest = max(serving, default=0)
     if state.promoted:  # A synchronous replica has lost no key, so later loads need not wait.
-        newest = min((g for g in serving if state.live[g].missed_at), default=0)
+        at_loss = {each.generation for each in state.kept() if each.missed_at == state.lost_at}
+        newest = min(at_loss) if at_loss.intersection(serving) else 0
     fleet = review.fleet
     knew = fleet.first_knew | state.first_knew
     informed = (node for name, node in fleet.gateways.items() if knew[name] >= newest)

@@ -52,6 +52,8 @@ class Store(Process):
         self.keys: dict[bytes, Bound] = {}
         self.on_write: list[Callable[[Record], None]] = []
         """Called as each record becomes durable, which is before the loader hears of that."""
+        self.writing: tuple[Entry, ...] = ()
+        """The latest commit, whole. The loader's status already shows all of it."""
         self._restorations: set[tuple[int, int]] = set()
 
     def backup(self) -> Journal:
@@ -67,6 +69,12 @@ class Store(Process):
 
     def records(self) -> list[Record]:
         return [_ENTRY.decode(entry).record for entry in self.journal.entries]
+
+    def state(self) -> State:
+        state = State()
+        for entry in self.journal.entries:
+            state.apply(_ENTRY.decode(entry))
+        return state
 
     def bind(self, bind: Bind) -> Bound:
         if bind.only_looks and bind.request not in self.keys:
@@ -88,6 +96,7 @@ class Store(Process):
         if journal.lead.term != commit.held_term:
             return False
         journal.lead = Lead(commit.term, journal.lead.beat + 1, journal.lead.holder)
+        self.writing = commit.entries
         for entry in commit.entries:
             self.world.note(f"journal {entry.sequence}: {str(entry.record)[:160]}")
             journal.entries += (msgspec.msgpack.encode(entry),)

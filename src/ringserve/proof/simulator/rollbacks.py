@@ -5,11 +5,16 @@
 """
 
 from collections.abc import Iterable
+from typing import TypeGuard
 
 from ringserve.loader.records import LoadCompleted, LoadSaved, LoadStopped, Noted, Record
 from ringserve.proof.history import Exchange, LoadCommand, UnloadCommand
 from ringserve.proof.simulator.cluster import Cluster
-from ringserve.protocol.control import BY_LOADER, Load
+from ringserve.protocol.control import BY_LOADER, Load, RingState
+
+
+def _is_unload(record: Record) -> TypeGuard[Noted]:
+    return isinstance(record, Noted) and record.event.action == "unload"
 
 
 class Rollbacks:
@@ -53,7 +58,7 @@ class Rollbacks:
         if isinstance(record, LoadStopped) and record.failed:
             self._failed.add(record.generation)
             self._require_ring_or_debt(record)
-        if isinstance(record, Noted) and record.event.action == "unload":
+        if _is_unload(record):
             # Loads from before this act count too, but a number that no load has does not.
             written = self._cluster.store.records()
             saved = {each.load.generation for each in written if isinstance(each, LoadSaved)}
@@ -75,6 +80,10 @@ class Rollbacks:
             return
         if load.follows and load.share is None:
             serves = any(ring.state == "serving" for ring in status.rings)
+            store = self._cluster.store
+            if any(_is_unload(entry.record) for entry in store.writing):
+                # The status is ahead: an unload later in this commit may have taken the ring.
+                serves = any(ring.state == RingState.SERVING for ring in store.state().rings())
             self._world.require(serves or bool(failure.restores), f"{failure} leaves no ring")
 
     def _require_not_rejected(self, target: int, rollbacks: Iterable[int]) -> None:
