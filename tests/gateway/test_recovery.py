@@ -473,6 +473,31 @@ def test_a_prompt_that_rings_take_and_then_refuse_is_not_passed_round_for_ever(h
     assert client.code == "overloaded"
 
 
+@pytest.mark.parametrize("ring_breaks", [False, True])
+def test_a_stopping_gateway_keeps_replays_that_wait_only_for_their_link(ring_breaks):
+    rig = Rig(load(1, a=SERVING))
+    clients = [begun(rig, system="a " * 8000)[0] for _ in range(100)]
+    rig.links_drain = False
+    rig.opens.clear()
+    rig.core.stop()
+    reset(rig, "a")
+    rig.call("head_linked", "a")
+    rig.report(1, "a")
+    rig.wait(STOPPING_WAIT_S + 1)
+    assert 0 < len(rig.opens) < len(clients)
+    assert {client.code for client in clients} == {None}
+    if ring_breaks:
+        rig.report(1, "a", healthy=False)
+        rig.wait(STOPPING_WAIT_S + 1)
+        assert {client.code for client in clients} == {"gateway_stopping"}
+        return
+    while len(rig.opens) < len(clients):
+        rig.call("head_drained", "a")
+    for opened in list(rig.opens):
+        rig.give(opened, 2, finish=END)
+    assert {client.text for client in clients} == {" t0 t1 t2"}
+
+
 def test_a_stopping_gateway_counts_the_wait_for_a_ring_from_its_loss():
     rig = Rig(load(1, a=SERVING))
     in_prefill, tokenizing = rig.ask(), rig.ask("word " * 5000)

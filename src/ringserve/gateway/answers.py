@@ -443,6 +443,7 @@ class Answers:
     def _place(self, now: float, request: Request, refusal: ApiError | None = None) -> None:
         """Open a session if some ring will do, and otherwise wait, or give the refusal."""
         self.waiting[request.arrival.client] = request
+        request.paced = False
         if request.tokenizing or request.looking:
             return
         try:
@@ -453,7 +454,8 @@ class Answers:
                 request.looking = ring.generation.load
                 self._begin_question(now, request)
             elif ring and (prompt := self._prompt(now, request, ring.generation)):
-                if not self.pacing.must_wait(ring.head, request.arrival.client):
+                request.paced = self.pacing.must_wait(ring.head, request.arrival.client)
+                if not request.paced:
                     self._open(now, request, ring, prompt)
             elif not (ring or request.draft or request.held):
                 self._hold(request)

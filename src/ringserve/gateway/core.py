@@ -412,7 +412,7 @@ class Gateway:
         self._ringless_at = {
             client: self._ringless_at.get(client, now)
             for client, request in waiting.items()
-            if not request.tokenizing
+            if not (request.tokenizing or request.paced)
         }
         for client, since in self._ringless_at.items():
             if now - since >= STOPPING_WAIT_S:

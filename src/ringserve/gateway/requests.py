@@ -101,6 +101,8 @@ class Request:
     prompts: dict[int, Prompt] = field(default_factory=dict)
     """By load id."""
     tokenizing: bool = False
+    paced: bool = False
+    """A ring will take it, as soon as the link to that ring's head has room."""
     draft: Draft | None = None
     """None until a ring has been tried."""
     ring: RingView | None = None
