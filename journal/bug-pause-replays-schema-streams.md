@@ -7,9 +7,10 @@ Found by an independent tester, a model: part `clients`, script `pause-replays-s
 **Cause.** An answer's mask process ends by itself when idle, since a stage is not told of a cancelled answer. It did so
 after 15 s, also when the whole ring stood still.
 
-**Fix.** It waits 75 s, which is longer than the default `stall_s`, after which the streams have ended anyway.
+**Fix.** A longer timer, of 75 s, left the bug to any plan with a higher `stall_s`. So the process has no timer now. The stage
+ends it once it has run steps for 40 to 80 s without that answer, and a gap between two steps counts for at most 5 s.
+An idle ring's probes are steps too.
 
-**Test.** The test of idle mask processes in `tests/backends/test_costly_schemas.py` compares the two limits.
+**Tests.** `test_no_pause_is_long_enough_to_end_an_answer_s_process`, and the two of an answer that was cut off.
 
-**Cost.** A cancelled answer's process stays five times as long, unless another answer takes its seat. With a higher
-`stall_s`, a pause of over 75 s still replays those streams.
+**Cost.** A cancelled answer's process stays longer, unless another answer takes its seat, and for as long as the ring is broken.

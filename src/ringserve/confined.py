@@ -40,8 +40,6 @@ class Limits(NamedTuple):
     memory_bytes: int
     """Beyond what the process was born with."""
     stack_bytes: int
-    idle_s: float | None = None
-    """How long it waits for a call."""
 
 
 class EndedError(Exception):
@@ -103,6 +101,10 @@ class Process:
 
     def begin(self, function: Callable[..., object], *arguments: object) -> None:
         _send(self._link, (function, arguments))
+
+    def end(self) -> None:
+        """Unlike after `close`, later calls raise `EndedError`."""
+        self._link.shutdown(socket.SHUT_RDWR)
 
     def done(self, within_s: float) -> bool:
         return is_readable(self._link.fileno(), within_s)
@@ -286,7 +288,6 @@ def _fork(link: socket.socket, new: socket.socket, limits: Limits) -> socket.soc
     with suppress(OSError):  # A host that runs out of memory should lose this process first.
         Path("/proc/self/oom_score_adj").write_text("1000")
     _send(new, (None, None))
-    new.settimeout(limits.idle_s)
     return new
 
 

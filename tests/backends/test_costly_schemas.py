@@ -27,7 +27,7 @@ from ringserve.backends.features import Sampling
 from ringserve.backends.llama import grammar, matcher
 from ringserve.backends.reference import Reference, sequence_table
 from ringserve.backends.registry import backend_for
-from ringserve.plan.schema import Limits
+from ringserve.head.core import IDLE_PROBE_S
 from ringserve.rows import HAS_SAMPLER, SAMPLE
 from tests.backends.models import edit_json, tiny_model
 from tests.backends.test_sampler import HI, choice, with_schema
@@ -203,6 +203,38 @@ def test_a_costly_grammar_waits_only_so_long_and_stops_once_nobody_waits_for_it(
     assert masks.next(2)[0].tolist() == [False, True]
 
 
+def test_a_begun_answer_waits_for_its_costly_grammar_however_many_are_before_it(monkeypatch):
+    release, compile_now = threading.Event(), grammar._compile
+
+    def compile_slowly(origin, limits, text, wanted):
+        if limits == grammar.QUICK:
+            raise confined.EndedError
+        release.wait(60)
+        return compile_now(origin, limits, text, wanted)
+
+    def masks(text, answer):
+        grammars.start(text)
+        return grammars.masks(text, answer)
+
+    monkeypatch.setattr(grammar, "_compile", compile_slowly)
+    monkeypatch.setattr(grammar, "CLAIM_S", 3600)
+    monkeypatch.setattr(grammar, "LANE_WAIT_S", 0)
+    grammars = grammar.Grammars([b"a", b"b"])
+    texts = [f'start: "a{"b" * length}"' for length in range(1, 8)]
+    try:
+        for text in texts:
+            while text not in grammars._costly:
+                assert masks(text, [0]) is None
+        # Nor does a new answer under the same schema take its place in the line away.
+        assert not any(masks(text, answer) for answer in ([0], []) for text in texts)
+    finally:
+        release.set()
+    for text in texts:
+        while (resumed := masks(text, [0])) is None:
+            pass
+        assert resumed.next(2)[0].tolist() == [False, True]
+
+
 def kill(process):
     pid = process.call(os.getpid)
     os.kill(pid, signal.SIGKILL)
@@ -289,16 +321,45 @@ def test_an_answer_outlives_its_processes(model, monkeypatch):
     assert choice(model, **body) == expected
 
 
-def test_the_process_of_an_answer_that_was_cut_off_goes_by_itself(model, monkeypatch):
-    assert grammar.MASKING.idle_s > Limits().stall_s, "a pause would make every stream replay"
-    monkeypatch.setattr(grammar, "MASKING", grammar.MASKING._replace(idle_s=1))
-    used = []
-    watch_masks(monkeypatch, used.append)
-    found = choice(model, messages=HI, response_format=with_schema(LONG), max_tokens=3)
-    assert found["finish_reason"] == "length"
-    assert used[-1].done(60)
+def test_the_process_of_an_answer_that_was_cut_off_goes_while_others_run(monkeypatch):
+    monkeypatch.setattr(grammar, "COMPILE_WAIT_S", 600)
+    grammars, text = grammar.Grammars([b"a", b"b"]), "start: /a*/"
+    grammars.start(text)
+    running, cut_off = grammars.masks(text, []), grammars.masks(text, [])
+    cut_off.next(2)
+    process = psutil.Process(cut_off._process.call(os.getpid))
+    for now in np.arange(0, 2 * (grammar.SWEEP_S + IDLE_PROBE_S), IDLE_PROBE_S):
+        assert running.next(2)[0].tolist() == [True, False]
+        running.take(0)
+        grammars.end_step(now)
+    process.wait(60)
+    cut_off.take(0)
+    with pytest.raises(grammar.MasksLostError):
+        cut_off.next(2)
+
+
+def test_a_stage_s_steps_end_the_process_of_an_answer_that_was_cut_off(model, monkeypatch):
+    used, take = set(), grammar.Masks.take
+    monkeypatch.setattr(grammar.Masks, "take", lambda masks, t: used.add(masks) or take(masks, t))
+    monkeypatch.setattr(grammar, "SWEEP_S", 0)
+    found = choice(model, messages=HI, response_format=with_schema(LONG), max_tokens=4)
+    [masks] = used
+    assert found["finish_reason"] == "length" and masks._process.call(os.getpid)
+    choice(model, messages=HI, max_tokens=1)
     with pytest.raises(confined.EndedError):
-        used[-1].result()
+        masks._process.call(os.getpid)
+
+
+def test_no_pause_is_long_enough_to_end_an_answer_s_process(monkeypatch):
+    monkeypatch.setattr(grammar, "COMPILE_WAIT_S", 600)
+    grammars, text = grammar.Grammars([b"a", b"b"]), "start: /a*/"
+    grammars.start(text)
+    masks = grammars.masks(text, [])
+    for hour in range(40):
+        grammars.end_step(3600 * hour)
+        if hour % 4 == 0:
+            assert masks.next(2)[0].tolist() == [True, False]
+            masks.take(0)
 
 
 def test_a_gateways_work_on_a_schema_outlives_a_killed_process(tmp_path, monkeypatch):

@@ -6,15 +6,18 @@
   it is done the session gets no token, and the head runs its last row again.
 - A grammar that does not compile quickly starts again in lanes of its own, if its session is still
   there. So costly ones wait only for each other, and stop when their sessions have gone.
+  Only a new answer gives up that wait. One that has begun, as in a failover, keeps its place.
 - An answer whose process fails resumes in a new one, and ends only if that gives no mask either.
 """
 
+import math
 import time
 from collections import OrderedDict
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from functools import partial
+from weakref import WeakSet
 
 import numpy as np
 import numpy.typing as npt
@@ -37,9 +40,13 @@ COMPILE_WAIT_S = 0.015
 COMPILING = Limits(seconds=30, memory_bytes=1 << 30, stack_bytes=32 << 20)
 """Well above a gateway's, so that what it has let in also compiles with the model's tokens."""
 QUICK = COMPILING._replace(seconds=1, memory_bytes=128 << 20)
-MASKING = COMPILING._replace(seconds=2, idle_s=75)
-"""A stage is not told of an answer that the head ends, so its process has to go by itself.
-It outlasts the default `stall_s`, so a pause that streams survive costs them no replay."""
+MASKING = COMPILING._replace(seconds=2)
+SWEEP_S = 40.0
+"""A stage is not told of an answer that the head ends. So it ends the process of one that needed
+no mask between two sweeps."""
+LONGEST_GAP_S = 5.0
+"""The most that the time between two steps counts towards a sweep, so that no pause costs a replay.
+An idle ring's probes come more often."""
 
 
 class MasksLostError(GrammarError):
@@ -69,7 +76,13 @@ class Masks:
         self._wait_s = COMPILE_WAIT_S
         self._error = GrammarError
         self._mask: tuple[bytes, bool] | None = None
+        self._used = True
         self._begin(answer)
+
+    def sweep(self) -> None:
+        if not self._used:
+            self._process.end()
+        self._used = False
 
     def take(self, token: int) -> None:
         self._error, self._mask = MasksLostError, None
@@ -77,6 +90,7 @@ class Masks:
 
     def caught_up(self) -> bool:
         """Whether the first mask can be had with no long wait."""
+        self._used = True
         wait_s, self._wait_s = self._wait_s, 0
         return not self._resumed or (self._process.done(wait_s) and self._receive())
 
@@ -88,6 +102,7 @@ class Masks:
         return allowed_tokens(bits, size), complete
 
     def _begin(self, tokens: list[int], every_mask: bool = False) -> None:
+        self._used = True
         with suppress(EndedError):  # Its result will say so.
             self._process.begin(matcher.advance, tokens, every_mask)
 
@@ -121,6 +136,17 @@ class Grammars:
         self._new: list[Future[Process | None]] = []
         self._claimed_until: dict[str, float] = {}
         self._queued_until: dict[str, float] = {}
+        self._masks: WeakSet[Masks] = WeakSet()
+        self._stepped_at = -math.inf
+        self._unswept_s = 0.0
+
+    def end_step(self, now: float) -> None:
+        self._unswept_s += min(now - self._stepped_at, LONGEST_GAP_S)
+        self._stepped_at = now
+        if self._unswept_s >= SWEEP_S:
+            self._unswept_s = 0
+            for masks in self._masks:
+                masks.sweep()
 
     def start(self, grammar: str) -> None:
         """Begin to compile a grammar, unless it is known or too many are still waiting."""
@@ -138,6 +164,8 @@ class Grammars:
         wait(self._new, COMPILE_WAIT_S)
         self._new.clear()
         job = self._compiled.get(grammar)
+        if job and answer:
+            self._queued_until[grammar] = math.inf
         if job and time.monotonic() > self._queued_until[grammar] and job.cancel():
             self._forget(grammar)
             raise GrammarError("the last stage has too many costly schemas to compile; try later")
@@ -151,7 +179,8 @@ class Grammars:
         try:
             if process := job.result():
                 self._claimed_until[grammar] = 0
-                return Masks(process, answer)
+                self._masks.add(masks := Masks(process, answer))
+                return masks
             # It was stopped, but its session is only slow to come round. This time it runs on.
             self._submit(self._costly_lanes, COMPILING, grammar)
             return None

@@ -11,6 +11,7 @@ The options apply in vLLM's order: the grammar, `logit_bias`, the penalties, the
 """
 
 import math
+import time
 import zlib
 from collections import Counter
 from typing import NamedTuple
@@ -158,6 +159,7 @@ class Sampler:
 
     def end_step(self) -> None:
         self._orders.clear()
+        self._grammars.end_step(time.monotonic())
 
     def sample(self, table: Table, logits: Floats) -> list[Token]:
         """Return a token for each row. This overwrites the logits."""
