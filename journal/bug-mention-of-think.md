@@ -10,11 +10,15 @@ Found by an independent tester, a model: part `clients`, script `mention-of-thin
 suggested asking whether the model's files know the tag. But a model that does can mention it too, and the model in that
 earlier bug's script does not, so its draft would have become a call again.
 
-**Test.** `test_a_mention_of_thinking_swallows_no_call`.
+If the model's vocabulary and template do not know the tag, one within a sentence opens nothing either. Such a model
+can still be prompted to think, so a tag at the start of a line or a sentence does open a block.
+
+**Tests.** `test_a_mention_of_thinking_swallows_no_call` and `test_a_model_that_knows_no_thinking_may_draft_between_sentences`.
 
 **Cost.** The rules are now of version 3, so hosts must be upgraded before the next load. A generation of version 2 ends
 such an answer in `model_error`.
 
-**Still open.** A mention with no quote opens a block. I first took any tag after a word and a space for a mention, but
+**Still open.** On a model that knows thinking, a mention with no quote opens a block, as does one that begins a sentence on any. I first took any tag after a word and a space for a mention, but
 `a <think>` and then a draft became a call, which is worse than a call that is lost.
-`test_a_bare_mention_of_thinking_swallows_no_call` is expected to fail.
+Nor does it help to wait for the answer's end: `a <think>`, a call and the end is also what a model writes that forgets to close its
+block, and a call inside one must stay content. `test_a_thinking_model_s_bare_mention_of_thinking_swallows_no_call` is expected to fail.

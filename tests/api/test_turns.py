@@ -262,13 +262,22 @@ def test_a_generation_of_an_earlier_release_keeps_its_prompts(tmp_path):
 
 
 @pytest.mark.parametrize("strict", [False, True])
-@pytest.mark.parametrize("lead", ["See `<think>`.", 'See "<think>".'])
-def test_a_mention_of_thinking_swallows_no_call(tmp_path, lead, strict):
+@pytest.mark.parametrize(
+    ("lead", "known"),
+    [
+        ("See `<think>`.", ["<think>"]),
+        ('See "<think>".', ["<think>"]),
+        ("See `<think>`.", []),
+        ("See the <think> tag.", []),
+        ("Voilà (<think>).", []),
+    ],
+)
+def test_a_mention_of_thinking_swallows_no_call(tmp_path, lead, known, strict):
     call = ['{"unit": "K"}}</tool_call>', '{"unit": "°C"}}</tool_call>']
     pieces = [lead[:-6], lead[-6:], OPENING]
     # The model would rather write what a strict tool forbids.
     model = scripted(
-        tmp_path, ["<asked>", *pieces, call[0]], [OPENING, call[0]], [OPENING, call[1]]
+        tmp_path, ["<asked>", *pieces, call[0]], [OPENING, call[0]], [OPENING, call[1]], known
     )
     found = choice(model, tools=tools(strict=strict))
     assert (found["message"]["content"], found["finish_reason"]) == (lead, "tool_calls")
@@ -278,9 +287,18 @@ def test_a_mention_of_thinking_swallows_no_call(tmp_path, lead, strict):
     assert choice(of_version_1(tmp_path), tools=tools(strict=strict)) == found
 
 
+@pytest.mark.parametrize("strict", [False, True])
+@pytest.mark.parametrize("lead", ["", "Well.", "Well. ", "So\n", "So\n  ", "\u597d\u3002"])
+def test_a_model_that_knows_no_thinking_may_draft_between_sentences(tmp_path, lead, strict):
+    said = f'{lead}<think>{OPENING}{{"city": 7}}}}</tool_call></think>No.'
+    found = choice(scripted(tmp_path, ["<asked>", said]), tools=tools(strict=strict))
+    assert (found["message"]["content"], found["finish_reason"]) == (said, "stop")
+
+
 @pytest.mark.xfail(strict=True, reason="it reads like a block that begins after some text")
-def test_a_bare_mention_of_thinking_swallows_no_call(tmp_path):
-    model = scripted(tmp_path, ["<asked>", f"See the <think> tag.{OPENING}{{}}}}</tool_call>"])
+def test_a_thinking_model_s_bare_mention_of_thinking_swallows_no_call(tmp_path):
+    said = f"See the <think> tag.{OPENING}{{}}}}</tool_call>"
+    model = scripted(tmp_path, ["<asked>", said], ["<think>"])
     assert choice(model, tools=tools())["finish_reason"] == "tool_calls"
 
 
@@ -312,7 +330,7 @@ def formatted(**schema):
     ],
 )
 def test_an_earlier_release_s_generation_refuses_what_it_got_wrong(tmp_path, said, body):
-    scripted_model(tmp_path, [["<:>", said], ["<asked>", said]])
+    scripted_model(tmp_path, [["<:>", said], ["<asked>", said], ["<think>"]])
     choice(Reference(tmp_path), **body)
     with pytest.raises(ApiError, match="earlier release"):
         choice(of_version_1(tmp_path), **body)

@@ -10,7 +10,6 @@ from functools import partial
 from ringserve.api.errors import ApiError
 from ringserve.api.prompt import blaming
 from ringserve.api.response import Calling, Pinned, Style
-from ringserve.api.tool_calls import CallParser
 from ringserve.backends.features import NEWEST
 from ringserve.backends.prompts import on_schema
 from ringserve.confined import postponable
@@ -34,8 +33,7 @@ def _check(pinned: Pinned, calling: Calling | None, text: str) -> None:
 def _is_misread(pinned: Pinned, calling: Calling | None, text: str) -> bool:
     if not calling:
         return False
-    how = calling.format, calling.names, calling.one_call, calling.thinking, calling.or_json
-    old, new = (CallParser(*how, version=v).feed(text, True) for v in (pinned.version, NEWEST))
+    old, new = (calling.parser(v).feed(text, True) for v in (pinned.version, NEWEST))
     return old != new
 
 

@@ -171,6 +171,7 @@ def least_length(min_tokens: int, tokenizer: Tokenizer) -> int:
 def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
     constraint = ask.extras.constraint
     calling = None
+    knows_thinking = getattr(features, "knows_thinking", True)
     if constraint.functions:
         if features.call_format is None:
             raise unsupported("tools", "needs a model that writes its calls in a known format")
@@ -178,12 +179,12 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
         salt = digest(prompt.tokens.tobytes() + prompt.options.seed.to_bytes(8))
         with blaming("messages"):
             thinking = features.decode(prompt.tokens[-16:].tolist()).rstrip().endswith(THINK)
-        or_json = constraint.schema is not None
-        calling = Calling(features.call_format, names, constraint.one_call, salt, thinking, or_json)
+        how = thinking, constraint.schema is not None, knows_thinking
+        calling = Calling(features.call_format, names, constraint.one_call, salt, *how)
     pinned = None
     with blaming("tools" if constraint.schema is None else "response_format"):
         shape = constraint, features.call_format, bool(calling and calling.thinking)
-        in_force = newest = grammar(*shape)
+        in_force = newest = grammar(*shape, NEWEST, knows_thinking)
         if (version := getattr(features, "version", NEWEST)) < NEWEST:
             in_force = grammar(*shape, version)
             if calling or in_force != newest:

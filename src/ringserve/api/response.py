@@ -16,7 +16,7 @@ from ringserve.api.ids import CompletionId, digest
 from ringserve.api.logprobs import splice
 from ringserve.api.request import Ask
 from ringserve.api.tool_calls import CallParser, CallPiece
-from ringserve.backends.features import CallFormat
+from ringserve.backends.features import NEWEST, CallFormat
 
 
 class Calling(Struct, frozen=True):
@@ -29,6 +29,11 @@ class Calling(Struct, frozen=True):
     """The prompt has opened a thinking block."""
     or_json: bool = False
     """A grammar holds the answer to be calls alone, or JSON alone."""
+    knows_thinking: bool = True
+
+    def parser(self, version: int = NEWEST) -> CallParser:
+        how = self.one_call, self.thinking, self.or_json, self.knows_thinking
+        return CallParser(self.format, self.names, *how, version=version)
 
 
 class Style(Struct, frozen=True):
@@ -128,11 +133,8 @@ class _Choices:
         self._chat = heading.id.chat
         self._style = heading.style
         self._begun = False
-        self._parser = None
-        if calling := heading.style.calling:
-            self._parser = CallParser(
-                calling.format, calling.names, calling.one_call, calling.thinking, calling.or_json
-            )
+        calling = heading.style.calling
+        self._parser = calling.parser() if calling else None
 
     def write(self, text: str, finish: int, notes: bytes) -> dict[str, Any]:
         choice: dict[str, Any] = {"index": 0}

@@ -35,9 +35,10 @@ _FRAMES: dict[CallFormat, tuple[str, str]] = {
 _SPACE = " \t\r\n"
 _OPENING_LENGTH = 512
 _OPENING = re.compile(r'\{\s*"name"\s*:\s*"([^"\\]+)"\s*,\s*"(arguments|parameters)"\s*:\s*')
-MENTION = "[`\"']"
-"""After a quote, `<think>` is only spoken of."""
-_TAG = re.compile(f"({MENTION})?{THINK}|{THOUGHT}")
+MENTIONS = {True: "[`\"']", False: "[^ \\t\\r\\n.!?>\u3002\uff01\uff1f] ?"}
+"""What comes before a `<think>` that is only spoken of, by whether the model knows thinking.
+If it does, that is a quote. If not, it is anything within a sentence."""
+_TAGS = {knows: re.compile(f"({each})?{THINK}|{THOUGHT}") for knows, each in MENTIONS.items()}
 _NAMED = re.compile(r"\s*([^[\s]+)\s*(?:\[CALL_ID\][^[]*)?\[ARGS\]\s*")
 
 
@@ -67,6 +68,7 @@ class CallParser:
         one_call: bool,
         thinking: bool = False,
         or_json: bool = False,
+        knows_thinking: bool = True,
         *,
         version: int = NEWEST,
     ) -> None:
@@ -75,6 +77,7 @@ class CallParser:
         `version` 1 knew nothing of a schema or of thinking after text, and 2 nothing of mentions.
         """
         self._version = version
+        self._tags = _TAGS[knows_thinking]
         self._opener, self._closer = _FRAMES[call_format]
         self._name_first = call_format == "mistral_args"
         self._names = names
@@ -128,7 +131,7 @@ class CallParser:
     def _say(self, text: str) -> None:
         self._content.append(text)
         seen = self._tail + text
-        for tag in _TAG.finditer(seen):
+        for tag in self._tags.finditer(seen):
             if tag.end() > len(self._tail) and not (tag[1] and self._version > 2):
                 self._thinking = tag[0] != THOUGHT
         self._tail = seen[-len(THOUGHT) :]

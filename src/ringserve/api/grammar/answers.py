@@ -8,7 +8,7 @@ from msgspec.json import decode, encode
 from ringserve.api.constraints import Constraint, Function
 from ringserve.api.grammar.rules import Rules
 from ringserve.api.grammar.values import json_rule
-from ringserve.api.tool_calls import MENTION
+from ringserve.api.tool_calls import MENTIONS
 from ringserve.backends.features import NEWEST, THINK, THOUGHT, CallFormat
 from ringserve.backends.prompts import on_schema
 
@@ -42,15 +42,20 @@ def grammar(
     call_format: CallFormat | None,
     thinking: bool,
     version: int = NEWEST,
+    knows_thinking: bool = True,
 ) -> str:
     """Return nothing if the model is free. `thinking`: the prompt has opened a thinking block."""
     if not constraint.has_grammar:
         return ""
-    return on_schema(write, encode(constraint), call_format, thinking, version)
+    return on_schema(write, encode(constraint), call_format, thinking, version, knows_thinking)
 
 
 def write(
-    encoded: bytes, call_format: CallFormat | None, thinking: bool, version: int = NEWEST
+    encoded: bytes,
+    call_format: CallFormat | None,
+    thinking: bool,
+    version: int = NEWEST,
+    knows_thinking: bool = True,
 ) -> str:
     """Nothing here bounds the time and memory that this takes."""
     constraint = decode(encoded, type=Constraint)
@@ -71,7 +76,7 @@ def write(
         if constraint.from_first_token:
             starts.append(f"{opener} calls")
         elif opener and version > 1:
-            starts.append(_text_or_calls(rules, opener, thinking))
+            starts.append(_text_or_calls(rules, opener, thinking, MENTIONS[knows_thinking]))
         else:
             starts.append(_after_first_thought(rules, opener, thinking))
     rules.define("start", "|".join(starts))
@@ -85,14 +90,14 @@ def _no_call(functions: tuple[Function, ...]) -> dict[str, Any]:
     return {"anyOf": [{"properties": {"name": other_name}}, {"properties": {"parameters": False}}]}
 
 
-def _text_or_calls(rules: Rules, opener: str, thinking: bool) -> str:
+def _text_or_calls(rules: Rules, opener: str, thinking: bool, mention: str) -> str:
     """Thinking is free, whatever it holds. Outside it, the first opener starts the calls."""
     if rules.version == 2:
         plain = rules.terminal(f'TEXT & ~(TEXT ({opener}|"{THINK}") TEXT)')
         said = rules.terminal(f'{"THOUGHT " * thinking}({plain} "{THINK}" THOUGHT)* {plain}')
         free = rules.terminal(f'{said} ("{THINK}" UNFINISHED)?{"|UNFINISHED" * thinking}')
     else:
-        ready = rules.terminal(f"TEXT & ~(TEXT /{MENTION}/)")
+        ready = rules.terminal(f"TEXT & ~(TEXT /{mention}/)")
         plain = rules.terminal(f'TEXT & ~((TEXT {opener}|{ready} "{THINK}") TEXT)')
         opened = rules.terminal(f'({plain} & {ready}) "{THINK}"')
         thoughts = f"{'THOUGHT ' * thinking}({opened} THOUGHT)*"

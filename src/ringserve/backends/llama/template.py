@@ -111,8 +111,10 @@ class ChatTemplate:
             self._try(Chat([_QUESTION], variables=dict.fromkeys(_THINKING_SWITCHES, value)))
             for value in (True, False)
         )
-        knows_thinking = has_think_token or THOUGHT in self.literals
-        self._thinks_unasked = version > 1 and on == off and knows_thinking
+        self._thinks_unasked = (
+            version > 1 and on == off and (has_think_token or THOUGHT in self.literals)
+        )
+        self.knows_thinking = has_think_token or THINK in self.literals or THOUGHT in self.literals
 
     def frames_turns(self) -> Callable[[str], bool]:
         """Return a test for whether the template writes a token around a user's or tool's text."""

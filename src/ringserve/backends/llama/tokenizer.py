@@ -58,6 +58,7 @@ class LlamaTokenizer:
         self.version = checkpoint.version
         self.has_chat = self.template is not None
         self.call_format: CallFormat | None = self.template.call_format if self.template else None
+        self.knows_thinking = bool(self.template and self.template.knows_thinking)
         frames_turns = self.template.frames_turns() if self.template else lambda _: False
         self._control = {
             added.content: token
