@@ -457,6 +457,16 @@ def test_a_pattern_means_what_it_does_in_javascript(pattern, right, wrong):
         ("hostname", [".".join(["a" * 63] * 4)[:253]], [".".join(["a" * 63] * 4)[:254]]),
         ("duration", ["P1Y2M3DT4H5M6S", "PT36H", "P2W"], ["P1Y2D", "PT1H2S", "PT0.5S"]),
         ("time", ["23:59:60Z", "23:59:60.5+00:00"], ["22:59:60Z", "23:59:60+01:00"]),
+        (
+            "time",
+            ["15:59:60-08:00", "01:29:60.25+01:30", "05:44:60+05:45", "20:29:60-03:30"],
+            ["15:59:60+08:00", "15:58:60-08:00", "16:59:60-08:00", "01:29:60+01:00"],
+        ),
+        (
+            "date-time",
+            ["1990-12-31T15:59:60-08:00", "2017-01-01T08:59:60+09:00", "2016-12-31T23:59:60Z"],
+            ["1990-12-30T15:59:60-08:00", "2016-12-31T08:59:60+09:00"],
+        ),
         ("email", ['"a b@c"@d.example', "a@[IPv6:::1]"], ['"a"b"@c', "a@[IPv6:1]"]),
     ],
 )
@@ -472,7 +482,6 @@ def test_a_format_is_as_its_standard_has_it(name, right, wrong):
     [
         ({"required": ["a"]}, '{"note": 1, "a": 2}'),
         (WHOLE, "1.0"),
-        ({"format": "time"}, '"15:59:60-08:00"'),
     ],
 )
 def test_every_valid_answer_can_be_written(schema, text):

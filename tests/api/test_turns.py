@@ -336,12 +336,12 @@ def test_an_earlier_release_s_generation_refuses_what_it_got_wrong(tmp_path, sai
         choice(of_version_1(tmp_path), **body)
 
 
-def test_an_earlier_release_s_generation_keeps_its_grammars(tmp_path):
-    leap = '"23:59:60Z"'
+@pytest.mark.parametrize(("version", "leap"), [(1, '"23:59:60Z"'), (2, '"15:59:60-08:00"')])
+def test_an_earlier_release_s_generation_keeps_its_grammars(tmp_path, version, leap):
     scripted_model(tmp_path, [["<:>", leap]])
     body = formatted(type="string", format="time")
     assert choice(Reference(tmp_path), **body)["message"]["content"] == leap
-    assert choice(of_version_1(tmp_path), **body)["message"]["content"] != leap
+    assert choice(of_version_1(tmp_path, version), **body)["message"]["content"] != leap
 
 
 @pytest.mark.parametrize(

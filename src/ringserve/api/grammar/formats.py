@@ -7,6 +7,11 @@ _DATE = rf"(\d{{4}}-({_DAY})|(\d\d{_FOURTH}|({_FOURTH}|00)00)-02-29)"
 _CLOCK = r"([01]\d|2[0-3]):[0-5]\d"
 _LEAP_SECOND = r"23:59:60(\.\d+)?([Zz]|[+-]00:00)"
 _TIME = rf"({_CLOCK}:[0-5]\d(\.\d+)?([Zz]|[+-]{_CLOCK})|{_LEAP_SECOND})"
+_ZONES = {
+    "+": (*range(30, 14 * 60 + 1, 30), 345, 525, 765, 825),
+    "-": range(-12 * 60, 0, 30),
+}
+"""Offsets from UTC, in minutes."""
 _HOURS = r"T(\d+H(\d+M(\d+S)?)?|\d+M(\d+S)?|\d+S)"
 _YEARS = r"(\d+Y(\d+M(\d+D)?)?|\d+M(\d+D)?|\d+D)"
 _LABEL = "[0-9A-Za-z]([0-9A-Za-z-]{0,61}[0-9A-Za-z])?"
@@ -44,11 +49,26 @@ def _uri() -> str:
     return rf"[A-Za-z][0-9A-Za-z+.-]*:{path}(\?{one(':@/?')}*)?(#{one(':@/?')}*)?"
 
 
+def _leap_second_in(sign: str) -> str:
+    """23:59:60 UTC in the time zones on one side of it.
+
+    Any offset would allow a 60th second in every minute. A model that wrote one by mistake would
+    then be led to an offset that is hours from the one it meant.
+    """
+
+    def clock(minutes: int) -> str:
+        return "{:02}:{:02}".format(*divmod(minutes % (24 * 60), 60))
+
+    # With no bound, a model that wants to write `Z` writes zeros for ever.
+    options = (rf"{clock(o - 1)}:60(\.\d{{1,9}})?[{sign}]{clock(abs(o))}" for o in _ZONES[sign])
+    return f"({'|'.join(options)})"
+
+
 def _uuid(version: str, variant: str) -> str:
     return f"{_HEX}{{8}}-{_HEX}{{4}}-{version}{_HEX}{{3}}-{variant}{_HEX}{{3}}-{_HEX}{{12}}"
 
 
-FORMATS = {
+_SECOND_FORMATS = {
     name: f"^({pattern})$"
     for name, pattern in {
         "date": _DATE,
@@ -79,8 +99,14 @@ def _first_formats() -> dict[str, str]:
         "hostname": _HOST,
         "uri": rf"[A-Za-z][0-9A-Za-z+.-]*:(//\[({_HEX}|[:.])+\])?{in_uri}(#{in_uri})?",
     }
-    return FORMATS | {name: f"^({pattern})$" for name, pattern in patterns.items()}
+    return _SECOND_FORMATS | {name: f"^({pattern})$" for name, pattern in patterns.items()}
 
 
-FIRST_FORMATS = _first_formats()
-"""Those of a generation of version 1."""
+_EAST, _WEST = map(_leap_second_in, "+-")
+_LEAP_DAY = rf"\d{{4}}-(0[17]-01[Tt]{_EAST}|(06-30|12-31)[Tt]{_WEST})"
+FORMATS = _SECOND_FORMATS | {
+    "time": f"^({_TIME}|{_EAST}|{_WEST})$",
+    "date-time": f"^({_DATE}[Tt]{_TIME}|{_LEAP_DAY})$",
+}
+EARLIER_FORMATS = {1: _first_formats(), 2: _SECOND_FORMATS}
+"""By a generation's version."""

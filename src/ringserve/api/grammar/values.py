@@ -10,7 +10,7 @@ from itertools import chain, combinations
 from typing import Any
 
 from ringserve.api.grammar import patterns
-from ringserve.api.grammar.formats import FIRST_FORMATS, FORMATS
+from ringserve.api.grammar.formats import EARLIER_FORMATS, FORMATS
 from ringserve.api.grammar.numbers import Span, exactly, number_rule
 from ringserve.api.grammar.objects import Members, object_rule
 from ringserve.api.grammar.rules import Rules, SchemaError, either, times
@@ -116,7 +116,7 @@ class _Values:
             demands.append(f"({texts(rules, listed)})")
         elif least or most is not None:
             demands.append('""' if most == 0 else one_of(rules, EVERY) + times(least, most))
-        known = FIRST_FORMATS if rules.first_version else FORMATS
+        known = EARLIER_FORMATS.get(rules.version, FORMATS)
         formats = [known[name] for name in shape.all("format") if name in known]
         for pattern in formats + shape.all("pattern"):
             with self._reader.if_possible():
