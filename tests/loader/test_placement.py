@@ -190,3 +190,13 @@ def test_no_request_is_told_to_wait_for_a_drained_ring_whose_host_is_off():
     world["h1"].up = False
     world.run(10)
     assert world["g1"].recovering == ()
+
+
+def test_a_host_that_an_operator_replaced_is_no_spare_of_a_plan_that_leaves_it_out():
+    world = World()
+    first = plan("a", {"east": "h1", "west": "h2"})
+    east, west = first.rings
+    world.load(replace(first, rings=(replace(east, standby=("h2",)), west)))
+    assert world.ask(op.Replace("h2", "h3")) == op.Done()
+    world.load(plan("b", {"east": "h1 h3"}, standby="h3"))
+    assert "h2" not in standbys(world)[0]

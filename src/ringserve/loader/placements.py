@@ -46,7 +46,8 @@ def reconcile(review: Review, plan: Plan) -> tuple[Plan, tuple[str, ...]]:
         proven = dict.fromkeys(host for each in namesakes for host in each.standby)
         # A plan on today's hosts has the standby in use already, and no word of the host it freed.
         stand_ins = set(placed.hosts).intersection(ring.standby)
-        freed = {*substitutions, *(host for host in proven if replaced.get(host) in stand_ins)}
+        given_up = (host for host in review.state.given_up if replaced.get(host) in stand_ins)
+        freed = {*substitutions, *given_up}
         spares = tuple(host for host in proven if host in freed and host not in ring.standby)
         rings.append(replace(placed, standby=ring.standby + spares))
     return replace(plan, rings=tuple(rings)), tuple(notes.values())
