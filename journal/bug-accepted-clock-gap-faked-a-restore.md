@@ -7,3 +7,5 @@ the clock reached the mark, the ledger took itself for an old copy, and doubted 
 
 A mark that lies in an accepted gap of the clock is now ignored.
 `test_accepting_that_the_clock_went_back_is_not_later_taken_for_a_restore` shows it.
+
+**Cost.** Not measured.

@@ -9,3 +9,5 @@ Found by an independent tester, a model: `loader`, `amend-back-does-not-call-off
 **Fix.** The amendment is refused, and names the move.
 
 **Tests.** `test_an_amendment_is_refused_while_a_move_goes_elsewhere` in `tests/loader/test_placement.py`.
+
+**Cost.** Not measured.

@@ -12,3 +12,5 @@ newest load.
 
 **Tests.** `test_an_amendment_keeps_the_hosts_of_the_load_it_amends` in `tests/cli/test_keep_hosts.py` checks
 the question that is asked. The tester's script shows the hosts.
+
+**Cost.** Not measured.

@@ -11,3 +11,5 @@ answered meanwhile.
 
 **Tests.** `test_an_amendment_to_another_folder_is_verified_by_the_hosts_that_it_names` in
 `tests/loader/test_succession_after_faults.py`.
+
+**Cost.** Not measured.

@@ -10,3 +10,5 @@ Found by an independent tester, a model: `loader`, `amend-reports-success-for-a-
 
 **Tests.** `test_an_amendment_whose_ring_has_not_started_does_not_succeed_beside_another_load` in
 `tests/loader/test_placement.py`.
+
+**Cost.** Not measured.

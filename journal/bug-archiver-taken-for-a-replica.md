@@ -9,3 +9,5 @@ A connection that replays nothing is now no replica. A role without `pg_read_all
 that, so Barman's two default names are exempt as well. With such a role and any other name the
 refusal stays, since a real replica looks the same, and its text names the grant.
 `test_an_archiver_of_the_log_is_no_replica` shows both ways.
+
+**Cost.** Not measured.

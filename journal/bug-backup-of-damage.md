@@ -14,3 +14,5 @@ with 64 under way.
 **Test.** The two backup tests in `tests/loader/test_weak_stores.py`.
 
 A backup now reads each copy once more. A changed value in a key or in the ledger passes this check.
+
+**Cost.** Not measured.

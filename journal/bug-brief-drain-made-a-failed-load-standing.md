@@ -13,3 +13,5 @@ tester's other suggestion, to count resting rings as serving, was not tried: dur
 load does have all the traffic. No format changed.
 
 `test_a_node_that_last_saw_a_brief_drain_does_not_make_a_failed_load_the_default` covers the stale memory.
+
+**Cost.** Not measured.

@@ -9,3 +9,5 @@ Found by an independent tester, a model: `loader`, `canary-placed-on-drained-rin
 **Fix.** A held load passes over drained rings, and one that serves uses up no turn.
 
 **Tests.** `test_a_canary_is_placed_on_a_ring_that_is_not_drained` in `tests/loader/test_placement.py`.
+
+**Cost.** Not measured.

@@ -11,3 +11,5 @@ Found by independent testers, which are models: `loader`, `if-generation-skipped
 
 **Tests.** `test_a_load_that_changes_a_canarys_share_is_guarded_and_recorded` in
 `tests/loader/test_placement.py`.
+
+**Cost.** Not measured.

@@ -9,3 +9,5 @@ moved.
 has forgotten still is.
 
 **Test.** `test_a_canary_takes_no_conversation_that_is_under_way`.
+
+**Cost.** Not measured.

@@ -12,3 +12,5 @@ Tests: `test_a_reload_of_a_crowded_ring_leaves_another_tenant_its_share` and
 `test_the_new_head_hears_who_drains_and_the_old_one_what_it_may_keep`.
 
 A tenant that crowds the ring itself is still refused until its streams end, as it is with no reload.
+
+**Cost.** Not measured.

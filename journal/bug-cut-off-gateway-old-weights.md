@@ -19,3 +19,5 @@ gateway with no loader could stop unless it reaches most of the nodes, which nee
 a half-dead cluster that can serve today.
 
 **Test.** `test_an_unloaded_generation_takes_no_request_behind_a_partition`, expected to fail.
+
+**Cost.** Not measured.

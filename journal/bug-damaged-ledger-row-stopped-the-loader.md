@@ -10,3 +10,5 @@ Found by an independent tester, which is a model (`t-operator`, `flipped-bit-in-
 With `--total`, the same script made 34 tokens 98 in a complete report. Each total now has a stamp, which is a sum of its
 numbers, and a report fails on one that does not match: `test_a_damaged_total_is_in_no_report`. Totals that only an older
 release wrote have no stamp, and details have none either. There, only an export's digest shows damage that still decodes.
+
+**Cost.** Not measured.

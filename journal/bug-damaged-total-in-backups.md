@@ -7,3 +7,5 @@ could all be replaced before anyone knew.
 
 A backup now checks the stamps, and damage that a report meets stays in `status` until the loader is restarted.
 `test_a_damaged_total_fails_the_backup_and_stays_in_status_once_a_report_has_met_it` shows both.
+
+**Cost.** Not measured.

@@ -10,3 +10,5 @@ Found by an independent tester, a model: `loader`, `drain-returns-while-host-sti
 
 **Tests.** `test_a_drain_waits_for_the_answers_that_a_move_has_left_on_the_host` in
 `tests/loader/test_placement.py`.
+
+**Cost.** Not measured.

@@ -9,3 +9,5 @@ Found by an independent tester, a model: `loader`, `drained-ring-hosts-are-probl
 **Fix.** A host is also excused if all its rings are drained.
 
 **Tests.** `test_the_hosts_of_a_ring_that_is_drained_by_name_can_stop` in `tests/loader/test_placement.py`.
+
+**Cost.** Not measured.

@@ -11,3 +11,5 @@ never suspected, so nothing said otherwise.
 **Fix.** A drained ring with a silent host, and no move, is not recovering.
 
 **Tests.** `test_no_request_is_told_to_wait_for_a_drained_ring_whose_host_is_off`.
+
+**Cost.** Not measured.

@@ -14,4 +14,7 @@ The first guess, that cf2100d had fixed it, was wrong: the seed still fails with
 each assignment. If all of these are lost or silent as well, no copy is left to compare with: the period has a gap until
 it is accepted, and may then differ.
 
-**Test.** `test_a_host_remembers_a_digest_that_is_lost_with_the_store_and_the_gateways`.
+**Test.** `test_a_host_remembers_a_digest_that_is_lost_with_the_store_and_the_gateways`. What is left has
+`test_a_period_stays_the_same_when_its_digest_is_lost_everywhere`, which is expected to fail.
+
+**Cost.** Not measured.

@@ -7,3 +7,5 @@ Any load that was not complete could fail, and a canary never is complete. Now a
 served at once. The error goes to the command that waits, as it does for a complete load.
 
 `test_an_added_ring_that_fails_does_not_fail_a_load_that_serves` shows it.
+
+**Cost.** Not measured.

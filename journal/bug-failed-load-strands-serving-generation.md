@@ -10,3 +10,5 @@ rollback skipped it.
 **Fix.** A load that has taken over is not stopped. It goes on if the later one fails.
 
 **Tests.** `test_a_load_that_took_over_outlives_a_later_one_that_fails` in `tests/loader/test_succession.py`.
+
+**Cost.** Not measured.

@@ -12,3 +12,5 @@ on the rings that had served. A rollback from it still uses the rings that it st
 
 **Tests.** The two `test_a_failed_load_that_had_all_traffic_...` in
 `tests/loader/test_succession_after_faults.py`.
+
+**Cost.** Not measured.

@@ -11,3 +11,5 @@ way.
 
 **Tests.** `test_a_ring_that_waits_does_not_move_to_a_host_without_its_weights` in
 `tests/loader/test_placement.py`.
+
+**Cost.** Not measured.

@@ -11,3 +11,5 @@ rings are left out of the assignment, so one of four looked like all.
 **Fix.** The gateway compares with the names of the plan's rings.
 
 **Tests.** The first test in `tests/gateway/test_rollouts.py`.
+
+**Cost.** Not measured.

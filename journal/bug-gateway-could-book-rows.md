@@ -11,3 +11,5 @@ A known limit, from a review of the code.
 **Test.** `tests/usage/test_roles.py`.
 
 **What remains.** A host can still corrupt any ring's usage, and a gateway any tenant's tokens. `bug-usage-limits-that-remain.md` says why.
+
+**Cost.** Not measured.

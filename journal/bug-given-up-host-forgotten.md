@@ -14,3 +14,5 @@ that test, and can make a standby of a host that an operator has since replaced.
 
 **Test.** `test_a_host_that_was_given_up_before_the_journal_was_lost_becomes_a_spare`, and the one after it, in
 `tests/loader/test_memoirs.py`.
+
+**Cost.** Not measured.

@@ -11,3 +11,5 @@ stayed out.
 
 **Tests.** `test_a_rollback_that_failed_on_its_second_ring_can_be_repeated` in
 `tests/loader/test_succession_after_faults.py`.
+
+**Cost.** Not measured.

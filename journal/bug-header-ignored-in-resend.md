@@ -9,3 +9,5 @@ Independent testers, which are models, found it three times (`loader`:
 **Fix.** If the two differ, the request gets 422, as it does with a key of the client's own.
 
 **Test.** `test_a_resend_by_id_is_refused_if_its_header_names_another_generation`.
+
+**Cost.** Not measured.

@@ -9,3 +9,5 @@ request that has had no token needs a seat, within the plan's and its tenant's l
 first token can now get a 429 from a full one.
 
 Test: `test_requests_that_a_gateway_held_keep_to_the_limits_on_sessions`.
+
+**Cost.** Not measured.

@@ -13,3 +13,5 @@ billed by the share of its text that was written.
 **Test.** `test_text_that_was_held_back_is_not_billed_when_the_stream_fails`. The testers' script can no
 longer reach its check: it waits for a report of 4,000 tokens while its client reads nothing, and the ledger
 never lowers a count. It was run with that wait on rows instead.
+
+**Cost.** Not measured.

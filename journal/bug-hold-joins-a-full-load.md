@@ -11,3 +11,5 @@ exited 0, and the weights took every conversation.
 joins.
 
 **Tests.** The first two in `tests/loader/test_placement.py`.
+
+**Cost.** Not measured.

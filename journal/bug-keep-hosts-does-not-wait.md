@@ -10,3 +10,5 @@ Found by independent testers, which are models: `operator`, `keep-hosts-gives-up
 **Fix.** `load` asks patiently.
 
 **Tests.** `tests/cli/test_keep_hosts.py`.
+
+**Cost.** Not measured.

@@ -12,3 +12,5 @@ made a new generation.
 use no longer make two plans differ.
 
 **Tests.** `test_a_load_on_todays_hosts_keeps_the_spare_and_can_be_repeated` in `tests/loader/test_placement.py`.
+
+**Cost.** Not measured.

@@ -11,3 +11,5 @@ the second one too. `test_keys_are_dated_on_the_clock_of_usage_whatever_the_mach
 
 By the code, a change of loaders with different clocks does the same. So a sending that bound its key is
 now never a resend, and one whose key has a time to come always is. `test_first_sent.py` has both cases.
+
+**Cost.** Not measured.

@@ -7,3 +7,5 @@ This round's rule for stand-ins caused it. After a failover a gateway must have 
 the oldest that still served, which rises. It now takes the oldest that was live at the failover.
 
 `test_a_stand_in_counts_after_a_promotion_when_the_canary_of_that_time_takes_over` shows it.
+
+**Cost.** Not measured.

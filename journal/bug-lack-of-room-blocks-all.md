@@ -8,3 +8,5 @@ Only tenants that held less than the waiting one could pass it, and it held noth
 once started. A large answer that is passed for long still gets its turn ([bug-silences-without-bound.md](bug-silences-without-bound.md)).
 
 Test: `test_a_large_request_that_lacks_room_lets_small_ones_of_other_tenants_pass`.
+
+**Cost.** Not measured.

@@ -19,3 +19,5 @@ I wanted to spare promotions of a synchronous replica, but neither the replica n
 can know that the primary never went on alone. So every promotion makes generation numbers jump. A cluster with only
 an asynchronous replica cannot load until that is made synchronous. An unload or move made with no synchronous
 replica comes back only as far as the nodes remember it.
+
+**Cost.** Not measured.

@@ -20,3 +20,5 @@ A standby of an earlier release does not end the session, and can wait those 2 m
 
 My first try at pacing killed the loader, which the testers' scripts showed: on a link that it had accepted, uvloop gave
 the writer its TLS layer in place of the stream's protocol. Any test of `usage` on real processes now shows that.
+
+**Cost.** Not measured.

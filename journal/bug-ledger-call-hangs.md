@@ -16,3 +16,5 @@ shut, so the next call connects afresh. `usage` fails with the reason, and `stat
 
 A limit on whole calls would have failed a large report or a migration at every try. One statement may be that large
 too, so after one is given up the next get twice as long.
+
+**Cost.** Not measured.

@@ -12,3 +12,5 @@ Tests: `test_a_draining_head_does_not_walk_a_shared_prefix_or_its_spare_blocks_a
 `test_a_shared_prefix_is_walked_once_after_a_loss`. They count lines run, not seconds.
 
 The first heartbeat of a drain still evicts every idle block in one pass.
+
+**Cost.** Not measured.

@@ -7,3 +7,5 @@ A loader claimed the lead and then read the journal, with no beat. The other cla
 Now a loader reads first, claims only if the beat has still not moved, and then reads what its claim added.
 
 `test_a_loader_has_read_the_journal_before_it_takes_the_lead` shows it. Two standbys now both read the journal before one wins.
+
+**Cost.** Not measured.

@@ -15,3 +15,5 @@ loader remembers through errors how long the lead has stood still.
 `tests/loader/test_weak_stores.py`.
 
 The one commit that waits keeps its session until the replica is back.
+
+**Cost.** Not measured.

@@ -11,3 +11,5 @@ pool, where tenants take turns.
 
 **Test.** `test_a_chat_of_many_short_messages_is_tokenized_away_from_the_streams`,
 `test_one_turn_of_the_loop_parses_only_so_much`.
+
+**Cost.** Not measured.

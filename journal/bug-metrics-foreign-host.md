@@ -11,3 +11,5 @@ has no header that names a proxy's client. A proxy that adds none and rewrites `
 local scraper.
 
 **Test.** `test_loopback_opens_the_metrics_to_no_web_page_or_proxy`.
+
+**Cost.** Not measured.

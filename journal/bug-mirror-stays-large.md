@@ -9,3 +9,5 @@ what lies past the limit. A file that a starting stage was given is replaced by 
 crash that stage.
 
 Tests: `test_a_lower_limit_frees_memory_but_cuts_no_file_that_a_stage_reads` and `test_a_lower_limit_gives_out_no_place_beyond_it`.
+
+**Cost.** Not measured.

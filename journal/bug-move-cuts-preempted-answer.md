@@ -9,3 +9,5 @@ progress. A head now also reports progress while an older one has sessions and n
 turn from the old head if it waits too long ([bug-no-share-in-live-move.md](bug-no-share-in-live-move.md) has the means).
 
 Test: `test_an_answer_that_waits_for_the_old_heads_room_shows_progress_and_gets_its_turn`.
+
+**Cost.** Not measured.

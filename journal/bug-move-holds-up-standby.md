@@ -11,3 +11,5 @@ s.
 
 **Tests.** `test_a_move_to_a_host_that_has_died_does_not_hold_up_the_standby` in
 `tests/loader/test_placement.py`.
+
+**Cost.** Not measured.

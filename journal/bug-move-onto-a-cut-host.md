@@ -8,3 +8,5 @@ ring works and a new link is down, the move waits, and is called off at its dead
 
 `test_a_move_is_called_off_if_a_link_fails_while_the_new_host_loads` shows it. A link that fails within the probes' own
 delay of the handover is still not seen.
+
+**Cost.** Not measured.

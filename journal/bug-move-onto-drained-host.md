@@ -10,3 +10,5 @@ Found by an independent tester, a model: `loader`, `replace-onto-drained-host.py
 gets a drained standby.
 
 **Tests.** The tests of moves and standbys in `tests/loader/test_last_ring.py`.
+
+**Cost.** Not measured.

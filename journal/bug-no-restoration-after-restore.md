@@ -13,3 +13,5 @@ ended.
 
 **Tests.** `test_a_swap_is_undone_if_the_old_weights_were_seen_to_outlast_a_restore` in
 `tests/loader/test_succession_after_faults.py`.
+
+**Cost.** Not measured.

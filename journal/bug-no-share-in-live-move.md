@@ -12,3 +12,5 @@ Tests: `test_in_a_live_move_only_a_tenant_within_its_share_gets_room_from_the_ol
 `test_the_new_head_hears_who_drains_and_the_old_one_what_it_may_keep`.
 
 Heartbeats have four more fields, with defaults. An older agent drops them, and the old limit then applies.
+
+**Cost.** Not measured.

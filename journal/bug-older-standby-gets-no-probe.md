@@ -12,3 +12,5 @@ repeats the name, so a full-size message passes each way.
 
 **Test.** `test_a_gateway_s_dial_of_an_older_agent_fails_too_if_only_small_packets_pass`.
 The tester's `sick-gateway-moves-a-head.py` passes with a standby of 325b3d3.
+
+**Cost.** Not measured.

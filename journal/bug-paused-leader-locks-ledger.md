@@ -14,3 +14,5 @@ open for 2 s while the server waits for their client.
 
 Sending each batch as one statement looked weaker, since a client can be paused in one large message too. I did not
 try it.
+
+**Cost.** Not measured.

@@ -7,3 +7,5 @@ text or changed its case left that mark in the prompt, so each gateway had anoth
 it only ever turns into plain text, and is now a constant that is found in either case.
 `test_a_template_that_edits_a_spelled_token_gives_one_prompt_on_every_gateway` shows it. A template that cuts within
 the mark still leaves some of its digits, the same ones everywhere.
+
+**Cost.** Not measured.

@@ -9,3 +9,5 @@ no end was logged.
 existing test showed that it would put each refusal of an overload in the ledger.
 
 **Test.** `test_a_refused_request_that_was_logged_as_running_gets_its_end`.
+
+**Cost.** Not measured.

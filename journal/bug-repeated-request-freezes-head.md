@@ -8,3 +8,5 @@ A prompt's last row always runs, so each repeat left one more block under the sa
 eviction, addition and restore rebuilt. They are now linked in a circle, at two more fields for each cached block.
 
 Test: `test_a_request_that_was_repeated_often_is_evicted_as_quickly_as_any`.
+
+**Cost.** Not measured.

@@ -11,3 +11,5 @@ loaded A, and exited 0.
 
 **Tests.** `test_a_rollback_of_a_canary_that_failed_keeps_its_target` in
 `tests/loader/test_succession_after_faults.py`.
+
+**Cost.** Not measured.

@@ -12,3 +12,5 @@ Others get 410.
 
 **Test.** `test_a_resend_to_weights_that_were_rolled_back_is_told_so`,
 `test_a_resend_that_waited_for_its_ring_through_a_rollback_is_not_answered`.
+
+**Cost.** Not measured.

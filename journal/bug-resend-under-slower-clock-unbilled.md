@@ -10,3 +10,5 @@ expired, which counts for nothing.
 **Fix.** A sending that is counted already, or that was no resend, shows the first sending whatever its time.
 
 **Test.** `test_a_resend_that_a_slower_clock_dates_before_its_first_sending_is_billed_once`.
+
+**Cost.** Not measured.

@@ -15,3 +15,5 @@ backup had the canary or not. Guessing from how a load ended cannot cover that, 
 loads that were unloaded, and an old journal takes them from any node. The guess stays for assignments of earlier loaders.
 `test_weights_that_were_unloaded_beside_a_canary_are_no_default` shows it. The first form treated such an unload as
 one that the journal had seen, which turned a refusal into a default and failed the test above. The journal's format is 5.
+
+**Cost.** Not measured.

@@ -12,3 +12,5 @@ later load had displaced.
 
 **Tests.** `test_a_load_that_an_earlier_release_called_superseded_...` in
 `tests/loader/test_succession_after_faults.py`.
+
+**Cost.** Not measured.

@@ -11,3 +11,5 @@ generation.
 
 **Tests.** `test_a_rollback_onto_drained_hosts_rejects_nothing_until_they_are_undrained` in
 `tests/loader/test_succession.py`.
+
+**Cost.** Not measured.

@@ -12,3 +12,5 @@ failed with the fix in place, and passed once it asked for whole hours, as expir
 The script's `--ledger-lost` case is not fixed. A rebuilt ledger has the first sending, so it counts the
 resend's rows as repeated, and refuses the period as changed. A fix would have to keep every such
 resend in the journal, and I built none. `test_a_rebuilt_ledger_gives_a_period_that_left_a_resend_out` fails as expected.
+
+**Cost.** Not measured.

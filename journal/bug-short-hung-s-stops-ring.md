@@ -9,3 +9,5 @@ before any heartbeat could say that a stage was busy, so every epoch was closed 
 least 5 s. Stages are still restarted by `hung_s` alone.
 
 Test: `test_a_hung_s_below_the_time_of_a_trip_stops_no_sound_ring`.
+
+**Cost.** Not measured.

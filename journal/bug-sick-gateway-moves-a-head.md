@@ -11,3 +11,5 @@ so the standby looked better.
 
 **Test.** `test_a_gateway_s_dial_of_an_older_agent_fails_too_if_only_small_packets_pass` is expected to fail. It shows the
 cause, and not the move.
+
+**Cost.** Not measured.

@@ -8,3 +8,5 @@ loader's status, which already showed the whole commit. The first guess, a resto
 
 If a commit holds an unload, the check now reads the journal up to the failure. It excuses nothing more.
 `test_an_unload_in_the_commit_of_a_failure_is_not_held_against_the_failed_load` shows it.
+
+**Cost.** Not measured.

@@ -9,3 +9,5 @@ Taking back every key was rejected, since each new link would revive expired one
 
 `test_a_new_store_takes_back_keys_that_a_slow_clock_has_dated` shows it. If a loader with the right clock has bound a key
 before the loss, the older dates still count as expired.
+
+**Cost.** Not measured.

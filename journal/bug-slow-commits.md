@@ -12,3 +12,5 @@ its deadline.
 **Test.** `test_a_deadline_still_comes_when_every_commit_is_slow` in `tests/loader/test_weak_stores.py`.
 
 Commits that always take over 3 s still stop the timers. Nodes then drop their links to the loader too.
+
+**Cost.** Not measured.

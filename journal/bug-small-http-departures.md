@@ -9,3 +9,5 @@ Independent testers, which are models, found both (`clients`: `localhost-page-re
 **Fix.** Such a page gets the headers, and every field counts.
 
 **Test.** `test_a_page_on_localhost_may_use_a_gateway_with_no_keys`, `test_bad_requests_get_a_clear_refusal`.
+
+**Cost.** Not measured.

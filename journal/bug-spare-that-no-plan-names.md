@@ -11,3 +11,5 @@ a stage.
 standby.
 
 **Tests.** `test_a_host_that_a_later_plan_leaves_out_becomes_no_standby` in `tests/loader/test_placement.py`.
+
+**Cost.** Not measured.

@@ -12,3 +12,5 @@ it only when no older ring answers any more, which for a sound one is once its t
 
 **Tests.** `test_a_load_that_failed_beside_a_drained_host_is_no_default_once_that_returns` and
 `test_a_dead_canary_that_was_promoted_has_not_taken_over`.
+
+**Cost.** Not measured.

@@ -9,3 +9,5 @@ such error for bad weights.
 passes over.
 
 **Test.** `test_an_agent_that_stops_does_not_blame_the_weights_for_the_check_that_it_killed`. It was not repeated on real processes.
+
+**Cost.** Not measured.

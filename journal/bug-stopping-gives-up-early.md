@@ -9,3 +9,5 @@ prompt and a short pause of its host.
 not count.
 
 **Test.** `test_a_stopping_gateway_counts_the_wait_for_a_ring_from_its_loss`.
+
+**Cost.** Not measured.

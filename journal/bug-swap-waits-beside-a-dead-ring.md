@@ -7,3 +7,5 @@ The fix in `bug-drain-ends-before-tokens-arrive.md` caused it. It keeps a ring f
 counted a dead ring as serving. Now the other ring must be healthy.
 
 `test_a_swap_beside_a_dead_ring_does_not_wait_for_the_gateway_that_died_with_it` shows it.
+
+**Cost.** Not measured.

@@ -10,3 +10,5 @@ Found by an independent tester, a model: `loader`, `three-generations-on-a-host.
 
 **Tests.** `test_a_canary_waits_for_a_load_that_is_being_placed_on_its_hosts` in
 `tests/loader/test_placement.py`.
+
+**Cost.** Not measured.

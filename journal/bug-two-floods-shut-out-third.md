@@ -10,3 +10,5 @@ is free as before, or a tenant with many sessions could never grow towards its s
 Test: `test_two_floods_leave_sessions_for_further_tenants`.
 
 The reserve is finite: each further flood halves what is left, until answers end.
+
+**Cost.** Not measured.

@@ -12,3 +12,5 @@ of all the long prompts that have begun.
 
 The same tester's `turn-shuts-out-other-tenants.py --fast` had 13 of 90 small requests refused while answers took turns in a full
 cache, with `stall_s = 10` and `queue_s = 2`. `325b3d3` refused 88. With default limits the script passes. That rest has no test yet.
+
+**Cost.** Not measured.

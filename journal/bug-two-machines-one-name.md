@@ -21,3 +21,5 @@ shows it. A peer's word is not taken: it is unsigned, and peers also expect anot
 cannot be told to stop. Keeping the new machine out until the old one confirms would break the promise that a new
 machine may take a lost one's name. An agent that stopped its stages after a long silence would not help on a paused machine, and
 every long cut would lose its cache. The old processes have no lease, and compute nothing.
+
+**Cost.** Not measured.

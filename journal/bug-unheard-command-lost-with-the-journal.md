@@ -17,3 +17,5 @@ Holding a recovered cluster back only if every node has restarted would narrow i
 case above, and keeps a cluster down after each power cut that takes the loader's disk.
 
 **Tests.** The two `test_an_un*_that_no_node_had_heard_outlives_the_journal`, expected to fail.
+
+**Cost.** Not measured.

@@ -8,3 +8,5 @@ s.
 **Fix.** The site refuses one with 429 after 30 s, and the early 200 is timed from the body's arrival.
 
 **Test.** `test_a_body_that_waits_to_be_parsed_is_refused_before_a_proxy_would_give_up`.
+
+**Cost.** Not measured.

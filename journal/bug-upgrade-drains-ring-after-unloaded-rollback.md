@@ -13,3 +13,5 @@ as soon as the rollback serves.
 
 **Tests.** `test_an_upgrade_keeps_the_ring_that_an_earlier_release_left_...` in
 `tests/loader/test_succession_after_faults.py`.
+
+**Cost.** Not measured.

@@ -24,3 +24,5 @@ descriptions of rings and signed deliveries, which is a new format of the log. I
 **A rebuilt ledger refuses a period that had left a late resend out.** It now has the first sending, so it counts the resend's rows as
 repeated. Which resends were left out depends on when each request's details expired, so the gap's times do not say it: the journal
 would have to keep each such request's id. The refusal says why, and no bill is wrong.
+
+**Cost.** Not measured.

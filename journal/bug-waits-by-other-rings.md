@@ -11,3 +11,5 @@ not count. A third lead was left: gateways judge a drain by the smallest `drain_
 loader by the newest. That can only refuse early, and the newest plan may yet be withdrawn.
 
 **Test.** `tests/gateway/test_whose_limits.py`.
+
+**Cost.** Not measured.
