@@ -95,3 +95,34 @@ Both moves were asked for. The checker excuses a new process if it has seen the 
 way at the earlier list. Here the first move began and ended between two lists. The checker now also excuses a replace that
 succeeded and a later one back to that host, if both began between the two lists. One without the other is still convicted
 (`test_a_stage_may_start_anew_if_it_was_moved_away_and_back_between_two_lists`). The seed passes.
+
+## A second review
+
+Another model, which wrote none of the changes, read what `bfb9cbd..76be55b` took out of the tests and of `proof/`, and what
+`325b3d3..bfb9cbd` took out of nine more test files. Three known issues had no test that was expected to fail. Each has one now.
+
+| Test or excuse | Verdict |
+|---|---|
+| `test_a_period_stays_the_same_when_its_digest_is_lost_everywhere` | **Back, and expected to fail.** Its successor keeps a host's copy, but the bug remains when that is lost too |
+| The history after a lost journal | Stricter for what was fixed. **What is left had no test**: `test_the_history_outlives_the_journal_and_every_gateway_s_disk` |
+| `test_a_drain_waits_for_a_gateway_that_fell_silent_in_mid_answer` | For a swap it asserted only that the loader does not wait, which loses streams. **The opposite case is now expected to fail.** The two cannot both pass |
+| The checker: a move away and back | Sound. It needs a move away that succeeded and a later one back, both between the two lists. It does not ask that the second succeeded |
+| The simulator: an unload in a failure's commit | As strict. It asks the journal in place of a status that is ahead |
+| The simulator: power loss, and ends of links | The first is a harsher fault. Every end of a link counts as a close, so no seed tries a reset in a drain |
+| A slow ring's turns | Stricter. The bound of 180 s is back, on the same workload, and is expected to fail |
+| A full disk with no spare record; a resend with another label | The old tests asserted the bugs. The new ones are stricter |
+| Memory that changes under a stage | It now excuses the stage's restart, which is the remedy, and demands a complete answer |
+| A request that waits for a swap | It waited 900 s, and is now refused at 180 s. A stated time is promised, and a refusal is allowed. Both sides of the limit are checked |
+| Dropped runs, in `test_ledger.py` | The node is now silent, since with every log there nothing is missing. That case is asserted too |
+| `test_a_stage_needs_no_room_on_a_copy_on_write_disk_for_a_row` | Weak. It checks where the record lies, and fills no such disk |
+| Pins, `attn_factor`, masks, grammars, the store, rollbacks, backoff and the rest | As strict, or they only follow the code |
+
+**Without their fixes.** Each fix's new tests were run on its parent's source, and at least one failed for every fix that has any.
+`44941a9` has none. The tests of `1c7a543` and `d69a039`, and those of restored databases in `f3c744b` and `e235ac3`, failed only for
+want of a new name, which does not show the bug. One test of `d69a039` on real processes was stopped after 50 s with no verdict.
+
+**The guarantees' limits.** Each that was added or reworded since `325b3d3`, and is wider than before, has a known issue and a test. That a failed `swap` or
+`rings_at_a_time` leaves moved rings on the new generation was already in that release's manual.
+
+**The bugs' entries.** Every test that they name exists. 86 did not use the word "cost", and now say that it was not measured. That was
+checked by a script, and the entries were not all read.

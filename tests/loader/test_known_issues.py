@@ -7,7 +7,7 @@ import pytest
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import RingState
-from ringserve.protocol.operator import Amend, Drain, Failure, Forget, Undrain, Unload
+from ringserve.protocol.operator import Amend, Drain, Failure, Forget, GetHistory, Undrain, Unload
 from tests.faults.conftest import start  # noqa: F401
 from tests.faults.scenario import BRISK, completion
 from tests.loader.test_catching_up import open_to_requests
@@ -72,6 +72,16 @@ def test_a_complete_load_survives_a_snapshot_of_the_journal_while_its_nodes_are_
     world.restart()
     world.run(30)
     assert open_to_requests(world["g1"]) != {1}
+
+
+@known("only gateways keep a copy of the history")
+def test_the_history_outlives_the_journal_and_every_gateway_s_disk():
+    world = World()
+    for model in "ab":
+        world.load(plan(model))
+    world["g1"].known = None
+    world.lose_journal()
+    assert [row.generation for row in world.ask(GetHistory()).loads] == [1, 2]
 
 
 def while_the_nodes_are_away(world, request):

@@ -107,6 +107,27 @@ def test_a_host_cannot_book_rows_to_a_ring_that_it_is_not_in():
     assert books.rows() == 0
 
 
+@known("the digest of an export is in the store and on some nodes, and all copies are lost")
+def test_a_period_stays_the_same_when_its_digest_is_lost_everywhere():
+    books = Books(InMemory(), ["g", "h6"])
+    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW + 1)))
+    books.checkpoint(10)
+    period = {"by": "tenant", "since": NOW, "until": books.now}
+    before = dict(books.journal)
+    first, _ = books.export(**period)
+    books.silent.add("h6")
+    books.now += 1
+    books.journal = before
+    books.db = books.ledger._db = InMemory()
+    books.ledger.open(books.now, has_a_past=True)
+    books.share()
+    books.resend()
+    books.checkpoint(1)
+    accept_all(books)
+    again, gaps = books.export(**period)
+    assert again == first or not all(gap.accepted for gap in gaps)
+
+
 @known("whether a resend is left out depends on what had expired, which is in no log")
 def test_a_rebuilt_ledger_gives_a_period_that_left_a_resend_out():
     books = Books(InMemory())
