@@ -20,4 +20,4 @@ and every strict tool, from the upgrade until the next load.
 
 **Cost.** Until the next load, such a request compiles two grammars, and its last piece waits for two short processes.
 A resend with a schema or strict tool that bfb9cbd first answered gets 422, since that gave such a generation the newer
-grammars. Its gateways still do, until they are upgraded. A plug-in's pin has no such version, so its grammars are the gateway's.
+grammars. Its gateways still do, until they are upgraded. For plug-ins, see [bug-upgrade-changed-plug-in-grammars.md](bug-upgrade-changed-plug-in-grammars.md).

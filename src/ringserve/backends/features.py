@@ -13,7 +13,7 @@ CallFormat = Literal["hermes", "llama3", "mistral", "mistral_args"]
 NEWEST = 3
 """The version of the rules for grammars and calls. `Features` may name an earlier `version`."""
 UNDER_RULES = " under the rules of version "
-"""In a pin, what follows this in a digest says nothing of the file's bytes."""
+"""In a pin, what follows this in a digest or the arithmetic is only that version."""
 
 THINK, THOUGHT = "<think>", "</think>"
 """What opens and closes a model's thinking."""

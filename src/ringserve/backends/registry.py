@@ -2,10 +2,13 @@
 
 import functools
 import importlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
+from msgspec.structs import replace
+
+from ringserve.backends.features import NEWEST, UNDER_RULES
 from ringserve.backends.folder import CONFIG, read_config
 from ringserve.backends.hub import NEEDS_EXTRA, download, is_name
 from ringserve.backends.interface import Array, Backend, Layout, ModelError, Pin, Slice, Tokenizer
@@ -32,11 +35,10 @@ def preload() -> None:
 @functools.cache
 def backend_named(name: str) -> Backend:
     """Return the back end for a `model_type`, which is also what `Pin.backend` holds."""
-    module, _, attribute = (_BUILT_IN.get(name) or _plugged_in(name)).partition(":")
+    module, _, attribute = (_BUILT_IN.get(name) or _entry_point(name)).partition(":")
     try:
         found = getattr(importlib.import_module(module), attribute)
-        # A plug-in gets the protocol's defaults for the methods that it leaves out.
-        backend: Backend = (found if name in _BUILT_IN else _with_defaults(found))()
+        backend: Backend = found() if name in _BUILT_IN else adapted(found)
     except ImportError as error:
         advice = f"; {NEEDS_EXTRA}" if name in _BUILT_IN else ""
         raise ModelError(f"the back end for {name!r} is missing: {error}{advice}") from error
@@ -69,6 +71,52 @@ def resolve_model(text: str, base: Path) -> Path:
     return (base / Path(text).expanduser()).resolve()
 
 
+def adapted(plug_in: type[Backend]) -> Backend:
+    """It gets the protocol's defaults for the methods that it leaves out."""
+    return cast(Backend, _PinsRules(_with_defaults(plug_in)()))
+
+
+class _PinsRules:
+    """Pins the rules for grammars and calls on behalf of a plug-in that takes tools and schemas.
+
+    Those rules are the gateway's, and change between releases, but a generation's answers must not.
+    So their version follows the pin's arithmetic, where the plug-in never sees it.
+    """
+
+    def __init__(self, backend: Backend) -> None:
+        self._backend = backend
+
+    def __getattr__(self, name: str) -> Any:
+        found = getattr(self._backend, name)
+        if name not in ("verify", "layout", "read_weights", "open_slice", "load"):
+            return found
+        return lambda folder, pin, *what, **how: found(folder, _own(pin), *what, **how)
+
+    def pin(self, folder: Path, settings: Mapping[str, Any]) -> Pin:
+        pin = self._backend.pin(folder, settings)
+        if not _lacks_version(self._backend.tokenizer(folder, pin)):
+            return pin
+        return replace(pin, arithmetic=f"{pin.arithmetic}{UNDER_RULES}{NEWEST}")
+
+    def tokenizer(self, folder: Path, pin: Pin) -> Tokenizer:
+        made = self._backend.tokenizer(folder, _own(pin))
+        if not _lacks_version(made):
+            return made
+        version = int(pin.arithmetic.partition(UNDER_RULES)[2] or 1)
+        if version > NEWEST:
+            raise ModelError(f"the model has the rules of version {version}; upgrade this node")
+        features = _Completed(made.features, {"version": version})
+        return cast(Tokenizer, _Completed(made, {"features": features}))
+
+
+def _own(pin: Pin) -> Pin:
+    return replace(pin, arithmetic=pin.arithmetic.partition(UNDER_RULES)[0])
+
+
+def _lacks_version(tokenizer: Tokenizer) -> bool:
+    return tokenizer.features is not None and not hasattr(tokenizer.features, "version")
+
+
 class _OwnMemory:
     """Adapts a plug-in whose `load` keeps weights and cache to itself, so that nothing is kept."""
 
@@ -94,10 +142,8 @@ def _with_defaults(plug_in: type[Backend]) -> type[Backend]:
         """A class that declares the protocol inherits its empty methods."""
         return getattr(plug_in, name, None) in (None, getattr(Backend, name, None))
 
-    adapted = (
-        ("memory_bytes", "layout", "read_weights", "open_slice") if lacks("open_slice") else ()
-    )
-    methods = {name: getattr(_OwnMemory, name) for name in adapted if lacks(name)}
+    names = ("memory_bytes", "layout", "read_weights", "open_slice") if lacks("open_slice") else ()
+    methods = {name: getattr(_OwnMemory, name) for name in names if lacks(name)}
     given: Any = type(plug_in.__name__, (plug_in, Backend), methods)
 
     def tokenizer(self: Any, folder: Path, pin: Pin) -> Tokenizer:
@@ -129,7 +175,7 @@ class _Completed:
         return getattr(self.__made, name)
 
 
-def _plugged_in(name: str) -> str:
+def _entry_point(name: str) -> str:
     # Scanning the installed packages is too slow to do for the built-in back ends.
     from importlib.metadata import entry_points
 
