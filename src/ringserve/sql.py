@@ -8,6 +8,7 @@ may not have been committed.
 
 import fcntl
 import os
+import re
 import shutil
 import socket
 import sqlite3
@@ -51,12 +52,14 @@ LAGGING = (
 NO_REPLICA = "an earlier commit is still waiting for the synchronous replica"
 ARCHIVER = (
     "an archiver of the log confirms commits in the replica's place, so a failover could lose "
-    "them; name only the replica in synchronous_standby_names"
+    "them; name only the replica in synchronous_standby_names (without pg_read_all_stats, the "
+    "loader's role takes every archiver that the setting matches for one that confirms)"
 )
 LOSES_COMMITS = (LAGGING, ARCHIVER)
 """With these, no load or key is confirmed."""
+BACKUPS = ("pg_basebackup", "barman_streaming_backup")
 STREAMS = (
-    "SELECT sync_state, application_name NOT IN"
+    "SELECT sync_state, application_name, application_name NOT IN"
     " ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup')"
     " AND (state IS NULL OR replay_lsn IS NOT NULL) AND NOT EXISTS"
     " (SELECT 1 FROM pg_replication_slots WHERE active_pid = pid AND slot_type = 'logical')"
@@ -68,6 +71,22 @@ OUR_SESSIONS = "FROM pg_stat_activity WHERE datname = current_database() AND use
 
 # Without an adapter, each `bytes` that is bound costs a failed search for one.
 sqlite3.register_adapter(bytes, bytearray)
+
+
+def archivers_suffice(setting: str, streams: Sequence[tuple[Any, ...]]) -> bool:
+    """Whether a commit may be confirmed by no replica, given the rows of `STREAMS`."""
+    counted = re.match(r"\s*(?:any|first)?\s*(\d+)\s*\(", setting.lower())
+    names = set(re.split(r'[\s,()"]+', setting.lower()))
+    has_replica = any(is_replica for *_, is_replica in streams)
+    confirming = sum(
+        state in ("sync", "quorum")
+        if state
+        # A backup comes and goes, so it queues behind a replica that is there.
+        else bool(names & {"*", name.lower()}) and not (has_replica and name in BACKUPS)
+        for state, name, is_replica in streams
+        if not is_replica
+    )
+    return confirming >= (int(counted[1]) if counted else 1)
 
 
 class StoreError(RingserveError):
@@ -169,12 +188,9 @@ class Database:
             " current_setting('synchronous_standby_names')"
         )
         streams = self.execute(STREAMS)
-        replicas = {state for state, is_replica in streams if is_replica}
-        others = {state for state, is_replica in streams if not is_replica}
-        unseen = None in others and "*" in synchronous and not replicas
-        if self.fails_over and "sync" not in replicas and (others & {"sync", "quorum"} or unseen):
+        if self.fails_over and archivers_suffice(synchronous, streams):
             return ARCHIVER
-        if replicas and not synchronous.strip():
+        if any(is_replica for *_, is_replica in streams) and not synchronous.strip():
             return LAGGING
         if fsync == "off":
             return NO_FSYNC

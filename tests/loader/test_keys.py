@@ -291,3 +291,29 @@ def test_a_new_store_takes_back_keys_that_a_slow_clock_has_dated(tmp_path):
         assert store.restore([key], AT) == 1
     with closing(Keys(tmp_path, store.saved_at)) as store:
         assert bind(store, [1], 2)[0].generation == 1
+
+
+@pytest.mark.parametrize("lacked", [False, True])
+def test_a_host_that_returns_later_holds_keys_only_while_it_brings_lost_ones(tmp_path, lacked):
+    page = Restore((Bound(0, bytes(16), 1, (1).to_bytes(16), AT, True),))
+    with closing(Keys(tmp_path)) as store:
+        store.restore(() if lacked else page.keys, AT)
+
+    async def offer():
+        service, sent = KeyService(tmp_path, list, lost=False, unix_time=lambda: AT), []
+        service._hold.holds(-MIN_HOLD_S)
+        running = asyncio.create_task(service.run())
+        service.ask(link_of("gateway", sent), Bind(1, b"k" * 16, b"", 1))
+        while not sent:
+            await asyncio.sleep(0.01)
+        service.host_linked(host := link_of("agent", sent))
+        service.ask_hosts()
+        service.restore(host, page)
+        while len(sent) < 3:
+            await asyncio.sleep(0.01)
+        running.cancel()
+        await asyncio.wait([running])
+        service.restore(host, page)
+        return service._hold.holds(clock.now())
+
+    assert asyncio.run(offer()) == lacked

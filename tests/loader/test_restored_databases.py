@@ -91,3 +91,14 @@ def test_a_loader_has_read_the_journal_before_it_takes_the_lead(tmp_path, monkey
 
     asyncio.run(take_over())
     assert terms == [1, 2] and states[0].lost
+
+
+def test_a_dump_that_is_restored_under_a_leader_ends_its_term(url):
+    with closing(Store(url, "c")) as leader:
+        term = leader.claim(leader.lead(), "l")
+        change(url, "CREATE TABLE copy AS TABLE leader")
+        leader.commit(Commit(term, term, (UNLOAD,), None))
+        change(url, "DELETE FROM journal", "DROP TABLE leader", "ALTER TABLE copy RENAME TO leader")
+        with pytest.raises(store.DeposedError):
+            leader.commit(Commit(term, term, (), None))
+    assert lead(url, None).lost

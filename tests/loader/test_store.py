@@ -12,7 +12,7 @@ import pytest
 from ringserve.errors import RingserveError
 from ringserve.loader import store
 from ringserve.loader.core import Commit
-from ringserve.loader.election import TAKEOVER_S, Lead, Standby
+from ringserve.loader.election import ALONE_S, TAKEOVER_S, Isolation, Lead, Standby
 from ringserve.loader.keys import BATCH, RETENTION_S, Keys
 from ringserve.loader.records import Entry, NodeJoined
 from ringserve.loader.state import State
@@ -121,6 +121,33 @@ def test_a_standby_claims_only_a_lead_that_is_free_or_has_stood_still():
     assert not standby.should_claim(9 + TAKEOVER_S - 0.1, Lead(1, 9, "a"))
     assert standby.should_claim(9 + TAKEOVER_S, Lead(1, 9, "a"))
     assert Standby().should_claim(0, Lead(1, 9, ""))
+
+
+def test_a_leader_that_hears_no_node_offers_the_lead_once_until_it_has_heard_one():
+    isolation = Isolation()
+    assert not isolation.offers(0, alone=True)
+    assert isolation.offers(ALONE_S, alone=True)
+    isolation.deposed()
+    assert not isolation.offers(2 * ALONE_S, alone=True)
+    assert not isolation.offers(9 * ALONE_S, alone=True)
+    assert not isolation.offers(10 * ALONE_S, alone=False)
+    assert not isolation.offers(11 * ALONE_S, alone=True)
+    assert isolation.offers(12 * ALONE_S, alone=True)
+
+
+def test_a_lead_that_is_offered_can_be_claimed_between_beats_until_it_is_taken_back(url):
+    with closing(Store(url, "c")) as leader, closing(Store(url, "c")) as standby:
+        term = leader.claim(leader.lead(), "a")
+        leader.name_holder(term, "")
+        offered = standby.lead()
+        leader.commit(Commit(term, term, (), None))
+        leader.name_holder(term, "a")
+        with pytest.raises(DeposedError):
+            standby.claim(offered, "b")
+        leader.name_holder(term, "")
+        assert standby.claim(offered, "b") == term + 1
+        with pytest.raises(DeposedError):
+            leader.commit(Commit(term, term, (), None))
 
 
 def test_a_claim_loses_to_a_heartbeat_and_to_another_claim(url):

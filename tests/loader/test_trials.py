@@ -134,11 +134,11 @@ def test_old_rings_stay_while_a_gateway_that_joins_a_rollout_cannot_use_the_new_
 
 
 def test_a_swap_that_has_stopped_the_old_ring_serves_the_gateways_that_can_use_the_new(world):
-    world["h1"].slow_models.add("b")
+    world["h1"].slow_starts.add("b")
     waiting = world.begin(op.Wait(world.save(plan("b", ONE, strategy="swap")).generation))
     assert world.answer(waiting, 2) is None
     world["g2"].unreachable.add("h1")
-    world["h1"].slow_models.clear()
+    world["h1"].slow_starts.clear()
     world.run(6)
     assert world.routes() == {(2, "east")}
     assert "gateway g2 cannot reach host h1" in why(world.answer(waiting))

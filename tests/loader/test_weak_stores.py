@@ -256,3 +256,27 @@ def test_an_archiver_does_not_pass_for_the_synchronous_replica(role):
                     keys.bind(BIND, time.time())
             finally:
                 archiver.kill()
+
+
+REPLICA, ARCHIVER = ("walreceiver", True), ("pg_receivewal", False)
+
+
+@pytest.mark.parametrize(
+    ("setting", "streams", "safe"),
+    [
+        ("*", [(None, *REPLICA), (None, *ARCHIVER)], False),
+        ("FIRST 1 (walreceiver, pg_receivewal)", [(None, *ARCHIVER)], False),
+        ("walreceiver", [(None, *REPLICA), (None, *ARCHIVER)], True),
+        ("*", [(None, *REPLICA), (None, "pg_basebackup", False)], True),
+        ("*", [("sync", *REPLICA), ("potential", *ARCHIVER)], True),
+        (
+            "ANY 1 (*)",
+            [("quorum", *REPLICA), ("quorum", *ARCHIVER)],
+            False,
+        ),
+        ("ANY 2 (walreceiver, pg_receivewal)", [("quorum", *REPLICA), ("quorum", *ARCHIVER)], True),
+        ('any 2("walreceiver",pg_receivewal)', [(None, *REPLICA), (None, *ARCHIVER)], True),
+    ],
+)
+def test_commits_are_unsafe_if_archivers_alone_may_confirm_them(setting, streams, safe):
+    assert sql.archivers_suffice(setting, streams) != safe

@@ -2,12 +2,16 @@
 
 Safety rests on the store alone, which refuses a commit under an old term. The rule here only keeps
 loaders from deposing each other: claim the lead when it is free, or its beat has stood still.
+A leader that hears no node may be the one that is cut off. It offers the lead, and leads on until a
+standby takes it.
 """
 
+import math
 from dataclasses import dataclass
 
 TAKEOVER_S = 2.5
 POLL_S = 0.2
+ALONE_S = 10.0
 
 
 @dataclass(frozen=True)
@@ -16,7 +20,7 @@ class Lead:
     beat: int
     """Raised by every commit."""
     holder: str
-    """Empty if the last leader resigned."""
+    """Empty if the last leader resigned, or offers the lead."""
 
 
 class Standby:
@@ -29,3 +33,22 @@ class Standby:
             self._seen = lead
             self._since = now
         return not lead.holder or now - self._since >= TAKEOVER_S
+
+
+class Isolation:
+    """It outlasts terms: while all nodes are down, loaders must not pass the lead to and fro."""
+
+    def __init__(self) -> None:
+        self._since = math.inf
+        self._offering = False
+        self._gave_way = False
+
+    def offers(self, now: float, *, alone: bool) -> bool:
+        self._since = min(self._since, now) if alone else math.inf
+        self._gave_way &= alone
+        self._offering = now - self._since >= ALONE_S and not self._gave_way
+        return self._offering
+
+    def deposed(self) -> None:
+        self._gave_way |= self._offering
+        self._since = math.inf

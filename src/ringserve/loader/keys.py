@@ -46,6 +46,8 @@ class Keys:
         """`saved_at` is that of the one which this follows."""
         self.saved_at = saved_at
         """The store's own time at the last commit. A store that lacks it has lost keys."""
+        self.put_back = 0
+        """How many keys the last `restore` added."""
         self._database = Database(location, "keys")
         self._clock: SureClock | None = None
 
@@ -76,6 +78,7 @@ class Keys:
         live = [key for key in keys if _storable(key) and key.at >= oldest]
         marked = [replace(key, at=key.at + RESTORED_LATER_S) for key in live]
         held = self._insert(marked, unix_time) if live else []
+        self.put_back = sum(key.new for key in held)
         return sum(key.at != logged.at for key, logged in zip(held, live, strict=True))
 
     def page_after(self, place: Place, until: float, unix_time: float) -> list[Bound]:
@@ -223,6 +226,10 @@ class KeyService:
         """The linked agents that do."""
         self._asked: set[Link] = set()
         """Those of them whose offer is wanted, or has been made."""
+        self._binding = False
+        self._late: dict[Link, bool] = {}
+        """Hosts that were asked after binding had begun without them, and whether keys wait for
+        their offer. They do only while it brings some that the store lacks."""
         self._offers: dict[tuple[str, str], tuple[Restore, Link]] = {}
         self._just_linked: list[str] = []
         self._missed: dict[str, tuple[Place, float]] = {}
@@ -249,6 +256,8 @@ class KeyService:
         """After a loss, ask each host that has not been asked on its link."""
         for link in set(self._hosts.values()) - self._asked:
             self._asked.add(link)
+            if self._binding:
+                self._late[link] = True
             self._hold.heard_host(clock.now(), link.peer.name, offering=True)
             link.send(OfferKeys())
 
@@ -274,12 +283,14 @@ class KeyService:
 
     def _heard(self, link: Link, page: Restore) -> None:
         if link.peer.role == "agent":
-            self._hold.heard_host(clock.now(), link.peer.name, offering=bool(page.keys))
+            awaited = bool(page.keys) and self._late.get(link, True)
+            self._hold.heard_host(clock.now(), link.peer.name, offering=awaited)
         else:
             self._hold.heard(clock.now(), link.peer.name, page)
 
     def disconnected(self, link: Link) -> None:
         self._asked.discard(link)
+        self._late.pop(link, None)
         for linked in self._keepers, self._hosts:
             if linked.get(link.peer.name) is link:
                 del linked[link.peer.name]
@@ -314,6 +325,7 @@ class KeyService:
             elif self._hold.holds(clock.now()):
                 await asyncio.sleep(HOLD_POLL_S)
             else:
+                self._binding = True
                 batch = self._waiting[:BATCH]
                 binds = [bind for bind, _ in batch]
                 answers = await worker.call(partial(keys.bind, binds, self._unix_time()))
@@ -361,6 +373,8 @@ class KeyService:
         if missing := await worker.call(partial(keys.restore, page.keys, self._unix_time())):
             log.warning("%s %s offered %d keys that the store once lost", *node, missing)
         self._error = ""
+        if link in self._late:
+            self._late[link] = keys.put_back > 0
         if self._offers[node] is offer:
             del self._offers[node]
             self._heard(link, page)  # A slow store is no silent node.

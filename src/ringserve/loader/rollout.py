@@ -175,6 +175,9 @@ class _Rollout:
         if all(ring.state == RingState.SERVING for ring in awaited) and not self.live.held:
             self._finish()
         self._await_health(awaited)
+        if owed := self._owed_after_takeover():
+            self.journal.write(records.LoadStopped(self.live.generation, self.error, True, owed))
+            return Outlook(error=self.error)
         if self.waits:
             served = sum(ring.state == RingState.SERVING for ring in self.rings)
             count = f"{served} of {len(self.live.ring_names)} rings serve"
@@ -185,6 +188,31 @@ class _Rollout:
         drained = all(map(self.state.rests, self.rings))
         settled = Settled(self.live.generation, self.live.held, missing, unconfirmed, drained)
         return Outlook(settled=replace(settled, notes=self._notes()))
+
+    def _owed_after_takeover(self) -> int:
+        """What to load again, if a load that has served must fail after all, or nothing answers."""
+        if self.live.held:
+            return 0
+        if self.live.complete:
+            # An amendment's swap stops the rings that it removes before it tries the new ones.
+            swapped = self.swap and not self.live.settled
+            return self.live.generation if swapped and self._is_left_with_nothing() else 0
+        serving = self.live.within(RingState.SERVING)
+        overdue = any(ring.id in self.errors for ring in serving)
+        given_up = overdue and not any(map(self._may_answer, serving))
+        # An old ring that still drains shows that its weights would answer, and the loader hears.
+        draining = (old for old in self.old if old.state == RingState.DRAINING)
+        if given_up and any(map(self.fleet.healthy, draining)):
+            return restoration.owed(self.review, self.live)
+        return 0
+
+    def _is_left_with_nothing(self) -> bool:
+        serves = any(ring.state == RingState.SERVING for ring in self.state.rings())
+        unknown = self.state.undescribed(self.live) or self.live.last_whole()[1]
+        doubted = self.live.generation in self.state.doubted
+        return not (serves or unknown or doubted or self.only_drained) and all(
+            ring.id in self.errors for ring in self.rings
+        )
 
     def _notes(self) -> tuple[str, ...]:
         notes = []
@@ -230,12 +258,15 @@ class _Rollout:
         return self._in_service(ring) and self.fleet.healthy(ring)
 
     def _answered_lately(self, ring: LiveRing) -> bool:
+        return self._may_answer(ring) or self.review.waited("paused", ring.id) < PAUSE_S
+
+    def _may_answer(self, ring: LiveRing) -> bool:
         """It may be the loader that is cut off, so its own silence alone shows nothing."""
         fleet = self.fleet
         if fleet.healthy(ring) or any(ring.id in node.healthy for node in fleet.gateways.values()):
             return True
         unheard = self.state.gateways and not fleet.gateways and ring.ring.head not in fleet.agents
-        return bool(unheard) or self.review.waited("paused", ring.id) < PAUSE_S
+        return bool(unheard)
 
     def _wait(self, why: str, step: str, ring: RingId | None = None) -> None:
         """Note what holds the load up, which becomes an error at the placement deadline."""
@@ -310,6 +341,7 @@ class _Rollout:
             # Safeguard: a swap verifies weights first
             verified = [ring for ring in waiting if self._occupants(ring) and self._verified(ring)]
             if staged and not self.error and not self.only_drained:
+                verified = [ring for ring in verified if self._is_still_linked(ring)]
                 occupants = [old for ring in verified for old in self._occupants(ring)]
                 self.journal.move(occupants, RingState.DRAINING)
             waiting = [ring for ring in waiting if self._has_room(ring)]
@@ -391,6 +423,15 @@ class _Rollout:
             self._wait(obstacle, "verify", ring.id)
         ready = [self._gateways_ready(), self._standbys_ready(ring)]
         return all(ready) and not findings.error and not obstacle
+
+    def _is_still_linked(self, ring: LiveRing) -> bool:
+        """The first dials may be minutes old by the time that the weights have been read."""
+        load = self.live.load
+        plan = replace(load.plan, rings=(ring.ring,))
+        findings = preflight.ask(self.review, (ring.id, "links"), plan, load.pin, weights=False)
+        if findings.obstacle:
+            self._wait(findings.obstacle, "links", ring.id)
+        return not findings.obstacle
 
     def _gateways_ready(self) -> bool:
         unready = self.fleet.gateways_behind(self.live.sequence)

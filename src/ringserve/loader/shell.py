@@ -17,7 +17,7 @@ from ringserve import clock, credentials
 from ringserve.errors import RingserveError
 from ringserve.loader import records
 from ringserve.loader.core import TICK_S, Close, Commit, Loader, Send
-from ringserve.loader.election import POLL_S, Lead, Standby
+from ringserve.loader.election import POLL_S, Isolation, Lead, Standby
 from ringserve.loader.keys import KeyService
 from ringserve.loader.review import listed
 from ringserve.loader.store import Store
@@ -174,6 +174,7 @@ class LoaderNode:
         self._location = location
         self._signer = credentials.signer(identity.cluster)
         self._leadership: Leadership | None = None
+        self._isolation = Isolation()
         self._excuse = "is waiting for its store"
 
     async def run(self, listener: socket.socket, stop: asyncio.Event) -> None:
@@ -241,7 +242,8 @@ class LoaderNode:
         self._leadership = leadership = Leadership(core, term, self._location)
         self._explain(f"leads, in term {term}")
         try:
-            await leadership.run(store, worker)
+            offer = self._offer_when_alone(leadership, store, worker)
+            await _until_one_ends(leadership.run(store, worker), offer)
         except asyncio.CancelledError:
             self._leadership = None
             self._explain("is stopping")
@@ -250,6 +252,20 @@ class LoaderNode:
             raise
         finally:
             self._leadership = None
+            self._isolation.deposed()
+
+    async def _offer_when_alone(self, lead: Leadership, store: Store, worker: Worker) -> NoReturn:
+        offered = False
+        shared = isinstance(self._location, str)
+        while True:
+            await asyncio.sleep(POLL_S)
+            alone = shared and not lead.core.fleet.joined() and bool(lead.core.state.nodes())
+            if self._isolation.offers(clock.now(), alone=alone) != offered:
+                offered = not offered
+                if offered:
+                    log.warning("this loader hears no node, so a standby may take the lead")
+                holder = "" if offered else self._identity.name
+                await worker.call(partial(store.name_holder, lead.term, holder))
 
 
 async def _until_one_ends(*jobs: Coroutine[Any, Any, object]) -> None:

@@ -78,6 +78,8 @@ class Store:
         self._reserve = location / "journal.reserve" if isinstance(location, Path) else None
         self._inner_bytes = 0
         """The room inside the journal's own files, at the least."""
+        self._beat = 0
+        """A dump that is restored under this leader has its term, but a lower beat."""
 
     def _room(self, payload_bytes: int = 0) -> AbstractContextManager[None]:
         """Put this around whatever may write to a SQLite journal. Opening one does."""
@@ -115,13 +117,15 @@ class Store:
         return Lead(term, beat, "" if database.path else holder)
 
     def claim(self, seen: Lead, name: str) -> int:
-        """Begin the next term, unless the lead has changed since it was seen."""
+        """Begin the next term, if the lead is as it was seen, or is on offer."""
         with self._room(), self._database.transaction():
             won = self._database.change(
-                "UPDATE leader SET term = term + 1, holder = ? WHERE term = ? AND beat = ?",
+                "UPDATE leader SET term = term + 1, holder = ?"
+                " WHERE term = ? AND (beat = ? OR holder = '')",
                 (name, seen.term, seen.beat),
             )
             if won:
+                [(self._beat,)] = self._database.execute("SELECT beat FROM leader")
                 [(last,)] = self._database.execute("SELECT COALESCE(MAX(sequence), 0) FROM journal")
                 self._database.execute("UPDATE leader SET format = ?", (FORMAT,))
                 self._note_restore(seen.term + 1, last)
@@ -255,15 +259,17 @@ class Store:
             else:
                 held = database.change(
                     # Safeguard: the term check, with entries
-                    "UPDATE leader SET term = ?, beat = beat + 1 WHERE term = ?",
-                    (term, commit.held_term),
+                    "UPDATE leader SET term = ?, beat = beat + 1 WHERE term = ? AND beat >= ?",
+                    (term, commit.held_term, self._beat),
                 )
             if not held:
-                raise DeposedError("another loader has taken over")
+                raise DeposedError("another loader has taken over, or the store was put back")
             if snapshot:
                 database.execute("DELETE FROM snapshots WHERE sequence < ?", (rows[-1][0],))
             if moves_anchor:  # With no row, a crash before the new one is not taken for a copy.
                 database.execute("DELETE FROM anchor")
+        if not database.path:
+            self._beat += 1
         if moves_anchor:
             self._move_anchor(rows[-1][0])
         if changes_weights:
@@ -285,8 +291,11 @@ class Store:
 
     def resign(self, term: int) -> None:
         """Let a standby take over at once."""
+        self.name_holder(term, "")
+
+    def name_holder(self, term: int, name: str) -> None:
         with self._database.transaction():
-            self._database.execute("UPDATE leader SET holder = '' WHERE term = ?", (term,))
+            self._database.execute("UPDATE leader SET holder = ? WHERE term = ?", (name, term))
 
     def abort(self) -> None:
         self._database.abort()
