@@ -107,3 +107,9 @@ def test_a_lost_last_host_is_counted_from_the_rows_that_came_back(cluster):
     assert refused.returncode and "may lack rows" in refused.stderr and not refused.stdout
     cluster.run("usage", "--accept", ",".join(gap["id"] for gap in report["gap_details"]))
     assert len(cluster.json("usage", "--require-complete")["accepted_gaps"]) == 2
+
+
+def test_an_argument_that_is_not_utf_8_is_named(up):
+    done = up.run("usage", "--tenant", "caf\udce9", check=False)
+    assert done.returncode == 2 and "Traceback" not in done.stderr, done.stderr
+    assert r"'caf\xe9' is not UTF-8" in done.stderr

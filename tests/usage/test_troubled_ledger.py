@@ -111,3 +111,22 @@ def test_a_damaged_total_fails_the_backup_and_stays_in_status_once_a_report_has_
             assert [each.kind for each in ledger.problems()] == ["ledger_down"]
 
     story(tell)
+
+
+@pytest.mark.parametrize("damage", ["x'0393c1'", "x''"])
+@pytest.mark.parametrize(
+    "column", ["requests SET details", "accounts SET state", "rings SET stages"]
+)
+def test_a_row_that_a_report_could_not_read_fails_the_backup(story, column, damage):  # noqa: F811
+    async def tell(world):
+        path = world.folder / "store" / "ledger.sqlite"
+        async with world.agent() as reporter, world.loader():
+            await run_stage(reporter, [(1, 1, 0, 5)])
+            assert await world.usage() == (5, "")
+        backup._copy(path).close()
+        with closing(sqlite3.connect(path, isolation_level=None)) as file:
+            assert file.execute(f"UPDATE usage_{column} = {damage}").rowcount
+        with pytest.raises(sqlite3.DatabaseError, match="cannot be read"):
+            backup._copy(path)
+
+    story(tell)

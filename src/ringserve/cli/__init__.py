@@ -119,6 +119,13 @@ def main() -> None:
         sys.exit(141)
     except (RingserveError, OSError) as error:
         _fail(args, str(error), 2 if isinstance(error, OptionError) else 1)
+    except UnicodeEncodeError as error:
+        # Not refused beforehand, since a path may be any bytes.
+        if words := [word for word in sys.argv[1:] if error.object[error.start] in word]:
+            shown = os.fsencode(words[0]).decode(errors="backslashreplace")
+            if shown != words[0]:
+                _fail(args, f"'{shown}' is not UTF-8; check the terminal's encoding", 2)
+        raise
     except TimedOut:
         args.known_so_far["timed_out"] = True
         _fail(args, f"timed out after {args.give_up_s:g} s; a saved change goes on", TIMED_OUT)

@@ -19,7 +19,8 @@ from ringserve.loader import checksums
 from ringserve.protocol.link import Link
 from ringserve.protocol.usage import Backup, Piece
 from ringserve.sql import StoreError
-from ringserve.usage.tables import STAMP
+from ringserve.usage.runs import Account
+from ringserve.usage.tables import STAMP, UNREADABLE, decode_repeat, decode_request, decode_ring
 
 PIECE_BYTES = 64 << 10
 """The command takes a message that is slow to arrive for silence, so each is small."""
@@ -89,3 +90,20 @@ def _check(copy: sqlite3.Connection) -> None:
     damaged = f"SELECT 1 FROM usage_totals AS t WHERE stamp != {STAMP}"
     if has_stamps and copy.execute(damaged).fetchone():
         raise sqlite3.DatabaseError("a total does not match its stamp")
+    if has_stamps:  # An earlier format's accounts are laid out otherwise.
+        _read_rows(copy)
+
+
+def _read_rows(ledger: sqlite3.Connection) -> None:
+    """These have no stamp, so only damage that would stop a report shows."""
+    for table, column, decode in (
+        ("accounts", "state", msgspec.msgpack.Decoder(Account).decode),
+        ("rings", "stages", decode_ring),
+        ("requests", "details", decode_request),
+        ("repeats", "attempt", lambda data: decode_repeat(data, 0)),
+    ):
+        for (data,) in ledger.execute(f"SELECT {column} FROM usage_{table}"):
+            try:
+                decode(data)
+            except UNREADABLE as error:
+                raise sqlite3.DatabaseError(f"a row of {table} cannot be read") from error

@@ -104,6 +104,8 @@ class Search:
             lines = self._lines()
         if self.export:
             self.export.add(lines, self.answer())
+            if not query.every_gap:
+                self._gaps = []  # The last page has them all, unless a digest shows them needless.
         if not self._more:
             self._conclude()
         for at in range(0, len(lines), PAGE):

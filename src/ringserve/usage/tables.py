@@ -26,6 +26,8 @@ DAYS = 10**6
 """A gap's `day` has this added for each earlier gap of its kind on that day."""
 NEW_LEDGER = "the ledger was lost, and the logs have not shown that they reach back to its start"
 RESTORED = "the ledger is a restored backup, and not every gateway has reported since"
+UNREADABLE = msgspec.DecodeError, ArithmeticError, LookupError, TypeError, ValueError
+"""What the use of a damaged row may raise."""
 
 TABLES = {
     # One row. Details of requests that were dated up to `horizon` may be gone.
@@ -88,6 +90,12 @@ def decode_request(data: bytes) -> Request:
     return _decode_request(data[1:]) if data[0] == DETAILS_VERSION else older.request(data)
 
 
+def decode_repeat(data: bytes, first: float) -> Attempt:
+    if data[0] == DETAILS_VERSION:
+        return msgspec.msgpack.decode(data[1:], type=Attempt)
+    return older.repeat(data, first)
+
+
 def read_repeats(
     db: Database, key: tuple[bytes, int], request: Request, sessions: set[int] | None = None
 ) -> None:
@@ -99,10 +107,7 @@ def read_repeats(
         rows = db.among(f"{sql} AND session", (each.to_bytes(8) for each in sessions), key)
     present = {attempt.session for attempt in request.attempts}
     for (data,) in rows:
-        if data[0] == DETAILS_VERSION:
-            attempt = msgspec.msgpack.decode(data[1:], type=Attempt)
-        else:
-            attempt = older.repeat(data, request.first)
+        attempt = decode_repeat(data, request.first)
         if attempt.session not in present:
             request.attempts.append(attempt)
 
@@ -133,7 +138,7 @@ def upgrade(db: Database) -> float:
 def _naming_damage() -> Iterator[None]:
     try:
         yield
-    except (msgspec.DecodeError, ArithmeticError, LookupError, TypeError, ValueError) as error:
+    except UNREADABLE as error:
         raise DamageError(
             f"the ledger has a damaged row ({error!r}); restore a backup of it, or remove it, "
             "and it catches up from the nodes' logs"
@@ -148,7 +153,7 @@ def create(db: Database, found_version: int = 0) -> None:
         db.execute(f"ALTER TABLE {column}")
     # A period that ends by this time may have been exported, though no digest of it is kept.
     db.execute(f"ALTER TABLE usage_ledger ADD COLUMN unproven {TIME} DEFAULT 0")
-    # The last restart under an older release, which has given this ledger's reports as final since.
+    # The last restart that puts no such period in doubt, as one under an older release.
     db.execute(f"ALTER TABLE usage_ledger ADD COLUMN old_restart {TIME} DEFAULT 0")
     db.execute("ALTER TABLE usage_totals ADD COLUMN stamp BIGINT")
     if found_version:
