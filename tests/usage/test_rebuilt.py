@@ -226,3 +226,39 @@ def test_a_copy_that_the_journal_has_noticed_is_a_restored_ledger(db, its_node):
     books.ledger.open(books.now, has_a_past=True, restored_at=restored_at)
     books.checkpoint(1)
     assert not books.gaps()
+
+
+def test_an_export_of_many_pages_is_judged_as_a_whole(books, monkeypatch):
+    monkeypatch.setattr(search, "PAGE", 2)
+    for number in range(1, 6):
+        books.deliver(ended(number, "completed", began=NOW + number / 10))
+    books.checkpoint(10)
+    period = {"by": "request", "since": NOW, "until": books.now}
+    first = books.export(**period)
+    assert len(first[0]) == 5 and not first[1]
+    books.silent.add("h6")
+    books.now += 1
+    books.lose_ledger()
+    books.checkpoint(1)
+    assert books.export(**period) == first
+    _, gaps = books.export(**period, tenant="acme")
+    assert any("h6" in gap.cause and not gap.accepted for gap in gaps)
+
+
+@pytest.mark.parametrize("copy", ["is whole", "lacks an export", "was in doubt"])
+def test_a_copied_store_doubts_exports_with_no_digest_only_if_it_may_lack_one(db, copy):
+    books = Books(db, ["g"])
+    books.checkpoint(10)
+    assert not books.gaps()
+    books.journal[ledger.MARK] = Run(ledger.MARK, "mark", "", 0, revised_at=NOW + 10)
+    books.share()
+    books.now += 100
+    if copy == "was in doubt":
+        books.lose_ledger()
+        books.checkpoint(1)
+        books.now += 1
+    books.ledger.open(books.now, has_a_past=True, restored_at=books.now)
+    if copy == "lacks an export":
+        books.journal[ledger.MARK] = Run(ledger.MARK, "mark", "", 0, revised_at=NOW + 20)
+    books.checkpoint(1)
+    assert ("cannot show" in books.gaps(since=NOW, until=NOW + 10)) == (copy != "is whole")

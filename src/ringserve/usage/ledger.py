@@ -74,8 +74,11 @@ class Ledger:
             if restored_at and db.has_table("usage_ledger"):
                 tables.upgrade(db)
                 known_at = max((each.through for each in all_accounts(db)), default=0)
-                if max(known_at, last_restart(db)) < restored_at:
+                if max(known_at, forgot_at := last_restart(db)) < restored_at:
                     add_gap(db, "", RESTORED, None, known_at - HOUR_S, now)
+                    # A copy still has every period that it had closed, as it was exported.
+                    sql = "UPDATE usage_ledger SET old_restart = ? WHERE old_restart = ?"
+                    db.execute(sql, (last_restart(db), forgot_at))
                     write_accounts(db, [_unwitnessed(known_at, now)])
 
     def follow_clock(self, now: Callable[[], float]) -> tuple[float, list[Gap]]:
@@ -120,7 +123,9 @@ class Ledger:
         marked = mark.revised_at if mark else 0
         # An older release kept no digests, and its mark has an `idle_since` of `NEVER`.
         known_unproven = min(mark.idle_since, marked) if mark else 0
-        gaps.note_unproven(self._db, known_unproven)
+        # Only a ledger that has missed exports learns of them here.
+        sql = "UPDATE usage_ledger SET unproven = ?, old_restart = 0 WHERE unproven < ?"
+        self._db.execute(sql, (known_unproven, known_unproven))
         ((closed, unproven),) = self._db.execute("SELECT closed, unproven FROM usage_ledger")
         # Accepting a clock's gap takes `closed` back, but not the journal's mark.
         rewinds = (gap for gap in gaps.doubts(self._db) if gap.cause == gaps.CLOCK and gap.accepted)
