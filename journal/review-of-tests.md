@@ -126,3 +126,14 @@ want of a new name, which does not show the bug. One test of `d69a039` on real p
 
 **The bugs' entries.** Every test that they name exists. 86 did not use the word "cost", and now say that it was not measured. That was
 checked by a script, and the entries were not all read.
+
+## A flood that did not have to be refused
+
+`test_a_flood_and_a_huge_prompt_starve_no_other_tenant` failed once in CI: it sent 300 prompts and waited for a refusal that never came.
+They are 36 s of work, and a burst is taken if its predicted wait is at most 32 s, which leaves 8 s of its 40 for error in the prediction.
+So the test passed only while a new ring's first estimate of its speed was less than 12% too high.
+
+With 400 prompts, in 30 runs each, `325b3d3` took 264 to 298 and `6a4e24a` took 276 to 312. The later commit's one-row probes took 0.5 to
+0.9 ms for a delay of 0.3, probably for its checks of memory, which makes the other rows look cheaper until real steps are timed. In a run
+that refused none of 300, all were answered in 37.8 s, so no promise broke. The flood now has 500 prompts, which no right ring can take,
+and every assertion is as it was.

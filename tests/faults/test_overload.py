@@ -117,7 +117,8 @@ def test_new_work_prefers_the_ring_with_no_slow_stage(cluster, start, record_pro
 
 def test_a_flood_and_a_huge_prompt_starve_no_other_tenant(cluster, start, record_property):
     run = start(cluster.plan(FOUR, stand_in={"row_us": 100}), tenants=["flood", "huge", "quiet"])
-    flood = [run.send(completion(400, 2, seed=n), tenant="flood") for n in range(300)]
+    # This is 60 s of work. A burst may wait for four times `queue_s`, so 40 s need not be refused.
+    flood = [run.send(completion(400, 2, seed=n), tenant="flood") for n in range(500)]
     wait_for(lambda: run.failures(), "the flood to be refused")
     huge = run.send(completion(30_000, 2, seed=-1), tenant="huge")
     quiet = []
