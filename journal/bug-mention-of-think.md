@@ -6,17 +6,21 @@ Found by an independent tester, a model: part `clients`, script `mention-of-thin
 
 **Cause.** The fix of [bug-draft-call-after-text.md](bug-draft-call-after-text.md) took any `<think>` for a block's start.
 
-**Fix.** In the parser and in the grammar, a tag that follows a quote or a backtick opens nothing. The tester
+**Fix.** In the parser and in the grammar, a tag between quotes or backticks opens nothing. The tester
 suggested asking whether the model's files know the tag. But a model that does can mention it too, and the model in that
 earlier bug's script does not, so its draft would have become a call again.
 
 If the model's vocabulary and template do not know the tag, one within a sentence opens nothing either. Such a model
 can still be prompted to think, so a tag at the start of a line or a sentence does open a block.
 
-**Tests.** `test_a_mention_of_thinking_swallows_no_call` and `test_a_model_that_knows_no_thinking_may_draft_between_sentences`.
+**Tests.** `test_a_mention_of_thinking_swallows_no_call` and `test_a_tag_between_sentences_or_after_a_quotation_opens_a_draft`.
+
+**What failed.** At first a quote before the tag was enough. Another tester, a model (part `gateway`, `draft-call-after-a-closing-quote-is-made.py`),
+showed that a block after a closing quote then had its draft made a call. So the next character now decides too.
 
 **Cost.** The rules are now of version 3, so hosts must be upgraded before the next load. A generation of version 2 ends
-such an answer in `model_error`.
+such an answer in `model_error`, and so does one of version 1 if a mention is taken for a block (`upgrade-refuses-a-call-that-worked.py`):
+it may not change its old answer, nor return a call from a block.
 
 **Still open.** On a model that knows thinking, a mention with no quote opens a block, as does one that begins a sentence on any. I first took any tag after a word and a space for a mention, but
 `a <think>` and then a draft became a call, which is worse than a call that is lost.

@@ -288,10 +288,11 @@ def test_a_mention_of_thinking_swallows_no_call(tmp_path, lead, known, strict):
 
 
 @pytest.mark.parametrize("strict", [False, True])
-@pytest.mark.parametrize("lead", ["", "Well.", "Well. ", "So\n", "So\n  ", "\u597d\u3002"])
-def test_a_model_that_knows_no_thinking_may_draft_between_sentences(tmp_path, lead, strict):
-    said = f'{lead}<think>{OPENING}{{"city": 7}}}}</tool_call></think>No.'
-    found = choice(scripted(tmp_path, ["<asked>", said]), tools=tools(strict=strict))
+@pytest.mark.parametrize("known", [[], ["<think>"]])
+@pytest.mark.parametrize("lead", ["", "Well. ", "So\n  ", "\u597d\u3002", '"Go"', "```\nx\n```"])
+def test_a_tag_between_sentences_or_after_a_quotation_opens_a_draft(tmp_path, lead, known, strict):
+    said = f'{lead}<think>\n{OPENING}{{"city": 7}}}}</tool_call></think>No.'
+    found = choice(scripted(tmp_path, ["<asked>", said], known), tools=tools(strict=strict))
     assert (found["message"]["content"], found["finish_reason"]) == (said, "stop")
 
 

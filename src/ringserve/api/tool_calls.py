@@ -35,10 +35,12 @@ _FRAMES: dict[CallFormat, tuple[str, str]] = {
 _SPACE = " \t\r\n"
 _OPENING_LENGTH = 512
 _OPENING = re.compile(r'\{\s*"name"\s*:\s*"([^"\\]+)"\s*,\s*"(arguments|parameters)"\s*:\s*')
-MENTIONS = {True: "[`\"']", False: "[^ \\t\\r\\n.!?>\u3002\uff01\uff1f] ?"}
-"""What comes before a `<think>` that is only spoken of, by whether the model knows thinking.
-If it does, that is a quote. If not, it is anything within a sentence."""
-_TAGS = {knows: re.compile(f"({each})?{THINK}|{THOUGHT}") for knows, each in MENTIONS.items()}
+_QUOTED = "[`\"']", "[`\"']"
+_IN_SENTENCE = "[^ \\t\\r\\n.!?>`\"'\u3002\uff01\uff1f] ?", "[^0-9A-Za-z<]"
+MENTIONS = {True: (_QUOTED,), False: (_QUOTED, _IN_SENTENCE)}
+"""What comes before and after a `<think>` that is only spoken of, by whether the model knows
+thinking. No text ends in both of the first patterns."""
+_TAG = re.compile(f"{THINK}|{THOUGHT}")
 _NAMED = re.compile(r"\s*([^[\s]+)\s*(?:\[CALL_ID\][^[]*)?\[ARGS\]\s*")
 
 
@@ -77,7 +79,9 @@ class CallParser:
         `version` 1 knew nothing of a schema or of thinking after text, and 2 nothing of mentions.
         """
         self._version = version
-        self._tags = _TAGS[knows_thinking]
+        self._mentions = MENTIONS[knows_thinking] if version > 2 else ()
+        self._if_mention = ""
+        """Right after a tag that opened a block: the next characters that would take that back."""
         self._opener, self._closer = _FRAMES[call_format]
         self._name_first = call_format == "mistral_args"
         self._names = names
@@ -130,11 +134,23 @@ class CallParser:
 
     def _say(self, text: str) -> None:
         self._content.append(text)
-        seen = self._tail + text
-        for tag in self._tags.finditer(seen):
-            if tag.end() > len(self._tail) and not (tag[1] and self._version > 2):
-                self._thinking = tag[0] != THOUGHT
+        seen, at = self._tail + text, len(self._tail)
+        self._settle(text)
+        for tag in _TAG.finditer(seen):
+            if tag.end() <= at:
+                continue
+            if tag[0] == THINK and not self._thinking:
+                lead = seen[max(0, tag.start() - 2) : tag.start()]
+                afters = (a for before, a in self._mentions if re.search(rf"{before}\Z", lead))
+                self._if_mention = next(afters, "")
+            self._thinking = tag[0] == THINK
+            self._settle(seen[tag.end() : tag.end() + 1])
         self._tail = seen[-len(THOUGHT) :]
+
+    def _settle(self, following: str) -> None:
+        if following and self._if_mention:
+            self._thinking = not re.match(self._if_mention, following)
+            self._if_mention = ""
 
     def _call_or_json(self, character: str) -> None:
         self._held += character

@@ -76,7 +76,7 @@ def write(
         if constraint.from_first_token:
             starts.append(f"{opener} calls")
         elif opener and version > 1:
-            starts.append(_text_or_calls(rules, opener, thinking, MENTIONS[knows_thinking]))
+            starts.append(_text_or_calls(rules, opener, thinking, knows_thinking))
         else:
             starts.append(_after_first_thought(rules, opener, thinking))
     rules.define("start", "|".join(starts))
@@ -90,19 +90,27 @@ def _no_call(functions: tuple[Function, ...]) -> dict[str, Any]:
     return {"anyOf": [{"properties": {"name": other_name}}, {"properties": {"parameters": False}}]}
 
 
-def _text_or_calls(rules: Rules, opener: str, thinking: bool, mention: str) -> str:
+def _text_or_calls(rules: Rules, opener: str, thinking: bool, knows_thinking: bool) -> str:
     """Thinking is free, whatever it holds. Outside it, the first opener starts the calls."""
     if rules.version == 2:
         plain = rules.terminal(f'TEXT & ~(TEXT ({opener}|"{THINK}") TEXT)')
         said = rules.terminal(f'{"THOUGHT " * thinking}({plain} "{THINK}" THOUGHT)* {plain}')
         free = rules.terminal(f'{said} ("{THINK}" UNFINISHED)?{"|UNFINISHED" * thinking}')
     else:
-        ready = rules.terminal(f"TEXT & ~(TEXT /{mention}/)")
-        plain = rules.terminal(f'TEXT & ~((TEXT {opener}|{ready} "{THINK}") TEXT)')
-        opened = rules.terminal(f'({plain} & {ready}) "{THINK}"')
-        thoughts = f"{'THOUGHT ' * thinking}({opened} THOUGHT)*"
+        # What precedes a tag that opens a block, and what then follows it.
+        mentions = MENTIONS[knows_thinking]
+        cases = [(f"(TEXT /{lead}/)", f"(TEXT & ~(/{after}/ TEXT))") for lead, after in mentions]
+        cases.append((f"(TEXT & ~({'|'.join(lead for lead, _ in cases)}))", "TEXT"))
+        opens = "|".join(f'{lead} "{THINK}" {rest}' for lead, rest in cases)
+        plain = rules.terminal(f"TEXT & ~(TEXT {opener} TEXT|{opens})")
+
+        def block(end: str) -> str:
+            options = (f'({plain} & {lead}) "{THINK}" ({end} & {rest})' for lead, rest in cases)
+            return rules.terminal("|".join(options))
+
+        thoughts = f"{'THOUGHT ' * thinking}{block('THOUGHT')}*"
         said = rules.terminal(f"{thoughts} {plain}")
-        free = rules.terminal(f"{said}|{thoughts} {opened} UNFINISHED{'|UNFINISHED' * thinking}")
+        free = rules.terminal(f"{said}|{thoughts} {block('UNFINISHED')}{'|UNFINISHED' * thinking}")
     return f"{free}|{rules.terminal(f'{said} {opener}')} calls"
 
 
