@@ -19,8 +19,12 @@ can still be prompted to think, so a tag at the start of a line or a sentence do
 showed that a block after a closing quote then had its draft made a call. So the next character now decides too.
 
 **Cost.** The rules are now of version 3, so hosts must be upgraded before the next load. A generation of version 2 ends
-such an answer in `model_error`, and so does one of version 1 if a mention is taken for a block (`upgrade-refuses-a-call-that-worked.py`):
-it may not change its old answer, nor return a call from a block.
+such an answer in `model_error`.
+
+So did one of version 1, for a call that it had always returned, if the mention was taken for a block (`upgrade-refuses-a-call-that-worked.py`).
+On a model that knows no thinking it now returns that call again, unless the tag is closed. Then the stream has shown the draft as a call,
+and ends in `model_error`. On a thinking model the refusal stays: the generation may neither change its answer nor return a call from a block.
+Test: `test_a_first_generation_that_knows_no_thinking_keeps_a_call_after_a_lone_tag`.
 
 **Still open.** On a model that knows thinking, a mention with no quote opens a block, as does one that begins a sentence on any. I first took any tag after a word and a space for a mention, but
 `a <think>` and then a draft became a call, which is worse than a call that is lost.

@@ -337,6 +337,18 @@ def test_an_earlier_release_s_generation_refuses_what_it_got_wrong(tmp_path, sai
         choice(of_version_1(tmp_path), **body)
 
 
+@pytest.mark.parametrize("strict", [False, True])
+def test_a_first_generation_that_knows_no_thinking_keeps_a_call_after_a_lone_tag(tmp_path, strict):
+    said = f"Well. <think>{OPENING}{{}}}}</tool_call>"
+    for name, text in (("open", said), ("closed", f"{said}</think>")):
+        scripted_model(tmp_path / name, [["<asked>", text]])
+    body = {"tools": tools(strict=strict)}
+    assert choice(of_version_1(tmp_path / "open"), **body)["finish_reason"] == "tool_calls"
+    if not strict:  # A strict tool's grammar of that version lets no text follow the call.
+        with pytest.raises(ApiError, match="earlier release"):
+            choice(of_version_1(tmp_path / "closed"), **body)
+
+
 @pytest.mark.parametrize(("version", "leap"), [(1, '"23:59:60Z"'), (2, '"15:59:60-08:00"')])
 def test_an_earlier_release_s_generation_keeps_its_grammars(tmp_path, version, leap):
     scripted_model(tmp_path, [["<:>", leap]])

@@ -11,7 +11,7 @@ from importlib.util import find_spec
 from ringserve.api.errors import ApiError
 from ringserve.api.prompt import blaming
 from ringserve.api.response import Calling, Pinned, Style
-from ringserve.backends.features import NEWEST
+from ringserve.backends.features import NEWEST, THOUGHT
 from ringserve.backends.prompts import on_schema
 from ringserve.confined import postponable
 
@@ -19,7 +19,8 @@ from ringserve.confined import postponable
 def check_answer(style: Style, text: str) -> None:
     """Raise `ApiError` unless this whole answer may end well. It may wait for a process."""
     if style.pinned:
-        postponable(partial(_check, style.pinned, style.calling, text))
+        calling = style.calling if style.reading == NEWEST or THOUGHT in text else None
+        postponable(partial(_check, style.pinned, calling, text))
 
 
 def _check(pinned: Pinned, calling: Calling | None, text: str) -> None:

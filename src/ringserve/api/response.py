@@ -43,6 +43,17 @@ class Style(Struct, frozen=True):
     logprobs: bool = False
     pinned: "Pinned | None" = None
 
+    @property
+    def reading(self) -> int:
+        """The version of the rules by which the answer is divided into content and calls.
+
+        Version 1 took a `<think>` after some text for a mention. With a model that knows no
+        thinking, that is as good a guess as today's, until the tag is closed.
+        """
+        calling, is_first = self.calling, self.pinned and self.pinned.version == 1
+        keeps = is_first and calling and not (calling.knows_thinking or calling.or_json)
+        return 1 if keeps else NEWEST
+
 
 class Pinned(Struct, frozen=True):
     """An answer that is made by a generation's old rules, and must also pass today's."""
@@ -134,7 +145,7 @@ class _Choices:
         self._style = heading.style
         self._begun = False
         calling = heading.style.calling
-        self._parser = calling.parser() if calling else None
+        self._parser = calling.parser(heading.style.reading) if calling else None
 
     def write(self, text: str, finish: int, notes: bytes) -> dict[str, Any]:
         choice: dict[str, Any] = {"index": 0}
