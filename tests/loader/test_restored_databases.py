@@ -8,7 +8,7 @@ import pytest
 
 from ringserve.loader import shell, store
 from ringserve.loader.core import Commit
-from ringserve.loader.records import Entry, Retired
+from ringserve.loader.records import Entry, Retired, RunsNoted
 from ringserve.loader.store import Store
 from ringserve.protocol.fence import Tombstones
 from ringserve.sql import Database
@@ -45,8 +45,11 @@ def test_a_restored_dump_does_not_pass_for_a_promotion(url):
     assert state.lost and not state.promoted
 
 
-def test_a_database_that_lacks_what_this_loader_committed_is_known_for_old_once(url, tmp_path):
-    lead(url, tmp_path, UNLOAD)
+@pytest.mark.parametrize("entry", [UNLOAD, Entry(5, 0, RunsNoted(()))], ids=["unload", "run"])
+def test_a_database_that_lacks_what_this_loader_committed_is_known_for_old_once(
+    url, tmp_path, entry
+):
+    lead(url, tmp_path, entry)
     assert not lead(url, tmp_path).lost
     change(url, "DELETE FROM journal")
     lead(url, tmp_path)

@@ -19,7 +19,7 @@ from ringserve.files import make_folder, write_durably
 from ringserve.loader import checksums, reserve
 from ringserve.loader.core import Commit
 from ringserve.loader.election import Lead
-from ringserve.loader.records import Entry, JournalLost, LoadSaved, Noted, Retired
+from ringserve.loader.records import Entry, JournalLost, LoadSaved, Noted, Retired, RunsNoted
 from ringserve.loader.state import State
 from ringserve.protocol.operator import Event
 from ringserve.sql import Database, StoreError
@@ -72,7 +72,7 @@ class Store:
     ) -> None:
         self._database = Database(location, "journal")
         self._seen = state_dir / "journal.seen" if state_dir and isinstance(location, str) else None
-        """The entry of this loader's last change of weights. A server's own backup lacks it."""
+        """The entry of this loader's last change of weights or runs. A server's backup lacks it."""
         self._cluster_id = cluster_id
         self._anchor = location / "journal.anchor" if isinstance(location, Path) else None
         self._reserve = location / "journal.reserve" if isinstance(location, Path) else None
@@ -272,7 +272,7 @@ class Store:
             self._beat += 1
         if moves_anchor:
             self._move_anchor(rows[-1][0])
-        if changes_weights:
+        if changes_weights or any(isinstance(e.record, RunsNoted) for e in commit.entries):
             self._note_seen(rows[-1][0])
         return weakness
 
