@@ -21,13 +21,14 @@ from ringserve.gateway.site import Access, Site
 from ringserve.gateway.tenants import BUDGET_BYTES
 from ringserve.proof.local import HANG_S
 from ringserve.web.connection import UNREAD_S, Connection
-from ringserve.web.output import Flusher
+from ringserve.web.output import PIECE_BYTES, Flusher
 from tests.certificates import certificate
 from tests.gateway.rig import SERVING, Rig, load
 from tests.gateway.wire import HELLO, post
 
 TOKENS = 300
 WORD = b" " + b"x" * 2000
+PIECE_TOKENS = PIECE_BYTES // len(WORD) + 1
 EVERY_WAY = pytest.mark.parametrize(
     ("tls", "version", "stream"),
     [(tls, *way) for tls in (False, True) for way in ((b"1.0", 1), (b"1.1", 1), (b"1.1", 0))],
@@ -188,7 +189,9 @@ def test_text_that_was_held_back_is_not_billed_when_the_stream_fails(tmp_path, c
     async def main():
         async with asked(tmp_path, False, b"1.0", True) as (front, sock):
             front.make(finish=cause == "the gateway")
+            before = sock.recv(1 << 20, socket.MSG_PEEK).count(WORD)
             [running] = front.bills.running(front.core.answers.running())
+            arrived = sock.recv(1 << 20, socket.MSG_PEEK).count(WORD)
             if cause == "the ring":
                 front.assign(retired=[1])
             else:
@@ -198,7 +201,13 @@ def test_text_that_was_held_back_is_not_billed_when_the_stream_fails(tmp_path, c
             bill = front.booked[-1]
             assert bill.result == "failed" and 0 < bill.completion_tokens < TOKENS
             assert data.count(WORD) == bill.completion_tokens
-            assert running.completion_tokens == front.counted == bill.completion_tokens
+            assert front.counted == bill.completion_tokens
+            assert (
+                0
+                < before
+                <= running.completion_tokens
+                <= min(front.counted, arrived + PIECE_TOKENS)
+            )
 
     uvloop.run(main())
 
@@ -280,3 +289,27 @@ def test_an_earlier_release_s_answer_ends_well_only_once_it_is_checked(tmp_path,
     else:
         assert b'"finish_reason":"tool_calls"' in data
         assert (bill.result, bill.completion_tokens) == ("completed", 2)
+
+
+@pytest.mark.parametrize("ending", ["it is dropped", "it hangs up"])
+@pytest.mark.parametrize("stream", [0, 1])
+def test_tokens_that_the_kernel_never_sent_are_not_billed(tmp_path, stream, ending):
+    async def main():
+        async with asked(tmp_path, False, b"1.1", stream) as (front, sock):
+            ours = front.connection.transport.get_extra_info("socket")
+            ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 64 << 10)
+            front.make(finish=True)
+            await until(lambda: front.connection.blocked and front.bills.running({}))
+            [running] = front.bills.running({})
+            if ending == "it is dropped":
+                await until(lambda: front.pass_time(UNREAD_S + 1) or not front.site.connections)
+                data, _ = await read(sock)
+            else:
+                data = sock.recv(1 << 20, socket.MSG_PEEK)
+                sock.close()
+                await until(lambda: not front.site.connections)
+            return running, front.booked[-1], data.count(b"x") // len(WORD)
+
+    running, bill, got = uvloop.run(main())
+    assert bill.result == "cancelled" and running.completion_tokens <= bill.completion_tokens
+    assert 0 < got <= bill.completion_tokens <= got + PIECE_TOKENS + 1

@@ -121,10 +121,10 @@ class Reply:
             self._bills.finishing(self.arrival.client)
             self.connection.end_stream(data)
             return
-        self._bills.writing(self.arrival.client, tokens)
+        self._bills.writing(self.arrival.client, tokens, self.connection)
         if data:
             self.silent = False
-            self.connection.stream(data)
+            self.connection.stream(data, tokens)
 
 
 def _names(name: CompletionId) -> bytes:

@@ -136,7 +136,7 @@ class Site:
     def closed(self, connection: Connection) -> None:
         if client := self.connections.pop(connection, None):
             self._release(client)
-            self._bills.cut(client.arrival.client, "cancelled")
+            self._bills.hung_up(client.arrival.client)
             self._core.hung_up(clock.now(), client.arrival.client)
             self._act()
 

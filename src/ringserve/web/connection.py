@@ -44,8 +44,6 @@ METRICS_TYPE = b"Content-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
 """Prometheus's text format."""
 
 _STATUS_LINES = {s.value: b"HTTP/1.1 %d %b\r\n" % (s.value, s.phrase.encode()) for s in HTTPStatus}
-_TCP_INFO = struct.Struct("24xI92xQ16xI")
-"""`tcpi_unacked`, `tcpi_bytes_acked` and `tcpi_notsent_bytes` of `struct tcp_info`."""
 _ORIGIN = re.compile(rb"^https?://[^/?]*", re.IGNORECASE)
 """A target may be a whole URL, as a proxy is sent it."""
 _HOST = re.compile(rb"[\w.~%!$&'()*+,;=:\[\]-]*")
@@ -134,13 +132,18 @@ class Connection(asyncio.Protocol):
 
     def _progress(self) -> tuple[int, bool]:
         """How many bytes the client's machine has taken, and whether the kernel has more for it."""
-        try:
-            sock = self.transport.get_extra_info("socket")
-            info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        except OSError:  # It has just been closed.
-            return 0, False
-        on_the_way, acknowledged, waiting = _TCP_INFO.unpack(info)
+        on_the_way, acknowledged, waiting, _ = self._output.progress()
         return acknowledged, bool(on_the_way or waiting)
+
+    def tokens_sent(self) -> int | None:
+        """Of the response in progress, if some have not left this machine."""
+        return self._output.tokens_sent()
+
+    def discard_unsent(self) -> int | None:
+        """As `tokens_sent`, at the connection's end. The kernel would go on sending the others."""
+        if (tokens := self.tokens_sent()) is not None:
+            self._reset_on_close(True)
+        return tokens
 
     def check_deadlines(self, now: float) -> None:
         if self._write_by < NEVER and (acknowledged := self._progress()[0]) > self._acknowledged:
@@ -171,6 +174,7 @@ class Connection(asyncio.Protocol):
 
     def begin_response(self, headers: bytes, length: int | None = None) -> None:
         """Begin a 200, whose body follows by `stream` and `end_stream`."""
+        self._output.begin()
         # HTTP/1.0 has no chunks. But nginx, which speaks it by default, reads them, and under TLS
         # it takes even a reset for a body's end.
         self._chunked = length is None and bool(self._tls or not self._queue[0].http_1_0)
@@ -185,7 +189,10 @@ class Connection(asyncio.Protocol):
                 self._reset_on_close(True)
         self._write(self._head(200, headers))
 
-    def stream(self, data: bytes) -> None:
+    def stream(self, data: bytes, tokens: int = 0) -> None:
+        """`tokens` is how many the response has with these bytes, if they add any."""
+        if tokens:
+            self._output.tokens = tokens
         if self._chunked:
             data = b"%x\r\n%b\r\n" % (len(data), data)
         self._flusher.stream(self._output, data)

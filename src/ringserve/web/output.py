@@ -7,7 +7,10 @@ a stream is also sent to only once in `HOLD_S`. Its first and last tokens never 
 """
 
 import asyncio
+import socket
 import ssl
+import struct
+from bisect import bisect_left
 
 from ringserve import clock
 from ringserve.web.tls import Tls
@@ -17,25 +20,78 @@ HOLD_S = 0.05
 RATE_WINDOW_S = 0.5
 PIECE_BYTES = 16 << 10
 """This much is sent at once, so that a writer soon learns of a client that is not reading."""
+MARKS_AT_ONCE = 64
+"""The kernel is asked how far it has come once in this many sends."""
+_TCP_INFO = struct.Struct("24xI92xQ16xI52xQ")
+"""`tcpi_unacked`, `bytes_acked`, `notsent_bytes` and `bytes_sent` of `struct tcp_info`."""
 
 
 class Output:
-    __slots__ = ("data", "sent_at", "tls", "transport")
+    __slots__ = (
+        "_began",
+        "_flushed",
+        "_marks",
+        "_written",
+        "data",
+        "sent_at",
+        "tls",
+        "tokens",
+        "transport",
+    )
 
     def __init__(self, transport: asyncio.Transport, tls: Tls | None) -> None:
         self.transport = transport
         self.tls = tls
         self.data = b""
         self.sent_at = 0.0
+        self._written = 0
+        self.begin()
+
+    def begin(self) -> None:
+        """Count the tokens of another response."""
+        self.tokens = self._flushed = 0
+        self._began = self._written
+        self._marks: list[tuple[int, int]] = []
+        """Where each send began that may not have left, and the tokens before it."""
+
+    def progress(self) -> tuple[int, int, int, int]:
+        """The segments on the way, and the bytes acknowledged, waiting, and sent with repeats."""
+        try:
+            sock = self.transport.get_extra_info("socket")
+            info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        except OSError:  # It has just been closed.
+            return 0, 0, 0, self._written
+        return _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\xff"))  # Before Linux 4.19.
+
+    def tokens_sent(self) -> int | None:
+        """The most that can have left this machine, or None if that is all of them.
+
+        It is None too while an earlier response waits, which a reset must not take with it.
+        """
+        _, _, waiting, at_most = self.progress()
+        # A transport forgets its own buffer at a reset, and then the kernel's count is the lower.
+        sent = min(self._written - self.transport.get_write_buffer_size() - waiting, at_most)
+        del self._marks[: bisect_left(self._marks, (sent, 0))]
+        if sent < self._began:
+            return None
+        return self._marks[0][1] if self._marks else None
 
     def flush(self) -> None:
         data = self.data
         self.data = b""
         if data and not self.transport.is_closing():
             try:
-                self.transport.write(self.tls.encrypt(data) if self.tls else data)
+                data = self.tls.encrypt(data) if self.tls else data
             except ssl.SSLError:
                 self.transport.abort()
+                return
+            self.transport.write(data)
+            self._written += len(data)
+            if self.tokens > self._flushed:
+                self._marks.append((self._written - len(data), self._flushed))
+                self._flushed = self.tokens
+                if len(self._marks) % MARKS_AT_ONCE == 0:
+                    self.tokens_sent()
 
 
 class Flusher:
