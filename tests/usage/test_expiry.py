@@ -3,11 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from ringserve.proof.simulator.books import InMemory
 from ringserve.protocol.usage import Query
 from ringserve.usage import search
 from ringserve.usage.log import DAY_S
 from tests.postgres import postgres  # noqa: F401
-from tests.usage.books import NOW, ended
+from tests.usage.books import NOW, Books, ended
 from tests.usage.model import part
 from tests.usage.test_ledger import books, db  # noqa: F401
 
@@ -160,3 +161,19 @@ def test_a_resend_that_a_slower_clock_dates_before_its_first_sending_is_billed_o
     books.checkpoint(1)
     assert bill(books) == [(0, 3, 1)]
     assert not books.gaps() or order == "the resend first"
+
+
+def test_details_that_a_silent_run_holds_back_are_not_read_in_search_of_old_ones():
+    def steps(requests):
+        books, counted = Books(InMemory()), []
+        books.ledger.keep(1)
+        books.silent.add("h6")
+        books.deliver(*(ended(number, "completed") for number in range(1, requests + 1)))
+        books.checkpoint(3600)
+        books.db._connection.set_progress_handler(lambda: counted.append(1), 1)
+        books.ledger.expire(books.now)
+        work = len(counted)
+        assert books.size("requests") == requests
+        return work
+
+    assert steps(500) == steps(10)

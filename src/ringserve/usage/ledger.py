@@ -175,9 +175,9 @@ class Ledger:
         own = db.execute("SELECT requests FROM usage_limits")
         if (excess := count - (own[0][0] if own else MAX_REQUESTS)) > 0:
             for (last,) in db.execute(
-                "SELECT began FROM usage_requests WHERE COALESCE(latest, began) < ? "
+                "SELECT began FROM usage_requests WHERE began < ? AND COALESCE(latest, began) < ? "
                 "ORDER BY began LIMIT 1 OFFSET ?",
-                (latest, min(excess, EXPIRE_AT_ONCE) - 1),
+                (latest, latest, min(excess, EXPIRE_AT_ONCE) - 1),
             ) or [(now,)]:
                 before = max(before, math.nextafter(last, now))
         return min(before, latest)
