@@ -1,16 +1,17 @@
 # Limits of usage that remain
 
-These were known limits. Each has a test in `tests/usage/test_known_issues.py` that is expected to fail. I reasoned about
-each, and built none of the options below.
+These were known limits. Each has a test in `tests/usage/test_known_issues.py` that is expected to fail. Nothing below
+was built unless it says so.
 
 **Tokens that a connection lost are billed.** No fix is exact. A connection that breaks after a write looks the same to the
 gateway whether or not the client read it, and OpenAI's protocol has no receipt. Billing only what TCP acknowledged would
-bill too little when only the acknowledgement was lost, and still too much behind a proxy. One part is knowable: bytes
-that the kernel never sent, which its 64 KiB buffer bounds. But a count is booked before its write, so that a kill loses none, and
-booked counts only grow, so that reports may repeat. Taking those bytes off needs a kind of fact that retracts. That was not built.
+bill too little when only the acknowledgement was lost, and still too much behind a proxy. Bytes that the kernel never sent
+are [no longer billed](bug-unsent-tokens-billed.md), unless the answer's end is among them.
 
 **A lost ledger with no backup lacks totals older than the logs.** It says so with a gap, and an exported period is refused by its digest.
 The data is then on no disk. A fix is a second copy of all totals on other nodes, which is what `backup` makes.
+The manual of 325b3d3 says that a lost ledger costs "nothing within the logs' retention". That totals are kept for ever says what the
+ledger does not expire, not what outlives its disk. So this is a limit, and no broken promise.
 
 **A full copy-on-write disk.** A stage may be killed before its row leaves, which makes no bill wrong. I had no such file system
 to try `FS_NOCOW_FL` on. Its test only shows the cause: a stage writes to a mapping of a file on that disk.
@@ -24,5 +25,10 @@ descriptions of rings and signed deliveries, which is a new format of the log. I
 **A rebuilt ledger refuses a period that had left a late resend out.** It now has the first sending, so it counts the resend's rows as
 repeated. Which resends were left out depends on when each request's details expired, so the gap's times do not say it: the journal
 would have to keep each such request's id. The refusal says why, and no bill is wrong.
+
+I tried that. An export noted each resend that it left out beside its digest, and a rebuilt ledger dropped that request's facts of those
+dates. The test passed. But a resend is also left out while its first sending's log is away, and is counted once that comes. After a rebuild such a
+request fell from 10 rows, 3 tokens and `completed` to 4 rows, 1 token and `cancelled`, where today's ledger keeps its total. A refusal is
+better than a lost bill, so I did not keep it. The notes would have to record when each resend began to count again. That may be possible.
 
 **Cost.** Not measured.
