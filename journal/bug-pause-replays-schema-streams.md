@@ -14,3 +14,7 @@ An idle ring's probes are steps too.
 **Tests.** `test_no_pause_is_long_enough_to_end_an_answer_s_process`, and the two of an answer that was cut off.
 
 **Cost.** A cancelled answer's process stays longer, unless another answer takes its seat, and for as long as the ring is broken.
+
+**On processes,** with `stall_s = 200` and 60 streams, a host paused for 55 s cost no row, and the idle ring later ended the processes within 45 s.
+A pause of 85 s still ran 300 to 650 rows again, with or without a schema. That has another cause: a link that is silent for 60 s is taken for dead,
+which closes the epoch. The stages kept their caches, and the streams went on within a second. I did not change that.
