@@ -10,4 +10,5 @@ ring is kept while a gateway that fell silent with requests may still wait for i
 
 The cost: a reload takes up to `stall_s` (60 s) after a busy gateway is paused, cut off or loses power, unless it is
 forgotten. The loader does not wait while no other ring serves, as in a swap of the only ring, since every client would
-wait too. It goes by the gateway's last status, which may be a second old, and a loader that starts has none.
+wait too. It goes by the gateway's last status, which may be a second old. A loader that starts has none, so for its first
+`stall_s` it waits for every known gateway that has not reported (`test_a_drain_waits_for_such_a_gateway_under_the_next_loader_too`).

@@ -10,4 +10,5 @@ the load's deadline, no sign of life from its rings, and a healthy old ring, so 
 undoes a load. In the second, the generation's last whole plan is loaded under a new number, since a removed ring's name is used up.
 
 `tests/loader/test_late_failures.py` shows both. If the old generation has gone before the deadline, the load is complete, and
-the dead host is an ordinary failure, for a standby or `replace`, although the waiting `load` exits 1.
+the dead host is an ordinary failure, for a standby or `replace`, although the waiting `load` exits 1. That part
+was not attempted, and its test there is expected to fail.

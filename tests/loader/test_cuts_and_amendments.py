@@ -94,7 +94,6 @@ def test_a_move_is_called_off_if_a_link_fails_while_the_new_host_loads():
     assert world.placed() >= {(1, "east", "h1"), (1, "east", "h2")}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new loader has no last status")
 def test_a_drain_waits_for_such_a_gateway_under_the_next_loader_too():
     world = World("h1", "g1 g2")
     world.load(plan("a", EAST))
@@ -106,3 +105,5 @@ def test_a_drain_waits_for_such_a_gateway_under_the_next_loader_too():
     world.restart()
     world.run(STALL_S / 2)
     assert world.states()[1] == "draining"
+    world.run(STALL_S / 2 + 2)
+    assert world.states()[1] == "retired"

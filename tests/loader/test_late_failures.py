@@ -53,3 +53,16 @@ def test_a_swap_stops_no_ring_for_one_whose_link_has_failed_since_it_was_checked
     world["h3"].slow_models.clear()
     world.run(3)
     assert world.states()[1] == "serving"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the load is complete by then")
+def test_a_load_that_dies_in_a_drain_is_undone_if_the_drain_ends_before_its_deadline():
+    world = Answering("h1 h2")
+    world.load(plan("a", EAST))
+    world["g1"].busy = world["h1"].busy = True
+    begin(world, plan("b", {"east": "h2"}, strategy="swap", place_s=10))
+    world["h2"].up = False
+    world.run(4)
+    world["g1"].busy = world["h1"].busy = False
+    world.run(30)
+    assert serving(world) == {("a", "h1")}

@@ -142,7 +142,11 @@ class Review:
         That gateway waits for `stall_s`. No ring is kept for it while that keeps all from serving.
         """
         stall_s = self.state.live[ring.id.generation].load.plan.limits.stall_s
-        return any(map(self.fleet.healthy, self.state.answering())) and any(
+        if not any(map(self.fleet.healthy, self.state.answering())):
+            return False
+        # Only the loader before this one knew whether these had requests.
+        unheard = any(("gateway", name) not in self.fleet.heard for name in self.state.gateways)
+        return (unheard and self.now - self.started_at < stall_s) or any(
             node.requests and ring.id in node.healthy and ring.id not in node.drained
             for name, node in self.fleet.fell_silent.items()
             if name in self.state.gateways and self.now - node.heard_at < stall_s
