@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from ringserve.net.tcp import DEAD_PEER_S
 from ringserve.proof.history import now
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
@@ -130,6 +131,17 @@ def test_on_one_ring_a_pause_costs_only_its_own_length(cluster, start, record_pr
     assert not any(stage.repeated_rows for stage in run.assert_exact_usage().stages)
     resumed = [next(c.at for c in e.chunks if c.at > woke_at) for e in run.across(paused_at + 5)]
     record_property("seconds until every stream ran again", round(max(resumed) - woke_at, 2))
+
+
+@pytest.mark.xfail(reason="its links are taken for dead, so rows that were on their way run again")
+def test_a_pause_of_over_a_minute_costs_no_replay_either(cluster, start):
+    run = start(cluster.plan(EAST, stand_in=BRISK, limits={"stall_s": 200}))
+    run.load_up(40, ONCE)
+    with cluster.paused("h1"):
+        time.sleep(DEAD_PEER_S + PAUSE_S)
+    run.answers()
+    run.judge()
+    assert not any(stage.repeated_rows for stage in run.assert_exact_usage().stages)
 
 
 def test_with_no_loader_a_woken_host_learns_of_retirement_from_its_peers(
