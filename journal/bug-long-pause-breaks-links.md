@@ -11,7 +11,6 @@ acknowledges but has no room, as a paused one does. A broken link closes the epo
 
 **Fix.** None was tried. With the default `stall_s` the streams have ended by then.
 
-**Test.** `test_a_link_outlasts_a_pause_of_its_reader` in `tests/net/test_long_pauses.py` is expected to fail. It
-shows the cause, on one socket.
+**Test.** `test_a_pause_of_over_a_minute_costs_no_replay_either` in `tests/faults/test_pauses.py` is expected to fail.
 
 **Cost.** None, as nothing changed.
