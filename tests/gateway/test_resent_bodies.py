@@ -57,6 +57,26 @@ def test_the_loader_says_whether_some_gateway_would_refuse_a_hash_with_labels(mo
         assert [each for each in heard if isinstance(each, Current)][-1].older_gateways != is_new
 
 
+def test_an_older_gateway_counts_while_it_restarts_but_not_for_ever(monkeypatch):
+    def status(*fields, **named):
+        return GatewayStatus(*fields, **named, hashes_labels=not world["g2"].up)
+
+    def older():
+        world.run(8)
+        return [each for each in heard if isinstance(each, Current)][-1].older_gateways
+
+    world, heard = World(gateways="g1 g2"), []
+    hear = world._hear
+    monkeypatch.setattr(world, "_hear", lambda *both: heard.append(both[1]) or hear(*both))
+    messages = SimpleNamespace(**vars(control) | {"GatewayStatus": status})
+    monkeypatch.setattr("tests.loader.world.control", messages)
+    assert older()
+    world["g2"].up = False
+    assert older()
+    monkeypatch.setattr("ringserve.loader.fleet.RESTART_S", 10)
+    assert not older()
+
+
 def earlier_id():
     rig = Rig(load(1, a=SERVING))
     rig.call("from_loader", Current(rig.now, older_gateways=True))

@@ -197,6 +197,10 @@ class Loader:
             self._close(now, link)
         else:
             self._news |= node.hear(message)
+            if isinstance(message, control.GatewayStatus):
+                self.fleet.older_gateways.pop(node.name, None)
+                if not message.hashes_labels:
+                    self.fleet.older_gateways[node.name] = now
             if node.role == "agent" and node.has(0):
                 self.fleet.caught_up.add(node.hello.name)
 
@@ -379,7 +383,7 @@ class Loader:
         if due := [node for node in nodes if fresh or node.sent is None]:
             self._assign(due)
         recovering = moves.recovering(review)
-        older = any(gateway.lacks_labels for gateway in self.fleet.gateways.values())
+        older = self.fleet.has_older_gateways(review.now)
         for node in nodes:
             if node.asked_at is not None:
                 rings = recovering if node.role == "gateway" else ()

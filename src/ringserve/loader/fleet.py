@@ -27,6 +27,9 @@ UNSIGNED = (
     "credential was stolen, rotate, and otherwise delete its assignment.json and restart it"
 )
 
+RESTART_S = 900.0
+"""A gateway that left or fell silent may come back as it was, within about this time."""
+
 
 @dataclass
 class Question:
@@ -75,7 +78,6 @@ class Node:
     unready: dict[int, str] = field(default_factory=dict)
     requests: int = 0
     held: int = 0
-    lacks_labels: bool = False
     traffic: tuple[Traffic, ...] = ()
     trials: dict[RingId, Trial] = field(default_factory=dict)
     unreachable: tuple[Unreachable, ...] = ()
@@ -126,7 +128,6 @@ class Node:
             self.unready = status.unready
             self.requests = status.requests
             self.held = status.held
-            self.lacks_labels = not status.hashes_labels
             self.traffic = status.traffic
             self.trials = {trial.ring: trial for trial in status.trials}
         self.unreachable = status.unreachable
@@ -164,6 +165,8 @@ class Fleet:
         """Hosts whose last agent said that another would follow."""
         self.fell_silent: dict[str, Node] = {}
         """Gateways that fell silent without closing their link, as they were last heard."""
+        self.older_gateways: dict[str, float] = {}
+        """When each that lacks `hashes_labels` was last heard."""
         self.times_given_up: Counter[str] = Counter()
         self.disk_problem = ""
         """Why the journal's disk takes no more than moves, as the shell last found."""
@@ -174,6 +177,9 @@ class Fleet:
 
     def joined(self) -> list[Node]:
         return [*self.agents.values(), *self.gateways.values()]
+
+    def has_older_gateways(self, now: float) -> bool:
+        return any(now - at < RESTART_S for at in self.older_gateways.values())
 
     def silent(self, hosts: Iterable[str]) -> list[str]:
         return [host for host in hosts if host not in self.agents]

@@ -279,7 +279,7 @@ class Current(Struct, frozen=True, tag=True):
     unix_time: float = 0
     """The loader's, between the status and this answer. Usage is dated by that clock alone."""
     older_gateways: bool = False
-    """Some gateway in contact lacks `hashes_labels`."""
+    """Some gateway lacks `hashes_labels`."""
 
 
 class Verify(Struct, frozen=True, tag=True):

@@ -10,8 +10,10 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
-from ringserve.backends.interface import Pin
+from ringserve.backends.interface import ModelError, Pin
+from ringserve.backends.registry import backend_named
 from ringserve.cli.changes import new_save
 from ringserve.cli.client import Client, whoami
 from ringserve.cli.init import create_cluster
@@ -21,14 +23,26 @@ from ringserve.cli.local.processes import Listing, Node, find_running
 from ringserve.cli.terminal import say
 from ringserve.cluster import SETTINGS_FILE, Cluster, Settings
 from ringserve.errors import RingserveError
+from ringserve.plan.diff import contents
 from ringserve.plan.schema import Limits, Plan
-from ringserve.protocol.operator import Fetched, GetLoad, GetStatus, Saved, Settled, Status, Wait
+from ringserve.protocol.operator import (
+    Fetched,
+    GetHistory,
+    GetLoad,
+    GetStatus,
+    History,
+    Saved,
+    Settled,
+    Status,
+    Wait,
+)
 
 POLL_S = 0.1
 EXPLAIN_S = 15.0
 """How often a start that drags on says what it is waiting for."""
 STRAGGLER_S = 30.0
 """Once some ring serves, how long a resumed cluster's other rings are waited for."""
+REASON = "ringserve up"
 DRAIN_S_OF_050 = 180
 LOST_S_OF_050 = 5
 
@@ -87,6 +101,8 @@ async def load_or_resume(
 ) -> None:
     """The journal wins over the plan that `up` loaded last time, since later loads replaced it."""
     live = (await client.ask(GetLoad("newest"), Fetched)).load
+    if given and live and await _was_loaded_before_an_upgrade(client, memory, *given, live.pin):
+        memory.plan = next(_digests(*given))
     memory.write(client.cluster.folder)  # Only now, so that a mistyped --store is not remembered.
     if given is None or (live and (memory.example or memory.plan in _digests(*given))):
         if live:
@@ -97,12 +113,35 @@ async def load_or_resume(
         await asyncio.sleep(POLL_S)
     memory.plan = ""  # If this load is interrupted, the last plan is no longer the one to resume.
     memory.write(client.cluster.folder)
-    save = new_save(client, *given, {"by": whoami(), "reason": "ringserve up"})
+    save = new_save(client, *given, {"by": whoami(), "reason": REASON})
     generation = (await client.ask(save, Saved)).generation
     say(f"generation {generation} is saved")
     await client.ask(Wait(generation), Settled)
     memory.plan = next(_digests(*given))
     memory.write(client.cluster.folder)
+
+
+async def _was_loaded_before_an_upgrade(
+    client: Client, memory: Memory, plan: Plan, pin: Pin, newest: Pin
+) -> bool:
+    """The stored digest then holds an earlier release's arithmetic, which only the journal has.
+
+    Arithmetic that this machine cannot repeat does need a new load.
+    """
+    if not memory.plan or memory.plan in _digests(plan, pin):
+        return False
+    pins = [newest]
+    own = [row for row in (await client.ask(GetHistory(), History)).loads if row.reason == REASON]
+    if own and (load := (await client.ask(GetLoad(own[-1].generation), Fetched)).load):
+        pins.append(load.pin)
+    for each in pins:
+        earlier = replace(pin, arithmetic=each.arithmetic, digests=contents(pin))
+        if memory.plan in _digests(plan, earlier):
+            with suppress(ModelError):
+                verify = backend_named(pin.backend).verify
+                await asyncio.to_thread(verify, Path(plan.model), earlier, range(1))
+                return True
+    return False
 
 
 def _digests(plan: Plan, pin: Pin) -> Iterator[str]:

@@ -1,0 +1,76 @@
+"""An upgrade changes a model's pin, which must not pass for a change of the plan of `up`."""
+
+import asyncio
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+pytest.importorskip("tokenizers")
+
+from ringserve.backends.llama.backend import Llama
+from ringserve.backends.llama.checkpoint import Checkpoint
+from ringserve.backends.llama.fingerprint import arithmetic
+from ringserve.cli.local.start import _digests, load_or_resume
+from ringserve.plan.schema import Plan
+from ringserve.proof.plans import ring
+from ringserve.protocol import operator as op
+from tests.backends.models import tiny_model
+
+
+class LoadsAnewError(Exception):
+    pass
+
+
+@pytest.fixture
+def given(tmp_path):
+    folder = tiny_model(tmp_path / "a")
+    pin = Llama().pin(folder, {})
+    return Plan("m", str(folder), (ring("r", "h1", pin.layers),)), pin
+
+
+def as_of(version, plan, pin):
+    old = arithmetic(Checkpoint(Path(plan.model), None).config, version)
+    digests = {name: digest.split()[0] for name, digest in pin.digests.items()}
+    return replace(pin, arithmetic=old, digests=digests)
+
+
+def resumes(given, first, newest):
+    """`up` loaded the pin `first` as generation 1, and `newest` has replaced it."""
+    loads = {1: first, "newest": newest}
+
+    async def ask(request, _):
+        if isinstance(request, op.GetLoad):
+            pin = loads[request.which]
+            return op.Fetched(pin and SimpleNamespace(generation=2, pin=pin))
+        if isinstance(request, op.GetHistory):
+            return op.History((op.LoadRow(1, "retired", reason="ringserve up"),), ())
+        raise LoadsAnewError
+
+    stored = next(_digests(given[0], first or as_of(1, *given)))
+    memory = SimpleNamespace(example=False, plan=stored, write=lambda folder: None)
+    client = SimpleNamespace(ask=ask, cluster=SimpleNamespace(folder=None))
+    try:
+        asyncio.run(load_or_resume(client, memory, given, []))
+    except LoadsAnewError:
+        return False
+    assert memory.plan == next(_digests(*given)), "the old pin will not be kept for ever"
+    return True
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_the_same_plan_does_not_bring_back_replaced_weights(given, version):
+    first = as_of(version, *given)
+    assert resumes(given, first, replace(first, arithmetic="of another model", digests={}))
+
+
+def test_nor_does_it_once_the_journal_has_dropped_the_first_load(given):
+    assert resumes(given, None, replace(as_of(1, *given), digests={}))
+
+
+def test_other_weights_are_loaded_and_so_is_what_this_machine_computes_differently(given):
+    first = as_of(1, *given)
+    assert not resumes(given, replace(first, digests=first.digests | {"x": "y"}), first)
+    foreign = replace(first, arithmetic="llama 1, on another engine")
+    assert not resumes(given, foreign, foreign)
