@@ -58,7 +58,17 @@ class Writers:
                 _libc.inotify_rm_watch(self._events, watch)
         self._sources = sources
 
+    def before_reading(self) -> None:
+        """Linux would merge a reader's `open` with a writer's that is still unread.
+
+        Opening the folder puts another event between them, for every process that follows it.
+        """
+        self.follow()
+        with suppress(OSError):
+            os.close(os.open(Path(os.path.realpath(self._path)).parent, os.O_RDONLY))
+
     def any(self) -> bool:
+        self.before_reading()
         try:
             with self._path.open("rb") as file:
                 fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # SIGIO would end this process.

@@ -163,6 +163,29 @@ def test_a_file_that_is_still_open_for_writing_changes_nothing(tmp_path, is_new)
 
 
 @pytest.mark.usefixtures("either_user")
+def test_no_gateway_s_read_hides_a_new_file_s_writer_from_another(tmp_path):
+    path = tmp_path / "keys.toml"
+    gateways = [keys_from(tmp_path, b'a = "old"'), ApiKeys(path), ApiKeys(path)]
+    path.unlink()
+    with path.open("w"):
+        for keys in gateways * 3 * SETTLED_LOOKS:
+            keys.refresh()
+        assert [keys.tenant(b"Bearer old") for keys in gateways] == ["a"] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=ApiError, reason="Linux merges events, so they cannot count")
+@pytest.mark.parametrize("other", ["r", "a"])
+def test_no_other_program_hides_the_writer_of_another_user_s_file(tmp_path, monkeypatch, other):
+    monkeypatch.setattr("fcntl.fcntl", Mock(side_effect=PermissionError))
+    keys, path = keys_from(tmp_path, b'a = "old"'), tmp_path / "keys.toml"
+    path.unlink()
+    with path.open("w"):
+        path.open(other).close()
+        look(keys, 3 * SETTLED_LOOKS)
+        assert keys.tenant(b"Bearer old") == "a"
+
+
+@pytest.mark.usefixtures("either_user")
 @pytest.mark.parametrize("way", ["truncate", "rename", "link"])
 def test_a_revocation_with_no_writer_left_counts_at_once(tmp_path, way):
     keys = keys_from(tmp_path, b'a = "old"')

@@ -71,8 +71,7 @@ class ApiKeys:
         """Call every `files.LOOK_S`. This blocks, and may run beside the other methods."""
         if not self._is_a_file:
             return
-        # Linux would merge a writer's `open`, while that is unread, with the one below.
-        self._watch.writers.follow()
+        self._watch.writers.before_reading()
         data, problem = None, None
         try:
             data = self._read()
