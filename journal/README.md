@@ -131,9 +131,14 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [An amendment from another folder could not move off a dead host](bug-amendment-needs-dead-host.md)
 - [`load --amend` succeeded for a ring that could not start](bug-amendment-reports-success.md)
 - [An amendment changed the model's folder unchecked](bug-amendment-to-wrong-folder.md)
+- [The check for an archiver missed one, and refused a safe quorum](bug-archiver-check-misjudges.md)
+- [An archiver of the log confirmed commits in the replica's place](bug-archiver-confirms-for-the-replica.md)
 - [An archiver of PostgreSQL's log stopped loads and keyed requests](bug-archiver-taken-for-a-replica.md)
+- [An argument that was not UTF-8 gave a traceback](bug-argument-not-utf-8.md)
 - [YaRN's attn_factor was applied, though the reference ignores it](bug-attn-factor.md)
 - [`backup` copied a damaged file, and could not finish on a slow link](bug-backup-of-damage.md)
+- [A backup copied ledger rows that no report could read](bug-backup-of-unreadable-rows.md)
+- [A restored base backup lacked usage and said complete](bug-base-backup-with-no-later-load.md)
 - [A plug-in's big-endian weights changed their values in a stage](bug-big-endian-weights.md)
 - [A brief drain made a failed load the standing one for good](bug-brief-drain-made-a-failed-load-standing.md)
 - [A canary was placed on a drained ring](bug-canary-on-drained-ring.md)
@@ -144,32 +149,42 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A costly pattern failed in one attempt and passed in another](bug-costly-pattern-depends-on-attempt.md)
 - [A reload of a crowded ring refused every new request](bug-crowded-reload-refuses-everyone.md)
 - [A gateway that is cut off together with a ring goes on using weights that were rolled back or unloaded](bug-cut-off-gateway-old-weights.md)
+- [A leader that was cut off from every node kept the lead](bug-cut-off-leader-keeps-the-lead.md)
+- [A loader that was cut off put a third generation on hosts whose rings answered](bug-cut-off-loader-places-third-generation.md)
 - [A damaged `keys.sqlite` was in no `status`, and moving it away gave a key a second answer](bug-damaged-keys-file.md)
 - [A damaged row of the ledger stopped the loader at every start](bug-damaged-ledger-row-stopped-the-loader.md)
 - [A damaged total was in no status, and was backed up](bug-damaged-total-in-backups.md)
 - [A draft call became a real one if text came before the thinking](bug-draft-call-after-text.md)
 - [A drain cut the answers of a gateway that was cut off from the loader](bug-drain-cuts-unheard-gateway.md)
+- [A short cut of a gateway during a drain ended its streams](bug-drain-ends-before-tokens-arrive.md)
 - [The last ring could be drained without `--force`](bug-drain-of-last-ring-in-a-swap.md)
 - [After a lost journal, `drain` refused a real host](bug-drain-refuses-real-host.md)
 - [`drain` returned while the host still answered](bug-drain-returns-too-early.md)
 - [The hosts of a drained ring were problems in `status`](bug-drained-ring-hosts-are-problems.md)
 - [A drained ring that was switched off counted as recovering](bug-drained-ring-recovers-for-ever.md)
+- [A dump that was restored under a running leader went unnoticed](bug-dump-restored-under-a-leader.md)
 - [A report of no time closed the books over open gaps](bug-empty-report-closed-the-books.md)
 - [An end token that was not special was sent as text](bug-end-token-text.md)
 - [Exit statuses, `--json` after Ctrl-C and `check` on a host departed from the manual](bug-exit-statuses-and-json.md)
 - [Expiry dropped the usage of long answers, and of a paused loader](bug-expiry-dropped-live-usage.md)
+- [Expiry read every request while a run was silent](bug-expiry-read-every-request.md)
 - [An exported period changed when its digest was lost with the store and the only gateway's disk](bug-export-digest-lost-everywhere.md)
+- [A ring that an amendment added failed a generation that served](bug-failed-amendment-fails-the-generation.md)
 - [A failed load stranded the generation that served](bug-failed-load-strands-serving-generation.md)
 - [A failed load that had all traffic was passed over](bug-failed-load-with-all-traffic.md)
 - [A failed `replace` moved a ring that waited](bug-failed-replace-moves-waiting-ring.md)
 - [A failed `rollback N` made N the default](bug-failed-rollback-set-the-default.md)
 - [The rings of a failed load took all traffic](bug-failed-rollout-takes-all-traffic.md)
 - [Three ways in which a failed swap left nothing to answer](bug-failed-swap-leaves-nothing.md)
+- [A failover could end begun answers under costly schemas](bug-failover-of-costly-schemas.md)
 - [After a loader with a fast clock, every report was complete](bug-fast-clock-made-reports-complete.md)
 - [Complete periods gained gaps that had nothing to do with them](bug-final-periods-reopened.md)
 - [48 strict tools with a `uri` field were refused](bug-formats-in-many-tools.md)
+- [A gateway's credential could book rows, or end a host's log](bug-gateway-could-book-rows.md)
 - [Limits of gateways and credentials that stay](bug-gateway-is-trusted.md)
 - [A paused gateway gave new requests to rejected weights](bug-gateway-misses-rollback.md)
+- [One gateway's read of a new keys file hid its writer from another](bug-gateways-hide-a-keys-file-s-writer.md)
+- [A host that was given up before `recover` never became a spare](bug-given-up-host-forgotten.md)
 - [A rollback that failed on its second ring could not be repeated](bug-half-failed-rollback.md)
 - [A resend by completion id ignored `Ringserve-Generation`](bug-header-ignored-in-resend.md)
 - [Requests that a gateway had held got rejected weights](bug-held-requests-get-rejected-weights.md)
@@ -182,55 +197,78 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A flipped bit in the journal was believed](bug-journal-flipped-bit.md)
 - [`load --keep-hosts` gave up with no loader](bug-keep-hosts-does-not-wait.md)
 - [`--keep-hosts` threw the ring's spare away](bug-keep-hosts-drops-the-spare.md)
+- [`load --keep-hosts` waited for ever for a loader of an earlier release](bug-keep-hosts-waits-for-an-older-loader.md)
 - [`usage --keep` could not relieve a full ledger](bug-keep-on-full-ledger.md)
+- [A loader's restart left a hole in a gateway's copy of the keys](bug-key-copy-cut-off.md)
+- [A key that was lost with the store and the only gateway got a second answer](bug-key-lost-with-the-only-gateway.md)
 - [A step of the loader's clock billed keyed requests twice, or not at all](bug-keys-dated-on-another-clock.md)
 - [A revoked key worked while any process had the keys file open for writing](bug-keys-file-held-open.md)
+- [A gateway that did not own its keys file took a writer's pause for its end](bug-keys-file-of-another-user.md)
 - [A broken keys file ended all rereading, and a half-saved one locked tenants out](bug-keys-file.md)
 - [Keys that came from a pipe were revoked 0.7 s after the start](bug-keys-from-a-pipe.md)
+- [After a failover of PostgreSQL in a canary, its promotion stopped keyed requests](bug-keys-refused-after-a-failover-in-a-canary.md)
 - [One request that lacked room blocked all tenants](bug-lack-of-room-blocks-all.md)
 - [Loads and keys were confirmed that a replica lacked](bug-lagging-replica.md)
 - [A large usage report always failed on PostgreSQL](bug-large-report.md)
 - [A plan within the stated limits could not be reloaded](bug-largest-plan-not-reloadable.md)
+- [Two loads that failed late left nothing that answers](bug-late-failure-is-not-undone.md)
+- [A gateway of the last release answered a new generation with other prompts](bug-late-gateway-answers-new-generation.md)
 - [A call to the ledger was never given up](bug-ledger-call-hangs.md)
 - [A folder's list of control tokens was ignored](bug-listed-control-tokens.md)
 - [A live move swamped the head](bug-live-move-swamps-head.md)
 - [Under a response format, calls and JSON were confused](bug-llama3-call-escapes-schema.md)
+- [Two loaders deposed each other for ever when the journal was slow to read](bug-loaders-depose-each-other.md)
 - [A ring's only host that dropped large packets was never moved](bug-lone-host-drops-large-packets.md)
 - [A ring's only host kept its moved stages when it woke with no loader](bug-lone-host-keeps-stages.md)
 - [A long lease kept a ring's only host from being replaced](bug-lone-host-long-lease.md)
+- [A pause of over a minute runs rows again (open)](bug-long-pause-breaks-links.md)
+- [Answers that take turns on a slow ring pause for many minutes](bug-long-pauses-on-a-slow-ring.md)
 - [One long prompt shut out short ones](bug-long-prompt-shuts-out-short-ones.md)
+- [Two long prompts took another tenant's share](bug-long-prompts-take-anothers-share.md)
 - [The longest silence cut and refused sound requests](bug-longest-silence-cuts-sound-requests.md)
 - [Three formats took invalid text](bug-loose-formats.md)
 - [A lost journal gave a complete report without the runs that it had known](bug-lost-journal-forgot-runs.md)
+- [A lost journal lost the history and the plans of ended loads](bug-lost-journal-loses-history.md)
+- [After a loss of the journal, a node that had been cut off vouched for runs that it never heard of](bug-lost-journal-trusted-a-cut-off-node.md)
 - [A key got a second answer while the gateway that had it was silent](bug-lost-key-silent-gateway.md)
 - [With the replica down, loaders used up PostgreSQL's connections](bug-lost-replica-uses-connections.md)
 - [Chats of many short messages froze the gateway](bug-many-messages-freeze-the-gateway.md)
 - [Thousands of tenants nearly stopped the ring](bug-many-tenants-stop-ring.md)
 - [Mask processes outlived their answers, and a killed one blamed the schema](bug-mask-processes.md)
+- [Memory that changed under a running stage gave a wrong answer](bug-memory-changes-under-a-stage.md)
+- [An answer that mentioned `<think>` lost its tool call](bug-mention-of-think.md)
 - [A web page or a proxy could read every tenant's metrics](bug-metrics-foreign-host.md)
 - [A repeated key counted towards minProperties](bug-min-properties-repeats.md)
 - [Lowering `mirror_rows` freed nothing](bug-mirror-stays-large.md)
 - [A live move cut a preempted answer](bug-move-cuts-preempted-answer.md)
 - [A move to a dead host held up the standby](bug-move-holds-up-standby.md)
+- [`replace` handed a working ring to a host whose link had failed meanwhile](bug-move-onto-a-cut-host.md)
 - [A move onto a drained host took the last ring out](bug-move-onto-drained-host.md)
+- [A store that was only moved refused an older release's exports](bug-moved-store-doubted-old-exports.md)
 - [`load` succeeded while a host's old machine still answered, if the new one had its DNS name](bug-new-machine-same-address.md)
 - [Long after a restore, a failed swap was not undone](bug-no-restoration-after-restore.md)
 - [Shares of the cache did not hold in a live move](bug-no-share-in-live-move.md)
+- [A stage could not start on a full disk once the spare records were used](bug-no-spare-record-on-a-full-disk.md)
 - [A tokenizer's normalizer could make a control token of a user's text](bug-normalizer-makes-a-token.md)
+- [Parameters that may be null escaped a strict tool's schema](bug-nullable-parameters.md)
 - [Beside an old gateway that was cut off, a reload never ended](bug-old-gateway-holds-a-drain.md)
 - [After a restore, a generation that had been replaced answered again](bug-old-journal-revives-generation.md)
 - [Before Linux 6.15, a ring stayed down long after a cut](bug-old-kernel-after-a-cut.md)
+- [An older standby looked well to a gateway that dropped large packets](bug-older-standby-gets-no-probe.md)
 - [An overlapping oneOf was taken for anyOf in keys](bug-one-of-in-keys.md)
 - [Faults of hosts that stay open, and why](bug-open-in-health.md)
+- [An export of many pages kept gaps that its digest had cleared](bug-paged-export-kept-gaps.md)
 - [A moment with no free descriptor skipped a usage log for good](bug-passing-errors-taken-for-losses.md)
 - [A pattern's dot and white space were Python's](bug-pattern-dot.md)
 - [A short pause let a load that could not succeed take over](bug-pause-lets-a-load-take-over.md)
+- [A pause of over 15 s made every stream under a schema replay](bug-pause-replays-schema-streams.md)
 - [A paused leader kept PostgreSQL's ledger locked](bug-paused-leader-locks-ledger.md)
 - [A restored journal gave one placement number to two sets of hosts](bug-placement-number-twice.md)
 - [A plain chat's completion id had two answers across an upgrade](bug-plain-resend-across-upgrade.md)
 - [A plug-in's 64-bit ids changed the prompt](bug-plug-in-ids.md)
 - [A plug-in's tokenizer passed its trial and then ended the gateway](bug-plug-in-random-seed.md)
 - [A plug-in with only load failed if it declared the protocol](bug-plug-in-with-only-load.md)
+- [A plug-in whose slice took no new attributes no longer loaded](bug-plug-in-with-slots.md)
 - [A prompt could depend on the gateway's random secret](bug-prompt-depends-on-secret.md)
 - [Reasoning did not reach templates that call it thinking](bug-reasoning-as-thinking.md)
 - [A rebuilt ledger changed periods that had been complete](bug-rebuilt-ledger-changed-complete-periods.md)
@@ -240,17 +278,25 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A failed rollback, repeated, went one load further back](bug-repeated-rollback-goes-further.md)
 - [`replace` cut the answer of a gateway that was cut off from the loader](bug-replace-cuts-unheard-gateway.md)
 - [`load` succeeded while a replaced gateway still served the old generation](bug-replaced-gateway-not-fenced.md)
+- [A host that an operator had replaced became the standby of a plan that left it out](bug-replaced-host-becomes-a-spare.md)
 - [A burst of replays dropped the gateway's link, for ever](bug-replays-drop-the-link.md)
 - [Requests took gigabytes against a bound of 512 MiB](bug-request-memory.md)
 - [A resend after a rollback got 429, or the rejected weights](bug-resend-after-rollback.md)
 - [A resend was counted twice once its first sending was forgotten](bug-resend-counted-twice.md)
 - [A resend by the client's own key first ran on the newer generation](bug-resend-runs-on-newer-generation.md)
+- [In an upgrade, an older gateway that had been restarting refused a true resend](bug-resend-to-a-restarting-older-gateway.md)
+- [A resend under a loader with a slower clock took the first sending's bill back](bug-resend-under-slower-clock-unbilled.md)
+- [A resend with another label or `model` was answered](bug-resend-with-another-label.md)
 - [A resend with another `cache_salt` was answered](bug-resend-with-another-salt.md)
 - [A waiting amendment was made again after a loader's restart](bug-resent-change-is-made-twice.md)
 - [Other writers could use up the journal's reserve](bug-reserve-taken.md)
+- [A reset or a restart of an agent ended a drain](bug-reset-ends-a-drain.md)
 - [After a restore, `load` succeeded while a gateway that the journal lacked still answered](bug-restore-forgets-gateway.md)
 - [A restore undid an amendment of the standbys, with every node up](bug-restore-mixes-standbys.md)
+- [A restored PostgreSQL database passed for a promotion, or for a restart](bug-restored-database.md)
+- [A store restored from a dump or a copied folder lacked usage, and the report said complete](bug-restored-dump-had-no-gap.md)
 - [Agents' memory rose with every reload](bug-retired-heads-stay-in-memory.md)
+- [After a lost store, a host that returned stopped every keyed request](bug-returning-host-holds-keys.md)
 - [Two rings passed a prompt to and fro for ever](bug-rings-pass-a-prompt-round.md)
 - [After a restore, `rollback` loaded weights that had been unloaded](bug-rollback-after-a-missed-unload.md)
 - [After a restore, a rollback skipped a load](bug-rollback-after-restore.md)
@@ -268,9 +314,12 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A second late resend reopened an exported period](bug-second-late-resend-reopened-a-period.md)
 - [The last stage's second record died with its agent, and could kill it](bug-second-record-died-with-its-agent.md)
 - [A low `hung_s` stopped a sound ring](bug-short-hung-s-stops-ring.md)
+- [A gateway that every ring had shut out still passed `/health`](bug-shut-out-gateway-stays-healthy.md)
 - [In a rolling upgrade, a sick gateway can get a sound head moved (open)](bug-sick-gateway-moves-a-head.md)
 - [Requests could be silent without bound](bug-silences-without-bound.md)
 - [Connections that said nothing used up a node's files](bug-silent-connections.md)
+- [The simulator blamed a failed load for what an unload did](bug-simulator-blames-a-failure-for-an-unload.md)
+- [A new store dropped keys that a slow clock had dated](bug-slow-clock-loses-keys.md)
 - [Slow commits kept the loader's timers from running out](bug-slow-commits.md)
 - [A new loader or generation took a slow host for normal](bug-slow-host-forgotten.md)
 - [A slow reader's answer was cut, and looked complete behind nginx](bug-slow-readers-cut.md)
@@ -280,15 +329,21 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Stages moved to a host that the plan did not name](bug-spare-that-no-plan-names.md)
 - [A standby's fault ended a restoration](bug-standby-ends-restoration.md)
 - [In a drain, a standby that was in use got a second host's stages](bug-standby-in-use-taken-again.md)
+- [A load that never had all traffic for good counted as the standing one](bug-standing-load-that-never-stood.md)
 - [`status --check` exited 3 when no gateway could answer](bug-status-misses-no-service.md)
 - [A schema's mask steers some valid answers](bug-steered-answers.md)
 - [SIGTERM cut answers that clients were still reading](bug-stop-cuts-unsent-answers.md)
+- [SIGTERM to a host that was checking weights failed a load](bug-stopping-agent-blames-weights.md)
+- [A stopping gateway ended streams that only waited for their link](bug-stopping-gateway-ends-paced-replays.md)
 - [A stopping gateway gave up on a request in under a second](bug-stopping-gives-up-early.md)
+- [Storage that dropped unsynced writes lost usage, and the report said complete](bug-storage-dropped-writes-in-silence.md)
 - [`load` said "saved", and `backup` succeeded, with the store's files gone](bug-store-files-deleted.md)
 - [One tenant's streams took another's share of prefill](bug-streams-take-prefill.md)
 - [A stage that stuttered was not left](bug-stuttering-stage-stays.md)
 - [A gateway that started while its predecessor stopped never read that one's usage](bug-successor-ignored-its-predecessor.md)
+- [A swap stopped a ring for one whose link had failed meanwhile](bug-swap-checks-links-once.md)
 - [After 50 loads, a failed swap was not undone](bug-swap-not-restored-after-50-loads.md)
+- [A swap beside a dead ring answered nothing for a minute](bug-swap-waits-beside-a-dead-ring.md)
 - [A takeover and a stage's restart read the model's folder](bug-takeover-reads-the-folder.md)
 - [A template that edits text let a user forge a turn](bug-template-joins-a-token.md)
 - [Thinking could not be turned off where the model opens it](bug-thinking-off-ignored.md)
@@ -302,13 +357,20 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Two long prompts shut out another tenant (open)](bug-two-long-prompts-shut-out-a-tenant.md)
 - [`unload` did not name a host whose former machine still had the stages](bug-two-machines-one-name.md)
 - [A key that was never answered got 410](bug-unanswered-key-gets-410.md)
+- [An `unload` or `undrain` that no node had heard was lost with the journal](bug-unheard-command-lost-with-the-journal.md)
 - [The loader restored weights that were unloaded](bug-unloaded-weights-restored.md)
 - [A request that waited to be parsed had no time limit](bug-unparsed-body-waits.md)
+- [Tokens that never left the gateway's machine were billed](bug-unsent-tokens-billed.md)
+- [After an upgrade, the same `up` brought back replaced weights](bug-up-after-an-upgrade.md)
 - [`up` put the old weights back after the upgrade from 0.5.0](bug-up-reloads-after-upgrade.md)
 - [`up v7.toml` served v8 after an interrupted `up v8.toml`](bug-up-serves-interrupted-plan.md)
 - [A failed `up` cut a running cluster off from its loader](bug-up-takes-foreign-folder.md)
+- [An upgraded gateway changed a running generation's grammars](bug-upgrade-changed-grammars.md)
+- [An upgraded gateway changed the grammars of a plug-in's running generation](bug-upgrade-changed-plug-in-grammars.md)
 - [An upgraded gateway changed a running generation's prompts](bug-upgrade-changed-prompts.md)
 - [An upgrade reopened periods if a backup had ever been restored](bug-upgrade-doubted-old-restores.md)
 - [An upgrade could stop the ring that an unloaded rollback had left](bug-upgrade-drains-ring-after-unloaded-rollback.md)
 - [Limits of usage that remain](bug-usage-limits-that-remain.md)
+- [`status` could not tell upgraded nodes from those of 0.6.0](bug-version-hides-an-upgrade.md)
+- [An answer that waited for its turn got short prompts refused](bug-waiting-turn-refuses-short-prompts.md)
 - [A request's wait followed rings that could not answer it](bug-waits-by-other-rings.md)
