@@ -1,6 +1,7 @@
 """What a slow reader gets, and is billed: the site over a real socket, with no ring."""
 
 import asyncio
+import select
 import socket
 import ssl
 from collections import defaultdict
@@ -313,3 +314,28 @@ def test_tokens_that_the_kernel_never_sent_are_not_billed(tmp_path, stream, endi
     running, bill, got = uvloop.run(main())
     assert bill.result == "cancelled" and running.completion_tokens <= bill.completion_tokens
     assert 0 < got <= bill.completion_tokens <= got + PIECE_TOKENS + 1
+
+
+def test_a_client_that_closes_only_its_sending_half_is_billed_for_all_that_it_can_read(tmp_path):
+    async def main():
+        async with asked(tmp_path, False, b"1.1", True) as (front, sock):
+            ours = front.connection.transport.get_extra_info("socket")
+            ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+            for index in range(40):  # More than the client's buffer holds, and less than ours.
+                front.give(front.opens[0], index, WORD, 0)
+            await until(lambda: front.connection.tokens_sent() is not None)
+            late, hung_up = [], front.bills.hung_up
+
+            def read_before_the_socket_closes(client):
+                hung_up(client)
+                while select.select([sock], [], [], 0.3)[0] and (data := sock.recv(1 << 20)):
+                    late.append(data)
+
+            front.bills.hung_up = read_before_the_socket_closes
+            sock.shutdown(socket.SHUT_WR)
+            await until(lambda: not front.site.connections)
+            data, _ = await read(sock)
+            return front.booked[-1], (b"".join(late) + data).count(b"x") // len(WORD)
+
+    bill, got = uvloop.run(main())
+    assert bill.result == "cancelled" and 0 < got <= bill.completion_tokens

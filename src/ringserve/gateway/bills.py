@@ -4,7 +4,7 @@ The core reports an answer as it is made, but a slow client's text waits in the 
 are held to what has been written, and an answer is `completed` only with its last piece. Each word
 goes to the books just before its bytes are written, so that a kill cannot leave them unbilled.
 But the ledger takes no count back. So it hears of a running answer only as far as the kernel has
-sent it, and what is still unsent when the connection ends is discarded, and never billed.
+sent it, and what is still unsent when the connection breaks is discarded, and never billed.
 """
 
 from collections.abc import Callable, Mapping

@@ -98,7 +98,7 @@ class Connection(asyncio.Protocol):
         self._queue: deque[Exchange] = deque()
         """Requests that are read. The first is being answered, if `_answering`."""
         self._answering = self._in_head = self._deaf = self._upgrading = self._chunked = False
-        self._resets = self._closing = False
+        self._resets = self._closing = self._stopped_reading = False
         self._leaving = False
         """The response is all written, but the kernel has not taken it all."""
         self._unparsed_bytes = self._acknowledged = 0
@@ -140,7 +140,12 @@ class Connection(asyncio.Protocol):
         return self._output.tokens_sent()
 
     def discard_unsent(self) -> int | None:
-        """As `tokens_sent`, at the connection's end. The kernel would go on sending the others."""
+        """As `tokens_sent`, at the connection's end. The kernel would go on sending the others.
+
+        A client that is still there could read more before the socket closes, so it is sent all.
+        """
+        if not (self._stopped_reading or self._output.is_broken()):
+            return None
         if (tokens := self.tokens_sent()) is not None:
             self._reset_on_close(True)
         return tokens
@@ -152,6 +157,7 @@ class Connection(asyncio.Protocol):
         if self._closing and now > self._read_by and not self.unsent:
             self.transport.close()
         elif now > self._write_by:
+            self._stopped_reading = True
             self.transport.abort()
         elif now > self._read_by and not (self._queue or self._closing):
             if self._reading and not self._deaf:

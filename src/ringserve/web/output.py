@@ -11,6 +11,7 @@ import socket
 import ssl
 import struct
 from bisect import bisect_left
+from contextlib import suppress
 
 from ringserve import clock
 from ringserve.web.tls import Tls
@@ -22,6 +23,7 @@ PIECE_BYTES = 16 << 10
 """This much is sent at once, so that a writer soon learns of a client that is not reading."""
 MARKS_AT_ONCE = 64
 """The kernel is asked how far it has come once in this many sends."""
+_TCP_CLOSE = 7
 _TCP_INFO = struct.Struct("24xI92xQ16xI52xQ")
 """`tcpi_unacked`, `bytes_acked`, `notsent_bytes` and `bytes_sent` of `struct tcp_info`."""
 
@@ -62,6 +64,13 @@ class Output:
         except OSError:  # It has just been closed.
             return 0, 0, 0, self._written
         return _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\xff"))  # Before Linux 4.19.
+
+    def is_broken(self) -> bool:
+        """Whether the kernel has ended the connection, and so will send no more."""
+        with suppress(OSError):  # It has just been closed.
+            sock = self.transport.get_extra_info("socket")
+            return bool(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == _TCP_CLOSE)
+        return False
 
     def tokens_sent(self) -> int | None:
         """The most that can have left this machine, or None if that is all of them.
