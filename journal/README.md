@@ -150,6 +150,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A reload of a crowded ring refused every new request](bug-crowded-reload-refuses-everyone.md)
 - [A gateway that is cut off together with a ring goes on using weights that were rolled back or unloaded](bug-cut-off-gateway-old-weights.md)
 - [A leader that was cut off from every node kept the lead](bug-cut-off-leader-keeps-the-lead.md)
+- [A cut-off loader keeps the lead the second time (open)](bug-cut-off-loader-keeps-the-lead-again.md)
 - [A loader that was cut off put a third generation on hosts whose rings answered](bug-cut-off-loader-places-third-generation.md)
 - [A damaged `keys.sqlite` was in no `status`, and moving it away gave a key a second answer](bug-damaged-keys-file.md)
 - [A damaged row of the ledger stopped the loader at every start](bug-damaged-ledger-row-stopped-the-loader.md)
@@ -185,6 +186,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A paused gateway gave new requests to rejected weights](bug-gateway-misses-rollback.md)
 - [One gateway's read of a new keys file hid its writer from another](bug-gateways-hide-a-keys-file-s-writer.md)
 - [A host that was given up before `recover` never became a spare](bug-given-up-host-forgotten.md)
+- [A client that closed only its sending half got tokens that were not billed](bug-half-close-gets-unbilled-tokens.md)
 - [A rollback that failed on its second ring could not be repeated](bug-half-failed-rollback.md)
 - [A resend by completion id ignored `Ringserve-Generation`](bug-header-ignored-in-resend.md)
 - [Requests that a gateway had held got rejected weights](bug-held-requests-get-rejected-weights.md)
@@ -245,6 +247,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [`replace` handed a working ring to a host whose link had failed meanwhile](bug-move-onto-a-cut-host.md)
 - [A move onto a drained host took the last ring out](bug-move-onto-drained-host.md)
 - [A store that was only moved refused an older release's exports](bug-moved-store-doubted-old-exports.md)
+- [After a loader's restart, drains wait for a gateway that was already dead (open)](bug-new-loader-waits-for-a-dead-gateway.md)
 - [`load` succeeded while a host's old machine still answered, if the new one had its DNS name](bug-new-machine-same-address.md)
 - [Long after a restore, a failed swap was not undone](bug-no-restoration-after-restore.md)
 - [Shares of the cache did not hold in a live move](bug-no-share-in-live-move.md)

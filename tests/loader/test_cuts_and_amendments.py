@@ -107,3 +107,15 @@ def test_a_drain_waits_for_such_a_gateway_under_the_next_loader_too():
     assert world.states()[1] == "draining"
     world.run(STALL_S / 2 + 2)
     assert world.states()[1] == "retired"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its last loader knew that")
+def test_a_new_loader_s_drain_does_not_wait_for_a_gateway_that_had_died_idle():
+    world = World("h1", "g1 g2")
+    world.load(plan("a", EAST))
+    world["g2"].up = False
+    world.run(10)
+    world.restart()
+    begin(world, plan("b", EAST))
+    world.run(STALL_S / 2)
+    assert world.states()[1] == "retired"

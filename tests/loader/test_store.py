@@ -135,6 +135,17 @@ def test_a_leader_that_hears_no_node_offers_the_lead_once_until_it_has_heard_one
     assert isolation.offers(12 * ALONE_S, alone=True)
 
 
+@pytest.mark.xfail(strict=True, reason="it is not told that the other loader heard the nodes")
+def test_a_leader_that_is_still_cut_off_offers_the_lead_again_after_another_has_served():
+    isolation = Isolation()
+    isolation.offers(0, alone=True)
+    isolation.offers(ALONE_S, alone=True)
+    isolation.deposed()
+    # The other loader leads for an hour, and is then restarted.
+    isolation.offers(3600, alone=True)
+    assert isolation.offers(3600 + ALONE_S, alone=True)
+
+
 def test_a_lead_that_is_offered_can_be_claimed_between_beats_until_it_is_taken_back(url):
     with closing(Store(url, "c")) as leader, closing(Store(url, "c")) as standby:
         term = leader.claim(leader.lead(), "a")
