@@ -13,4 +13,4 @@ With the nodes away, a report had 50 of 250 tokens and no gap.
 
 **Cost.** With PostgreSQL, the loader syncs a small local file when a node starts or a report closes a period.
 
-**Still open.** A loader on a new machine has no such file.
+A loader on a new machine has no such file: see `bug-base-backup-on-a-new-machine.md`.

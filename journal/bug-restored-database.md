@@ -13,6 +13,4 @@ database that lacks that entry is old, whatever its timeline.
 
 **Cost.** One synced file for each commit that saves or retires a load.
 
-**Still open:** a base backup under a loader that did not make the change, or has lost its folder. An unlogged table would
-show it, but a crash empties that too, and a power cut with one dead host would then need an operator. The manual gives a
-statement that marks the restore. `test_a_base_backup_is_known_for_old_by_a_loader_on_a_new_machine` is expected to fail.
+For a loader that did not make the change, or has lost its folder, see `bug-base-backup-on-a-new-machine.md`.

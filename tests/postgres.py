@@ -97,6 +97,24 @@ class Postgres:
             self._server.send_signal(signal.SIGQUIT)
             self._server.wait()
 
+    def stop(self):
+        self._server.send_signal(signal.SIGINT)
+        self._server.wait()
+
+    def back_up(self):
+        self._run("pg_basebackup", "-D", "backup", "-N", "-c", "fast", "-d", self.url("postgres"))
+
+    def copy_stopped(self):
+        self.stop()
+        subprocess.run(["cp", "-a", "data", "backup"], cwd=self._root, check=True)
+        self.start()
+
+    def restore(self):
+        self.crash()
+        shutil.rmtree(self._root / "data")
+        (self._root / "backup").rename(self._root / "data")
+        self.start()
+
     @contextmanager
     def frozen(self):
         self._signal(signal.SIGSTOP)

@@ -8,8 +8,10 @@ import pytest
 
 from ringserve.loader import shell, store
 from ringserve.loader.core import Commit
+from ringserve.loader.election import TAKEOVER_S, Standby
 from ringserve.loader.records import Entry, Retired, RunsNoted
 from ringserve.loader.store import Store
+from ringserve.loader.witness import Witness
 from ringserve.protocol.fence import Tombstones
 from ringserve.sql import Database
 from ringserve.sql_worker import Worker
@@ -24,8 +26,8 @@ def url(postgres):  # noqa: F811
     return made
 
 
-def lead(url, state_dir, *entries):
-    with closing(Store(url, "c", state_dir)) as leader:
+def lead(url, state_dir, *entries, witness=None):
+    with closing(Store(url, "c", state_dir, witness)) as leader:
         term = leader.claim(leader.lead(), "l")
         leader.commit(Commit(term, term, entries, None))
         return leader.replay()[0]
@@ -57,11 +59,78 @@ def test_a_database_that_lacks_what_this_loader_committed_is_known_for_old_once(
     assert state.lost and not state.promoted and len(state.events) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a base backup looks like a crash")
-def test_a_base_backup_is_known_for_old_by_a_loader_on_a_new_machine(url, tmp_path):
+def look(url, state_dir, witness):
+    with closing(Store(url, "c", state_dir, witness)) as standby:
+        return standby.lead()
+
+
+LIKE_A_RESTART = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a stopped server's copy looks like a restart"
+)
+
+
+@pytest.mark.parametrize(
+    ("copy", "taker"),
+    [
+        ("back_up", "new machine"),
+        ("back_up", "standby that was off"),
+        ("back_up", "standby that watched"),
+        ("copy_stopped", "new machine"),
+        pytest.param("copy_stopped", "standby that was off", marks=LIKE_A_RESTART),
+    ],
+)
+def test_a_backup_is_known_for_old_by_a_loader_that_did_not_make_the_change(
+    postgres,  # noqa: F811
+    url,
+    tmp_path,
+    copy,
+    taker,
+):
+    witness = Witness(lambda: taker != "new machine")
+    lead(url, None)
+    if taker == "standby that was off":
+        look(url, tmp_path, Witness())
+    getattr(postgres, copy)()
     lead(url, None, UNLOAD)
-    change(url, "DELETE FROM journal")
-    assert lead(url, tmp_path).lost
+    if taker == "standby that watched":
+        look(url, tmp_path, witness)
+    postgres.restore()
+    look(url, tmp_path, witness)
+    state = lead(url, tmp_path, witness=witness)
+    assert state.lost and not state.promoted
+    assert len(lead(url, tmp_path, witness=witness).events) == 1
+
+
+@pytest.mark.parametrize(
+    ("end", "peers", "watched"),
+    [("crash", False, False), ("crash", True, True), ("stop", True, False)],
+)
+def test_a_server_that_has_only_restarted_is_believed(postgres, url, tmp_path, end, peers, watched):  # noqa: F811
+    witness = Witness(lambda: peers)
+    lead(url, None)
+    look(url, tmp_path, witness if watched else Witness())
+    getattr(postgres, end)()
+    postgres.start()
+    assert not look(url, tmp_path, witness).unsure
+    assert not lead(url, tmp_path, witness=witness).lost
+
+
+def test_a_new_loader_believes_a_server_that_has_run_on(url, tmp_path):
+    lead(url, None, UNLOAD)
+    assert not lead(url, tmp_path, witness=Witness(lambda: True)).lost
+
+
+def test_a_loader_that_cannot_speak_for_the_store_lets_one_that_can_go_first(
+    postgres,  # noqa: F811
+    url,
+    tmp_path,
+):
+    lead(url, None)
+    postgres.crash()
+    postgres.start()
+    seen, standby = look(url, tmp_path, Witness()), Standby()
+    claims = [standby.should_claim(turn * TAKEOVER_S, seen) for turn in range(3)]
+    assert claims == [False, False, True]
 
 
 def test_a_loader_has_read_the_journal_before_it_takes_the_lead(tmp_path, monkeypatch):

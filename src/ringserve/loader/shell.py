@@ -21,6 +21,7 @@ from ringserve.loader.election import POLL_S, Isolation, Lead, Standby
 from ringserve.loader.keys import KeyService
 from ringserve.loader.review import listed
 from ringserve.loader.store import Store
+from ringserve.loader.witness import Witness
 from ringserve.protocol.control import AgentToLoader, Bind, GatewayToLoader, Join, Restore
 from ringserve.protocol.handshake import Hello, Identity, LinkError
 from ringserve.protocol.link import Link, serve
@@ -211,8 +212,10 @@ class LoaderNode:
 
     async def _stand(self) -> NoReturn:
         standby = Standby()  # It outlasts errors, or a wait for the lead would hide their cause.
+        cluster = self._identity.cluster
+        witness = Witness(lambda: len(cluster.settings.loaders) > 1)
         while True:
-            store = Store(self._location, self._identity.cluster.id, self._state_dir)
+            store = Store(self._location, cluster.id, self._state_dir, witness)
             with closing(Worker(store.close, store.abort)) as worker:
                 try:
                     await self._lead(store, worker, await self._await_turn(standby, store, worker))

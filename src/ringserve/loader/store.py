@@ -7,6 +7,7 @@ where the server ends its session (`sql.STALLED_MS`).
 """
 
 import logging
+import os
 import shutil
 import time
 from contextlib import AbstractContextManager, closing, nullcontext, suppress
@@ -16,11 +17,12 @@ import msgspec
 
 from ringserve.errors import RingserveError
 from ringserve.files import make_folder, write_durably
-from ringserve.loader import checksums, reserve
+from ringserve.loader import checksums, reserve, witness
 from ringserve.loader.core import Commit
 from ringserve.loader.election import Lead
 from ringserve.loader.records import Entry, JournalLost, LoadSaved, Noted, Retired, RunsNoted
 from ringserve.loader.state import State
+from ringserve.loader.witness import Witness
 from ringserve.protocol.operator import Event
 from ringserve.sql import Database, StoreError
 
@@ -68,8 +70,13 @@ def create(location: str | Path, cluster_id: str, *, lost: bool = False) -> None
 
 class Store:
     def __init__(
-        self, location: str | Path, cluster_id: str, state_dir: Path | None = None
+        self,
+        location: str | Path,
+        cluster_id: str,
+        state_dir: Path | None = None,
+        watcher: Witness | None = None,
     ) -> None:
+        self._witness = watcher or Witness()
         self._database = Database(location, "journal")
         self._seen = state_dir / "journal.seen" if state_dir and isinstance(location, str) else None
         """The entry of this loader's last change of weights or runs. A server's backup lacks it."""
@@ -93,12 +100,15 @@ class Store:
         database = self._database
         where = database.path or "the database"
         rows = []
+        marked, restart = False, None
         if database.path is None or database.path.exists():
             with self._room(), database.transaction():
                 if database.has_table("leader"):
                     rows = database.execute(
                         "SELECT format, cluster_id, term, beat, holder FROM leader"
                     )
+                if marked := witness.is_marked(database):
+                    restart = witness.restart(database)
         if not rows:
             raise RingserveError(
                 f"there is no journal in {where}; for a new cluster run `ringserve init`, "
@@ -113,8 +123,27 @@ class Store:
         # Safeguard: the journal's cluster
         if cluster_id != self._cluster_id:
             raise RingserveError(f"the journal in {where} belongs to another cluster")
+        if marked and not restart:
+            self._note_sight(term, beat)
+        unsure = bool(restart and self._doubt(restart, term, beat, promoted=self._is_promoted()))
         # Whoever has a SQLite file open holds its lock, so its last leader is gone.
-        return Lead(term, beat, "" if database.path else holder)
+        return Lead(term, beat, "" if database.path else holder, unsure)
+
+    def _note_sight(self, term: int, beat: int) -> None:
+        if self._witness.saw is None and not self._is_known():
+            self._note_seen(0)
+        self._witness.saw = term, beat
+
+    def _is_known(self) -> bool:
+        return self._seen is None or os.path.exists(self._seen)
+
+    def _is_promoted(self) -> bool:
+        with self._database.transaction():
+            lineage = self._database.lineage("leader")
+            return self._database.execute("SELECT changed_at FROM anchor") != [(lineage,)]
+
+    def _doubt(self, restart: witness.Restart, term: int, beat: int, *, promoted: bool) -> str:
+        return self._witness.doubt(restart, term, beat, known=self._is_known(), promoted=promoted)
 
     def claim(self, seen: Lead, name: str) -> int:
         """Begin the next term, if the lead is as it was seen, or is on offer."""
@@ -129,11 +158,14 @@ class Store:
                 [(last,)] = self._database.execute("SELECT COALESCE(MAX(sequence), 0) FROM journal")
                 self._database.execute("UPDATE leader SET format = ?", (FORMAT,))
                 self._note_restore(seen.term + 1, last)
+                if not self._database.path:
+                    witness.mark(self._database)
         # Safeguard: a claim is a compare-and-set
         if not won:
             raise DeposedError("another loader has the lead")
         if self._seen and self._has_seen() > last:
             self._note_seen(last)
+        self._note_sight(seen.term + 1, self._beat)
         return seen.term + 1
 
     def _has_seen(self) -> int:
@@ -157,7 +189,9 @@ class Store:
                 return "a restored dump"
             if term > 1 and self._has_seen() > last:
                 return "a backup, or a promoted replica that lagged"
-            return PROMOTED if moved else ""
+            restart = witness.is_marked(database) and witness.restart(database)
+            doubt = restart and self._doubt(restart, term - 1, self._beat, promoted=bool(moved))
+            return doubt or (PROMOTED if moved else "")
         [(taken_at,)] = database.execute("SELECT MAX(taken_at) FROM backup")
         database.execute("DROP TABLE backup")
         return f"the backup of {time.strftime('%Y-%m-%d %H:%M:%S UTC', time.gmtime(taken_at))}"
@@ -270,6 +304,7 @@ class Store:
                 database.execute("DELETE FROM anchor")
         if not database.path:
             self._beat += 1
+            self._note_sight(term, self._beat)
         if moves_anchor:
             self._move_anchor(rows[-1][0])
         if changes_weights or any(isinstance(e.record, RunsNoted) for e in commit.entries):

@@ -1,0 +1,73 @@
+"""Whether a PostgreSQL server that has started again may have been put back.
+
+To a plain role, a base backup looks exactly like a crash, and a copy of a stopped server like a
+restart. So the database is believed only as far as the loader can speak for it:
+
+- A loader that watched it up to where it now stands knows that nothing is missing.
+- A loader on a new machine knows nothing.
+- After a crash or a promotion, a loader's `journal.seen` is enough only if it has no peer, which
+  may have led while it was away.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from ringserve.sql import Database
+
+WATCHED_BEATS = 100
+"""How many commits a standby may have missed between two looks."""
+
+
+@dataclass(frozen=True)
+class Restart:
+    crashed: bool
+    """Or it is a base backup or a replica. All three empty an unlogged table."""
+
+
+def _started_at(database: Database) -> str:
+    [(at,)] = database.execute(
+        "SELECT CAST(EXTRACT(EPOCH FROM pg_postmaster_start_time()) AS TEXT)"
+    )
+    return str(at)
+
+
+def is_marked(database: Database) -> bool:
+    return database.path is None and database.has_table("server_run")
+
+
+def restart(database: Database) -> Restart | None:
+    """Of a marked database: what its server has been through since a loader last took the lead."""
+    if database.execute("SELECT started_at FROM server_run") == [(_started_at(database),)]:
+        return None
+    return Restart(crashed=not database.execute("SELECT 1 FROM server_intact"))
+
+
+def mark(database: Database) -> None:
+    """Call it in the transaction that takes the lead, and journals any doubt."""
+    for kind, table in ("", "server_run"), ("UNLOGGED", "server_intact"):
+        database.execute(f"CREATE {kind} TABLE IF NOT EXISTS {table} (started_at TEXT NOT NULL)")
+        database.execute(f"DELETE FROM {table}")
+        database.execute(f"INSERT INTO {table} VALUES (?)", (_started_at(database),))
+
+
+class Witness:
+    """It outlasts connections and terms."""
+
+    def __init__(self, has_peers: Callable[[], bool] = lambda: False) -> None:
+        self._has_peers = has_peers
+        self.saw: tuple[int, int] | None = None
+        """The last term and beat, on a server that had not started again since its mark."""
+
+    def doubt(self, after: Restart, term: int, beat: int, *, known: bool, promoted: bool) -> str:
+        """What the store may be. `known` says that this loader's folder has met it before."""
+        if self.saw:
+            # A commit that the replica never confirmed may have been seen on the primary.
+            if self.saw > (term, beat + promoted):
+                return "a backup, or a promoted replica that lagged"
+            if beat - self.saw[1] <= WATCHED_BEATS:
+                return ""
+        if not (known or self.saw):
+            return "perhaps a backup: its server has restarted, and this loader is new to it"
+        if after.crashed and self._has_peers():
+            return "perhaps a backup: its server has recovered, and another loader may have led"
+        return ""
