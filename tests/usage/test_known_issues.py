@@ -90,16 +90,6 @@ def test_a_lost_ledger_has_the_totals_that_are_older_than_the_logs(story, monkey
     story(tell)
 
 
-@known("a write to a mapped file needs new blocks there, and with none it is a SIGBUS")
-def test_a_stage_needs_no_room_on_a_copy_on_write_disk_for_a_row(story, tmp_path):
-    async def tell(world):
-        async with world.agent() as reporter:
-            path = await run_stage(reporter, [(1, 0, 0, 5)])
-            assert not path.is_relative_to(tmp_path / "h6")
-
-    story(tell)
-
-
 @known("a log's facts are not signed, and the ledger does not know who may state which")
 def test_a_host_cannot_book_rows_to_a_ring_that_it_is_not_in():
     books = Books(InMemory())

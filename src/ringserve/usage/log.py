@@ -33,6 +33,7 @@ import msgspec
 from ringserve.errors import RingserveError
 from ringserve.protocol.usage import Closed, Entry, Report
 from ringserve.rows import tenant_id
+from ringserve.usage import in_place
 
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 DAY_S = 86_400
@@ -122,6 +123,7 @@ class Log:
         serial = 1
         with suppress(OSError):
             folder.mkdir(0o700, parents=True, exist_ok=True)
+            in_place.ask_for(folder)
             self._kept_bytes = min(self._kept_bytes, shutil.disk_usage(folder).total / 4)
             serial += max((int(path.name[:10]) for path in _runs_in(folder)), default=0)
             self._identify()

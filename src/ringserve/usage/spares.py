@@ -10,6 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+from ringserve.usage import in_place
 from ringserve.usage.record import draft_of
 
 SPARE_BYTES = 256 << 10
@@ -23,13 +24,15 @@ class Spares:
         self._folder = folder
         self._paths: list[Path] = []
         self._wanted = MIN_SPARES
+        in_place.ask_for(folder)
 
     def find(self) -> None:
         """Take over an earlier agent's."""
         self._paths = []
         for path in [*self._folder.glob("*.spare"), *self._folder.glob("*.draft")]:
             found = path.lstat()  # A copy of the folder may have holes.
-            if path.suffix == ".spare" and found.st_blocks * 512 >= found.st_size == SPARE_BYTES:
+            is_whole = found.st_blocks * 512 >= found.st_size == SPARE_BYTES
+            if path.suffix == ".spare" and is_whole and not in_place.is_lacking(path):
                 self._paths.append(path)
             else:
                 path.unlink()
@@ -57,16 +60,19 @@ class Spares:
             with suppress(FileNotFoundError):
                 self._paths.pop().rename(to)
 
+    def _wants(self, record: Path) -> bool:
+        return len(self._paths) < self._wanted and not in_place.is_lacking(record)
+
     def take_unused(self, record: Path) -> None:
         with suppress(OSError):
-            if len(self._paths) < self._wanted and record.stat().st_size == SPARE_BYTES:
+            if self._wants(record) and record.stat().st_size == SPARE_BYTES:
                 self._add(record)
             else:
                 record.unlink()
 
     def take_used(self, record: Path) -> None:
         with suppress(OSError):
-            if len(self._paths) < self._wanted:
+            if self._wants(record):
                 self._add(_blank(record, self._fsync))
             else:
                 record.unlink()
