@@ -13,9 +13,6 @@ The data is then on no disk. A fix is a second copy of all totals on other nodes
 The manual of 325b3d3 says that a lost ledger costs "nothing within the logs' retention". That totals are kept for ever says what the
 ledger does not expire, not what outlives its disk. So this is a limit, and no broken promise.
 
-**A full copy-on-write disk.** A stage may be killed before its row leaves, which makes no bill wrong. I had no such file system
-to try `FS_NOCOW_FL` on. Its test only shows the cause: a stage writes to a mapping of a file on that disk.
-
 **The ledger believes any host's log.** Refusing a host that was never placed in a ring needs a list that the ledger can trust.
 Rings are described by the logs themselves, so that a ledger can be rebuilt without the journal, and a thief could describe a new
 placement. The journal forgets earlier placements and old runs, so the ledger must take logs that it cannot check, and a thief
