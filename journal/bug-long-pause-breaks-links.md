@@ -1,4 +1,4 @@
-# A pause of over a minute runs rows again (open)
+# A pause of over a minute ran rows again
 
 Found while checking [another fix](bug-pause-replays-schema-streams.md) on real processes.
 
@@ -7,10 +7,15 @@ in 4 runs of 4. A pause is promised to cost no replay. The caches were kept, and
 second.
 
 **Cause.** Links set `TCP_USER_TIMEOUT` to 60 s, to be rid of dead machines. Linux applies it also to a peer that
-acknowledges but has no room, as a paused one does. A broken link closes the epoch.
+acknowledges but has no room, as a paused one does. A broken link closes the epoch. I expected the sockets for rows to be
+the ones that fill. It was the link for messages, within 5 s, by its full-size pulses.
 
-**Fix.** None was tried. With the default `stall_s` the streams have ended by then.
+**Fix.** The links that streams depend on have the 60 s only while TCP's tries go unanswered, and a day otherwise. The check that each link
+gets every 2 s sets that. Sockets for rows always have the day, since they end with their message link. No pulse is queued behind unsent
+bytes, or pulses alone would reach the link's limit of 64 MiB. I did not try having no limit: Linux then counts retries, which at 2 s
+each would run out in half a minute.
 
-**Test.** `test_a_pause_of_over_a_minute_costs_no_replay_either` in `tests/faults/test_pauses.py` is expected to fail.
+**Tests.** `test_a_pause_of_over_a_minute_costs_no_replay_either` failed without the fix.
+`test_a_link_that_would_outlast_a_pause_ends_if_the_other_machine_goes_silent` holds the other side.
 
-**Cost.** None, as nothing changed.
+**Cost.** Two system calls for each link every 2 s. It was not measured.

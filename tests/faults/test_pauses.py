@@ -133,7 +133,6 @@ def test_on_one_ring_a_pause_costs_only_its_own_length(cluster, start, record_pr
     record_property("seconds until every stream ran again", round(max(resumed) - woke_at, 2))
 
 
-@pytest.mark.xfail(reason="its links are taken for dead, so rows that were on their way run again")
 def test_a_pause_of_over_a_minute_costs_no_replay_either(cluster, start):
     run = start(cluster.plan(EAST, stand_in=BRISK, limits={"stall_s": 200}))
     run.load_up(40, ONCE)

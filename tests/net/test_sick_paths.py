@@ -133,6 +133,29 @@ def test_a_link_that_stays_stalled_is_dropped_if_its_host_takes_a_new_connection
     head.run(work())
 
 
+def test_a_link_that_would_outlast_a_pause_ends_if_the_other_machine_goes_silent(head, monkeypatch):
+    ended = asyncio.Event()
+
+    async def listen(taken):
+        try:
+            await Head.echo(head, taken)
+        finally:
+            ended.set()
+
+    async def work():
+        made = await head.linked()
+        option = socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT
+        while head.links[0].socket.getsockopt(*option) != tcp.PAUSED_PEER_S * 1000:
+            await asyncio.sleep(0.05)
+        monkeypatch.setattr(tcp, "DEAD_PEER_S", 1)
+        drop_over(made.socket, 0)
+        head.links[0].send("anyone there?")
+        await ended.wait()
+
+    head.echo = listen
+    head.run(work())
+
+
 @pytest.mark.parametrize("reset", [False, True])
 def test_a_listener_can_tell_a_close_from_a_reset(head, reset):
     async def work():

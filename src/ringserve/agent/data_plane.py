@@ -168,10 +168,14 @@ class DataPlane:
         """Send if there is a link. The protocol survives the loss of any of these messages."""
         # Every incarnation that has dialled hears a refusal, since the stale one needs it most.
         answers = isinstance(message, Refused) and host in self._incoming
+        links = []
         if host in self._outgoing and not answers:
-            self._outgoing[host].send(message)
+            links = [self._outgoing[host]]
         elif goes_back(message, must_dial=host in self._peers):
-            for link in self._incoming.get(host, ()):
+            links = self._incoming.get(host, [])
+        for link in links:
+            # Pulses for a paused host would pile up until they cost the link.
+            if not (isinstance(message, Pulse) and link.unsent_bytes):
                 link.send(message)
 
     async def _send_messages(self, link: Link, linked: Callable[[], None]) -> None:

@@ -21,7 +21,7 @@ from ringserve.net import tcp
 from ringserve.net.cipher import SECRET_BYTES
 from ringserve.net.meter import Path
 from ringserve.protocol.handshake import HANDSHAKE_S, ROWS, LinkError, RejectedError
-from ringserve.protocol.link import Link
+from ringserve.protocol.link import OUTLAST_PAUSES, Link
 from ringserve.protocol.lobby import Lobby
 
 SOCKETS = 4
@@ -96,6 +96,8 @@ async def join(link: Link, origin: str, *, only_timing: bool = False) -> Sockets
                 sock = await tcp.open_socket(link.socket.family, target, for_rows=True)
                 sockets.append(on_failure.enter_context(sock))
                 tcp.tune(sock, KEEPALIVE_S)
+                # The message link notices a dead machine, and its end is this socket's too.
+                tcp.set_patience(sock, for_pause=link.peer.purpose in OUTLAST_PAUSES)
                 await loop.sock_sendall(sock, ROWS + ticket)
             link.send(Joined(local))
             await link.receive(_JOINED)

@@ -20,7 +20,10 @@ from ringserve.protocol.handshake import LinkError, split_address
 NEXT_ADDRESS_S = 0.25
 """How long one of a name's addresses has to itself before the next is tried too."""
 DEAD_PEER_S = 60
-"""TCP gives up on a machine that acknowledges nothing for this long. A pause can be shorter."""
+"""TCP gives up on a machine that acknowledges nothing for this long."""
+PAUSED_PEER_S = 24 * 3600
+"""Linux has one limit for that and for a process that reads nothing, though its machine answers.
+Links whose end costs a replay have this one instead, while the machine does answer."""
 KEEPALIVE_S = DEAD_PEER_S // 4
 RETRANSMIT_S = 2
 """The longest pause between TCP's tries. Left to double, it makes a cut last up to twice as long,
@@ -48,7 +51,12 @@ def keep_alive(sock: socket.socket, keepalive_s: int = KEEPALIVE_S) -> None:
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, keepalive_s)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, keepalive_s)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAD_PEER_S * 1000)
+    set_patience(sock, for_pause=False)
+
+
+def set_patience(sock: socket.socket, *, for_pause: bool) -> None:
+    limit_s = PAUSED_PEER_S if for_pause else DEAD_PEER_S
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, limit_s * 1000)
 
 
 def tune(sock: socket.socket, keepalive_s: int = KEEPALIVE_S) -> None:

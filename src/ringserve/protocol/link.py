@@ -8,6 +8,7 @@
 - A dialler gives up a stalled link if the same name takes a fresh connection: at once if that is by
   another path, and otherwise once TCP has had time to try again. Or a new address, a path that
   drops large packets, or an old kernel's long pause after a cut would last until TCP gives up.
+- A link that streams depend on outlasts a pause of the other process, but not a silent machine.
 - A gateway's dial counts only once a full-size probe has passed each way, as a prompt must.
 """
 
@@ -73,6 +74,7 @@ MAX_CONNECTIONS = 8
 """Of one link: the newest, and those that are not yet read to their end."""
 REKEY_BYTES = 64 << 30
 """TLS 1.3 allows one AES-GCM key 362 GiB (RFC 8446, section 5.5)."""
+OUTLAST_PAUSES: tuple[Purpose, ...] = "sessions", "ring", "rows"
 MOVED = LENGTH.pack(0)
 _SILENT = "it took the connection, and then said nothing"
 _SMALL_ONLY = "small packets pass, but a full-size probe does not"
@@ -110,12 +112,17 @@ class Link:
         sock: socket.socket = self._writer.get_extra_info("socket")
         return sock
 
+    @property
+    def unsent_bytes(self) -> int:
+        """Beyond those that the kernel holds."""
+        return 0 if self._writer.is_closing() else self._writer.transport.get_write_buffer_size()
+
     def send(self, message: object) -> None:
         """Queue a message. On a link that has ended, this does nothing: `receive` reports it."""
         transport = self._writer.transport
         if transport.is_closing():
             return
-        if transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
+        if self.unsent_bytes > MAX_UNSENT_BYTES:
             transport.abort()
         else:
             transport.write(data := frame(message))
@@ -150,6 +157,7 @@ class Link:
 
     def close(self) -> None:
         """Close once the queued messages are sent."""
+        self._set_patience(for_pause=False)
         for _, writer in self._unread:
             writer.close()
         if self._renewal:
@@ -173,6 +181,7 @@ class Link:
             new.abort()
             self.abort()
             return
+        self._set_patience(for_pause=False)
         self._writer.write(MOVED)
         self._writer, self._trust = new._writer, new._trust
         self._unread += new._unread
@@ -185,6 +194,11 @@ class Link:
 
     def _is_stalled(self) -> bool:
         return not self._writer.is_closing() and tcp.is_stalled(self.socket)
+
+    def _set_patience(self, *, for_pause: bool) -> None:
+        if not self._writer.is_closing():
+            with suppress(OSError):  # Its end may not have been reported yet.
+                tcp.set_patience(self.socket, for_pause=for_pause)
 
     async def _check_path(self) -> None:
         with suppress(OSError, LinkError), await tcp.connect(self._dialled, CHECK_S) as fresh:
@@ -225,6 +239,8 @@ class Link:
             raise UnreachableError(address, str(error) or _SMALL_ONLY) from error
 
     def _check(self, standing: Standing) -> None:
+        if self.peer.purpose in OUTLAST_PAUSES:
+            self._set_patience(for_pause=not self._is_stalled())
         checking = self._path_check and not self._path_check.done()
         if self._dialled and not checking and self._is_stalled():
             self._path_check = asyncio.create_task(self._check_path())
