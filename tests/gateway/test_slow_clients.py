@@ -1,9 +1,11 @@
 """What a slow reader gets, and is billed: the site over a real socket, with no ring."""
 
 import asyncio
+import itertools
 import select
 import socket
 import ssl
+import struct
 from collections import defaultdict
 from contextlib import asynccontextmanager, suppress
 from functools import partial
@@ -40,14 +42,19 @@ class Front(Rig):
     """The test plays the ring, and the core's instructions for clients go to a real site."""
 
     def __init__(self):
-        self.booked, self.counted = [], 0
-        self.bills = Bills(lambda word: self.booked.append(word.delivery), self._count)
+        self.booked, self.final, self.counted = [], [], 0
+        self.bills = Bills(self._book, self._count)
         super().__init__(load(1, a=SERVING))
         self.clients = defaultdict(object)
         self.now = clock.now()
         self.site = Site(
             self.core, self.drain, Access(None, Origins(keys=False), False), 4, self.bills
         )
+
+    def _book(self, word):
+        self.booked.append(word.delivery)
+        if word.is_last:
+            self.final.append(word.delivery)
 
     def _count(self, client, tokens):
         self.counted = tokens
@@ -316,26 +323,186 @@ def test_tokens_that_the_kernel_never_sent_are_not_billed(tmp_path, stream, endi
     assert 0 < got <= bill.completion_tokens <= got + PIECE_TOKENS + 1
 
 
-def test_a_client_that_closes_only_its_sending_half_is_billed_for_all_that_it_can_read(tmp_path):
+@asynccontextmanager
+async def unread(tmp_path, *, finish, stream=True):
+    """An answer of more than the client's buffer holds, and less than the gateway's would."""
+    async with asked(tmp_path, False, b"1.1", stream) as (front, sock):
+        ours = front.connection.transport.get_extra_info("socket")
+        ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+        for index in range(40):
+            front.give(front.opens[0], index, WORD, Finish.LENGTH * (finish and index == 39))
+            await asyncio.sleep(0)
+        await until(lambda: front.connection.tokens_sent() is not None)
+        yield front, sock
+
+
+def words(data):
+    return data.count(b"x") // len(WORD)
+
+
+def arrived(sock):
+    return words(sock.recv(1 << 20, socket.MSG_PEEK))
+
+
+def late_reader(front, sock):
+    """The client reads in the instant between the count and the socket's close."""
+    late, book = [], front.bills._book
+
+    def book_and_read(word):
+        book(word)
+        while word.is_last and select.select([sock], [], [], 0.3)[0]:
+            if not (data := sock.recv(1 << 20)):
+                break
+            late.append(data)
+
+    front.bills._book = book_and_read
+    return late
+
+
+@pytest.mark.parametrize("finish", [False, True])
+def test_a_client_that_closes_only_its_sending_half_is_billed_for_all_that_it_can_read(
+    tmp_path, finish
+):
+    async def main():
+        async with unread(tmp_path, finish=finish) as (front, sock):
+            late = late_reader(front, sock)
+            sock.shutdown(socket.SHUT_WR)
+            await until(lambda: not (front.core.answers.requests or front.site._clients))
+            data, _ = await read(sock)
+            await until(lambda: not front.site.connections)
+            return front.booked[-1], words(b"".join(late) + data)
+
+    bill, got = uvloop.run(main())
+    assert bill.result == "cancelled" and 0 < got <= bill.completion_tokens <= got + 1
+
+
+def test_a_client_that_wakes_as_it_is_dropped_gets_no_more_than_is_billed(tmp_path):
+    async def main():
+        async with asked(tmp_path, False, b"1.1", True) as (front, sock):
+            await fill(front, sock)
+            late = late_reader(front, sock)
+            await until(lambda: front.pass_time(UNREAD_S + 1) or not front.site.connections)
+            return front.booked[-1], b"".join(late).count(b"#")
+
+    bill, got = uvloop.run(main())
+    assert 0 < got <= bill.completion_tokens
+
+
+async def fill(front, sock):
+    """Give small tokens, a send for each, until one does not leave. Return how many there are."""
+    for index in itertools.count():
+        front.give(front.opens[0], index, b"#", 0)
+        await asyncio.sleep(0)
+        await until(lambda: front.connection.tokens_sent() is None or is_full(front))
+        if front.connection.tokens_sent() is not None:
+            return index + 1
+
+
+def is_full(front):
+    ours = front.connection.transport.get_extra_info("socket")
+    info = ours.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 232)
+    on_the_way, window = struct.unpack("24xI200xI", info)
+    return not on_the_way and window < front.connection._output.progress()[2]
+
+
+@pytest.mark.parametrize("leaving", ["hangs up", "is dropped", "half-closes and hangs up"])
+@pytest.mark.parametrize("end", ["none", "finish", "error"])
+def test_an_end_that_never_left_the_socket_bills_nothing_that_did_not(tmp_path, end, leaving):
+    async def main():
+        async with asked(tmp_path, False, b"1.1", True) as (front, sock):
+            made = await fill(front, sock)
+            if end == "finish":
+                front.give(front.opens[0], made, b"#", Finish.LENGTH)
+            elif end == "error":
+                front.assign(retired=[1])
+            got = sock.recv(1 << 20, socket.MSG_PEEK).count(b"#")
+            await leave(front, sock, leaving)
+            return front.final, got, made
+
+    [bill], got, made = uvloop.run(main())
+    assert bill.result == ("failed" if end == "error" else "cancelled")
+    assert got <= bill.completion_tokens <= min(got + 1, made)
+
+
+@pytest.mark.parametrize("leaving", ["hangs up", "is dropped", "half-closes and hangs up"])
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_whole_answer_that_the_socket_has_room_for_is_billed_as_far_as_it_left(
+    tmp_path, stream, leaving
+):
+    async def main():
+        async with unread(tmp_path, finish=True, stream=stream) as (front, sock):
+            got = arrived(sock)
+            await leave(front, sock, leaving)
+            return front.final, got
+
+    [bill], got = uvloop.run(main())
+    assert bill.result == "cancelled" and got <= bill.completion_tokens <= got + PIECE_TOKENS + 1
+
+
+async def leave(front, sock, how):
+    if how == "is dropped":
+        await until(lambda: front.pass_time(UNREAD_S + 1) or not front.site.connections)
+    elif how != "hangs up":
+        sock.shutdown(socket.SHUT_WR)
+        await until(lambda: not front.site._clients)
+    sock.close()
+    await until(lambda: not front.site.connections)
+
+
+@pytest.mark.parametrize("reads", [False, True])
+def test_a_last_write_is_completed_only_once_it_has_left(tmp_path, reads):
     async def main():
         async with asked(tmp_path, False, b"1.1", True) as (front, sock):
             ours = front.connection.transport.get_extra_info("socket")
             ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
-            for index in range(40):  # More than the client's buffer holds, and less than ours.
-                front.give(front.opens[0], index, WORD, 0)
-            await until(lambda: front.connection.tokens_sent() is not None)
-            late, hung_up = [], front.bills.hung_up
+            front.give(front.opens[0], 0, 20 * WORD, Finish.LENGTH)
+            assert not front.final and front.booked[-1].result == "completed", "after a kill"
+            if reads:
+                await read(sock)
+            await leave(front, sock, "hangs up")
+            return front.final
 
-            def read_before_the_socket_closes(client):
-                hung_up(client)
-                while select.select([sock], [], [], 0.3)[0] and (data := sock.recv(1 << 20)):
-                    late.append(data)
+    assert [bill.result for bill in uvloop.run(main())] == ["completed" if reads else "cancelled"]
 
-            front.bills.hung_up = read_before_the_socket_closes
-            sock.shutdown(socket.SHUT_WR)
-            await until(lambda: not front.site.connections)
-            data, _ = await read(sock)
-            return front.booked[-1], (b"".join(late) + data).count(b"x") // len(WORD)
 
-    bill, got = uvloop.run(main())
-    assert bill.result == "cancelled" and 0 < got <= bill.completion_tokens
+def test_a_gateway_that_leaves_books_the_ends_that_its_kernel_will_still_send(tmp_path):
+    async def main():
+        async with unread(tmp_path, finish=False) as (front, sock):
+            front.assign(retired=[1])
+            front.site.leave()
+            [bill] = front.final
+            assert bill.completion_tokens == (await read(sock))[0].count(WORD)
+
+    uvloop.run(main())
+
+
+@pytest.mark.parametrize(
+    "more",
+    [
+        PIECE_TOKENS,
+        pytest.param(
+            0, marks=pytest.mark.xfail(strict=True, reason="it is counted before it is written")
+        ),
+    ],
+)
+def test_the_count_that_outlives_a_kill_has_only_what_has_left(tmp_path, more):
+    async def main():
+        async with unread(tmp_path, finish=False) as (front, sock):
+            return front.counted, arrived(sock)
+
+    counted, got = uvloop.run(main())
+    assert got <= counted <= got + more
+
+
+@pytest.mark.xfail(strict=True, reason="a send that has begun to leave counts whole")
+def test_a_send_that_left_in_part_is_billed_in_part(tmp_path):
+    async def main():
+        async with asked(tmp_path, False, b"1.1", False) as (front, sock):
+            for index in range(TOKENS):
+                front.give(front.opens[0], index, 50 * b"#", Finish.LENGTH * (index == TOKENS - 1))
+            got = sock.recv(1 << 20, socket.MSG_PEEK).count(b"#") // 50
+            await leave(front, sock, "hangs up")
+            return front.final, got
+
+    [bill], got = uvloop.run(main())
+    assert bill.completion_tokens <= got + 1

@@ -92,7 +92,7 @@ class Reply:
         if not (self.finished or self._hold(self._waiting_bytes)):
             is_growing = self._waiting and not self._waiting[-1].finish
             if is_growing and self._waiting_bytes > BEHIND_BYTES:
-                self.connection.transport.abort()  # It is not reading, so no words would reach it.
+                self.connection.drop()
 
     def _add_to_stream(self, piece: _Piece) -> None:
         self._waiting_bytes += piece.size
@@ -118,8 +118,8 @@ class Reply:
     def _write(self, data: bytes, tokens: int, finish: int) -> None:
         if finish:
             self.finished = True
-            self._bills.finishing(self.arrival.client)
-            self.connection.end_stream(data)
+            self._bills.finishing(self.arrival.client, self.connection)
+            self.connection.end_stream(data, tokens)
             return
         self._bills.writing(self.arrival.client, tokens, self.connection)
         if data:

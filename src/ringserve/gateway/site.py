@@ -134,13 +134,19 @@ class Site:
             oldest.transport.abort()
 
     def closed(self, connection: Connection) -> None:
-        if client := self.connections.pop(connection, None):
-            self._release(client)
-            self._bills.hung_up(client.arrival.client)
+        self._bills.closed(connection)
+        self.hung_up(connection)
+        self.connections.pop(connection, None)
+
+    def hung_up(self, connection: Connection) -> None:
+        if client := self.connections.get(connection):
+            self._dismiss(client)
+            self._bills.cut(client.arrival.client, "cancelled")
             self._core.hung_up(clock.now(), client.arrival.client)
             self._act()
 
     def answered(self, connection: Connection) -> None:
+        self._bills.sent(connection)
         if connection in self.connections:
             self.connections[connection] = self.connections.pop(connection)
 
@@ -285,6 +291,7 @@ class Site:
         for client in list(self._clients):
             self._bills.cut(client, "failed")
             self.fail(Fail(client, stopping()))
+        self._bills.leave()
 
     def tokenize(self, job: Tokenize) -> None:
         def done(result: Prompt | ApiError) -> None:
@@ -297,9 +304,6 @@ class Site:
 
     def _dismiss(self, client: Reply) -> None:
         self.connections[client.connection] = None
-        self._release(client)
-
-    def _release(self, client: Reply) -> None:
         del self._clients[client.arrival.client]
         self.parse_pool.drop(client.arrival.tenant, client)
 

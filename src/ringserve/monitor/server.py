@@ -111,6 +111,9 @@ class Monitor:
     def resumed(self, connection: Connection) -> None:
         """Nothing is streamed."""
 
+    def hung_up(self, connection: Connection) -> None:
+        """No work is worth cancelling."""
+
     def answered(self, connection: Connection) -> None:
         """The oldest connection makes room, whatever it has been doing."""
 

@@ -55,7 +55,7 @@ class Streams:
             data = len(data).to_bytes(2) + data
             if self._file is None or slot >= SLOTS or len(data) > SLOT_BYTES:
                 raise OSError("a stream's count has no room in memory")
-            self._counts[slot] = 0
+            self._counts[slot] = delivery.completion_tokens
             os.pwrite(self._file, data.ljust(SLOT_BYTES, b"\0"), COUNTS_BYTES + slot * SLOT_BYTES)
         except OSError as error:
             self.error = OSError(f"{self._path.parent}: {error.strerror or error}")

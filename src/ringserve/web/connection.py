@@ -83,6 +83,7 @@ class Site(Protocol):
     def forget(self, exchange: Exchange) -> None: ...
     def resumed(self, connection: "Connection") -> None: ...
     def answered(self, connection: "Connection") -> None: ...
+    def hung_up(self, connection: "Connection") -> None: ...
     def closed(self, connection: "Connection") -> None: ...
 
 
@@ -98,9 +99,9 @@ class Connection(asyncio.Protocol):
         self._queue: deque[Exchange] = deque()
         """Requests that are read. The first is being answered, if `_answering`."""
         self._answering = self._in_head = self._deaf = self._upgrading = self._chunked = False
-        self._resets = self._closing = self._stopped_reading = False
+        self._resets = self._closing = self._dropped = self._hung_up = False
         self._leaving = False
-        """The response is all written, but the kernel has not taken it all."""
+        """The response is all written, but the kernel has not sent it all."""
         self._unparsed_bytes = self._acknowledged = 0
         self._read_by = self._write_by = NEVER
         self.last_response = False
@@ -142,13 +143,19 @@ class Connection(asyncio.Protocol):
     def discard_unsent(self) -> int | None:
         """As `tokens_sent`, at the connection's end. The kernel would go on sending the others.
 
-        A client that is still there could read more before the socket closes, so it is sent all.
+        A connection that is neither dropped nor broken is sent all.
         """
-        if not (self._stopped_reading or self._output.is_broken()):
-            return None
-        if (tokens := self.tokens_sent()) is not None:
+        if self._dropped:
+            self._output.freeze()
             self._reset_on_close(True)
-        return tokens
+        elif not self._output.is_broken():
+            return self._output.tokens_flushed()
+        return self.tokens_sent()
+
+    def drop(self) -> None:
+        """End the connection of a client that is not reading, so that no words would reach it."""
+        self._dropped = True
+        self.transport.abort()
 
     def check_deadlines(self, now: float) -> None:
         if self._write_by < NEVER and (acknowledged := self._progress()[0]) > self._acknowledged:
@@ -157,8 +164,7 @@ class Connection(asyncio.Protocol):
         if self._closing and now > self._read_by and not self.unsent:
             self.transport.close()
         elif now > self._write_by:
-            self._stopped_reading = True
-            self.transport.abort()
+            self.drop()
         elif now > self._read_by and not (self._queue or self._closing):
             if self._reading and not self._deaf:
                 self.refuse(ApiError("request_timeout", "the request did not arrive in time"))
@@ -203,7 +209,9 @@ class Connection(asyncio.Protocol):
             data = b"%x\r\n%b\r\n" % (len(data), data)
         self._flusher.stream(self._output, data)
 
-    def end_stream(self, data: bytes) -> None:
+    def end_stream(self, data: bytes, tokens: int = 0) -> None:
+        if tokens:
+            self._output.tokens = tokens
         if self._chunked:
             self._write(b"%x\r\n%b\r\n0\r\n\r\n" % (len(data), data))
         else:
@@ -299,7 +307,8 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        self._output = Output(self.transport, self._tls)
+        unsent = self._flusher.unsent
+        self._output = Output(self.transport, self._tls, unsent, self.pause_writing, self._sent)
         self.transport.set_write_buffer_limits(0)  # So `blocked` holds until the kernel has it all.
         self._read_by = clock.now() + (HEAD_S if self._tls else IDLE_S)
         self._site.opened(self)
@@ -307,6 +316,7 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._site.closed(self)
         self._drop_requests()
+        self._output.close()
         del self._parser  # It refers back to this connection.
 
     def pause_writing(self) -> None:
@@ -314,12 +324,23 @@ class Connection(asyncio.Protocol):
         self._write_by = clock.now() + UNREAD_S
 
     def resume_writing(self) -> None:
-        self.blocked = False
         # Not at once, since the transport is in the middle of a write.
-        asyncio.get_running_loop().call_soon(self._write_on)
+        asyncio.get_running_loop().call_soon(self._taken)
 
-    def _write_on(self) -> None:
-        if self.writable and not self._closing:
+    def _taken(self) -> None:
+        if not (self.transport.is_closing() or self._output.is_waiting()):
+            self._sent()
+
+    def _sent(self) -> None:
+        if self.transport.is_closing() or self.transport.get_write_buffer_size():
+            return
+        if self._output.is_broken():
+            self.transport.abort()  # One that has stopped reading would not notice.
+            return
+        self.blocked = False
+        if self._hung_up:
+            self.transport.close()
+        elif not self._closing:
             self._write_by = NEVER
             if self._leaving:
                 self._left()
@@ -342,8 +363,7 @@ class Connection(asyncio.Protocol):
         self._read(data)
         if tls.ended and self.idle:
             self._close()
-        elif tls.ended:
-            self.eof_received()
+        elif tls.ended and not self.eof_received():
             self.transport.close()
 
     def _read(self, data: bytes) -> None:
@@ -369,8 +389,13 @@ class Connection(asyncio.Protocol):
             self.refuse(ApiError("malformed_request", f"this is not valid HTTP: {error}"))
         self._advance()
 
-    def eof_received(self) -> None:
+    def eof_received(self) -> bool:
+        """Return whether to keep the socket, in order to learn if the last send ever leaves."""
         self._output.flush()
+        if self.blocked:
+            self._hung_up = self._closing = True
+            self._site.hung_up(self)
+        return self.blocked
 
     def _feed(self, data: bytes) -> None:
         while True:

@@ -4,25 +4,27 @@ A send costs more than all else that is done for a token, so sends are what a bu
 Output goes at the end of the event loop's turn: a gateway that has fallen behind reads several of a
 stream's tokens in one turn, and gets cheaper just when it must catch up. Past `BUSY_EVENTS_PER_S`,
 a stream is also sent to only once in `HOLD_S`. Its first and last tokens never wait.
+
+A connection is blocked for as long as the kernel has not sent all that it was given. The kernel
+outlives this process, and what it then sends nobody can count. So it is left at most one send.
 """
 
 import asyncio
 import socket
 import ssl
 import struct
-from bisect import bisect_left
+from collections.abc import Callable
 from contextlib import suppress
 
 from ringserve import clock
 from ringserve.web.tls import Tls
+from ringserve.web.unsent import Unsent, stop_sending
 
 BUSY_EVENTS_PER_S = 10_000
 HOLD_S = 0.05
 RATE_WINDOW_S = 0.5
 PIECE_BYTES = 16 << 10
 """This much is sent at once, so that a writer soon learns of a client that is not reading."""
-MARKS_AT_ONCE = 64
-"""The kernel is asked how far it has come once in this many sends."""
 _TCP_CLOSE = 7
 _TCP_INFO = struct.Struct("24xI92xQ16xI52xQ")
 """`tcpi_unacked`, `bytes_acked`, `notsent_bytes` and `bytes_sent` of `struct tcp_info`."""
@@ -30,9 +32,12 @@ _TCP_INFO = struct.Struct("24xI92xQ16xI52xQ")
 
 class Output:
     __slots__ = (
-        "_began",
+        "_block",
+        "_file",
         "_flushed",
         "_marks",
+        "_sent",
+        "_unsent",
         "_written",
         "data",
         "sent_at",
@@ -41,20 +46,50 @@ class Output:
         "transport",
     )
 
-    def __init__(self, transport: asyncio.Transport, tls: Tls | None) -> None:
+    def __init__(
+        self,
+        transport: asyncio.Transport,
+        tls: Tls | None,
+        unsent: Unsent,
+        block: Callable[[], None],
+        sent: Callable[[], None],
+    ) -> None:
+        """`block` is called if the kernel cannot send all at once, and `sent` when it has."""
         self.transport = transport
         self.tls = tls
         self.data = b""
         self.sent_at = 0.0
+        self._unsent, self._block, self._sent = unsent, block, sent
+        self._file = -1
+        """Its socket's number, once that has been watched."""
         self._written = 0
         self.begin()
 
     def begin(self) -> None:
         """Count the tokens of another response."""
         self.tokens = self._flushed = 0
-        self._began = self._written
         self._marks: list[tuple[int, int]] = []
         """Where each send began that may not have left, and the tokens before it."""
+
+    def close(self) -> None:
+        self._unsent.forget(self._file)
+        del self._block, self._sent  # They refer back to the connection.
+
+    def is_waiting(self) -> bool:
+        """Whether anything that was flushed has yet to leave. Then the connection will be told."""
+        if self.transport.get_write_buffer_size():
+            return True
+        sock = self.transport.get_extra_info("socket")
+        if self._unsent.watch(sock, self._sent):
+            self._file = sock.fileno()
+            self._block()
+            return True
+        self._marks.clear()
+        return False
+
+    def freeze(self) -> None:
+        """Have the kernel send no more, so that a count holds until the socket is closed."""
+        stop_sending(self.transport.get_extra_info("socket"))
 
     def progress(self) -> tuple[int, int, int, int]:
         """The segments on the way, and the bytes acknowledged, waiting, and sent with repeats."""
@@ -73,34 +108,36 @@ class Output:
         return False
 
     def tokens_sent(self) -> int | None:
-        """The most that can have left this machine, or None if that is all of them.
+        """The most that can have left this machine, or None if everything has."""
+        if self._marks:
+            _, _, waiting, at_most = self.progress()
+            # A transport forgets its own buffer at a reset. Then the kernel's count is the lower.
+            sent = min(self._written - self.transport.get_write_buffer_size() - waiting, at_most)
+            if sent < self._written:
+                return next((tokens for at, tokens in self._marks if at >= sent), self._flushed)
+        return self.tokens_flushed()
 
-        It is None too while an earlier response waits, which a reset must not take with it.
-        """
-        _, _, waiting, at_most = self.progress()
-        # A transport forgets its own buffer at a reset, and then the kernel's count is the lower.
-        sent = min(self._written - self.transport.get_write_buffer_size() - waiting, at_most)
-        del self._marks[: bisect_left(self._marks, (sent, 0))]
-        if sent < self._began:
-            return None
-        return self._marks[0][1] if self._marks else None
+    def tokens_flushed(self) -> int | None:
+        """Those that the transport has taken, or None if that is all of them."""
+        return self._flushed if self.tokens > self._flushed else None
 
     def flush(self) -> None:
         data = self.data
         self.data = b""
-        if data and not self.transport.is_closing():
-            try:
-                data = self.tls.encrypt(data) if self.tls else data
-            except ssl.SSLError:
-                self.transport.abort()
-                return
-            self.transport.write(data)
+        if not data or self.transport.is_closing():
+            return
+        try:
+            data = self.tls.encrypt(data) if self.tls else data
+        except ssl.SSLError:
+            self.transport.abort()
+            return
+        self._unsent.forget(self._file)  # A watched socket takes no more.
+        self.transport.write(data)
+        if not self.transport.is_closing():
+            self._marks.append((self._written, self._flushed))
             self._written += len(data)
-            if self.tokens > self._flushed:
-                self._marks.append((self._written - len(data), self._flushed))
-                self._flushed = self.tokens
-                if len(self._marks) % MARKS_AT_ONCE == 0:
-                    self.tokens_sent()
+            self._flushed = self.tokens
+            self.is_waiting()
 
 
 class Flusher:
@@ -111,6 +148,7 @@ class Flusher:
         self._events = 0
         self._counted_from = clock.now()
         self._busy = False
+        self.unsent = Unsent()
 
     def write(self, output: Output, data: bytes) -> None:
         output.data += data
