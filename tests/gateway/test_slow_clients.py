@@ -1,7 +1,6 @@
 """What a slow reader gets, and is billed: the site over a real socket, with no ring."""
 
 import asyncio
-import itertools
 import select
 import socket
 import ssl
@@ -24,14 +23,14 @@ from ringserve.gateway.site import Access, Site
 from ringserve.gateway.tenants import BUDGET_BYTES
 from ringserve.proof.local import HANG_S
 from ringserve.web.connection import UNREAD_S, Connection
-from ringserve.web.output import PIECE_BYTES, Flusher
+from ringserve.web.output import SEND_BYTES, Flusher
 from tests.certificates import certificate
 from tests.gateway.rig import SERVING, Rig, load
 from tests.gateway.wire import HELLO, post
 
 TOKENS = 300
 WORD = b" " + b"x" * 2000
-PIECE_TOKENS = PIECE_BYTES // len(WORD) + 1
+PIECE_TOKENS = SEND_BYTES // len(WORD) + 1
 EVERY_WAY = pytest.mark.parametrize(
     ("tls", "version", "stream"),
     [(tls, *way) for tls in (False, True) for way in ((b"1.0", 1), (b"1.1", 1), (b"1.1", 0))],
@@ -390,12 +389,13 @@ def test_a_client_that_wakes_as_it_is_dropped_gets_no_more_than_is_billed(tmp_pa
 
 async def fill(front, sock):
     """Give small tokens, a send for each, until one does not leave. Return how many there are."""
-    for index in itertools.count():
-        front.give(front.opens[0], index, b"#", 0)
+    made = 0
+    while front.connection.tokens_sent() is None:
+        front.give(front.opens[0], made, b"#", 0)
+        made += 1
         await asyncio.sleep(0)
         await until(lambda: front.connection.tokens_sent() is None or is_full(front))
-        if front.connection.tokens_sent() is not None:
-            return index + 1
+    return made
 
 
 def is_full(front):
@@ -449,6 +449,55 @@ async def leave(front, sock, how):
     await until(lambda: not front.site.connections)
 
 
+def test_tokens_that_share_a_send_are_billed_one_by_one(tmp_path):
+    async def main():
+        async with asked(tmp_path, False, b"1.1", True) as (front, sock):
+            for index in range(TOKENS):
+                front.give(front.opens[0], index, b"#", 0)
+            await until(lambda: is_full(front))
+            got = sock.recv(1 << 20, socket.MSG_PEEK).count(b"#")
+            await leave(front, sock, "hangs up")
+            return front.final, got
+
+    [bill], got = uvloop.run(main())
+    assert 0 < got <= bill.completion_tokens <= got + 1
+
+
+def test_a_client_that_is_far_behind_is_billed_little_of_a_joined_piece(tmp_path):
+    async def main():
+        async with serving(tmp_path, False) as front:
+            with await front.connect(post({**HELLO, "max_tokens": 9000, "stream": True})) as sock:
+                await until(lambda: front.opens)
+                for index in range(8000):
+                    front.give(front.opens[0], index, b"########", 0)
+                data = b""
+                while data.count(b"#") < 8 * 1000:
+                    data += (await read(sock, 1))[0]
+                await until(lambda: is_full(front))
+                data += sock.recv(1 << 20, socket.MSG_PEEK)
+                await leave(front, sock, "hangs up")
+                return front.final, data.count(b"#") // 8
+
+    [bill], got = uvloop.run(main())
+    assert got <= bill.completion_tokens <= got + 10
+
+
+def test_a_request_behind_an_answer_that_has_not_left_is_not_begun(tmp_path):
+    async def main():
+        async with serving(tmp_path, False) as front:
+            with await front.connect(2 * post({**HELLO, "stream": True})) as sock:
+                await until(lambda: front.opens)
+                ours = front.connection.transport.get_extra_info("socket")
+                ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+                front.give(front.opens[0], 0, 20 * WORD, Finish.LENGTH)
+                await asyncio.sleep(0)
+                assert len(front.opens) == 1
+                await read(sock, 20 * len(WORD))
+                await until(lambda: len(front.opens) == 2)
+
+    uvloop.run(main())
+
+
 @pytest.mark.parametrize("reads", [False, True])
 def test_a_last_write_is_completed_only_once_it_has_left(tmp_path, reads):
     async def main():
@@ -494,15 +543,26 @@ def test_the_count_that_outlives_a_kill_has_only_what_has_left(tmp_path, more):
     assert got <= counted <= got + more
 
 
-@pytest.mark.xfail(strict=True, reason="a send that has begun to leave counts whole")
-def test_a_send_that_left_in_part_is_billed_in_part(tmp_path):
+@pytest.mark.parametrize(
+    "more",
+    [
+        1024,
+        pytest.param(
+            1, marks=pytest.mark.xfail(strict=True, reason="a piece that has begun counts whole")
+        ),
+    ],
+)
+def test_a_body_that_left_in_part_is_billed_in_part(tmp_path, more):
     async def main():
-        async with asked(tmp_path, False, b"1.1", False) as (front, sock):
-            for index in range(TOKENS):
-                front.give(front.opens[0], index, 50 * b"#", Finish.LENGTH * (index == TOKENS - 1))
-            got = sock.recv(1 << 20, socket.MSG_PEEK).count(b"#") // 50
-            await leave(front, sock, "hangs up")
-            return front.final, got
+        async with serving(tmp_path, False) as front:
+            with await front.connect(post({**HELLO, "max_tokens": 15_000})) as sock:
+                await until(lambda: front.opens)
+                for index in range(15_000):
+                    front.give(front.opens[0], index, b"#", Finish.LENGTH * (index == 14_999))
+                await until(lambda: is_full(front))
+                got = sock.recv(1 << 20, socket.MSG_PEEK).count(b"#")
+                await leave(front, sock, "hangs up")
+                return front.final, got
 
     [bill], got = uvloop.run(main())
-    assert bill.completion_tokens <= got + 1
+    assert got <= bill.completion_tokens <= got + more

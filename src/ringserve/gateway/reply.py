@@ -4,7 +4,7 @@ What the client is not ready for waits here, in pieces, and counts against its t
 piece is billed when the connection takes it, so what is dropped from here was never billed.
 """
 
-from collections import deque
+import struct
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -14,12 +14,17 @@ from ringserve.gateway.bills import Bills
 from ringserve.gateway.instructions import Text
 from ringserve.gateway.requests import Arrival
 from ringserve.web.connection import Connection
-from ringserve.web.output import PIECE_BYTES
 
 JSON = b"Content-Type: application/json\r\n"
 EVENTS = b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
 BEHIND_BYTES = 256 << 10
 """A stream that falls further behind is dropped if its tenant has no room."""
+SEPARATE_PIECES = 512
+"""So many wait as events of their own, and are billed one by one. Any more are joined."""
+JOINED_BYTES = 64
+BODY_PIECE_BYTES = 512
+"""Pieces are small, since one is billed whole once it has begun to leave."""
+_HEADER = struct.Struct("=IIIB")
 
 
 @dataclass(slots=True)
@@ -27,7 +32,7 @@ class _Piece:
     """Some tokens of a stream, or a part of a whole body."""
 
     data: bytes
-    """A stream's waits as text, which is a thirtieth of its events' size."""
+    """A stream's waits as text, which is far smaller than its events."""
     tokens: int
     finish: int = 0
     notes: bytes = b""
@@ -35,6 +40,40 @@ class _Piece:
     @property
     def size(self) -> int:
         return len(self.data) + len(self.notes)
+
+
+class _Queue:
+    """All but the last piece are packed, since an object takes more memory than its text."""
+
+    __slots__ = ("_packed", "count", "last")
+
+    def __init__(self) -> None:
+        self._packed = bytearray()
+        self.count = 0
+        self.last: _Piece | None = None
+
+    @property
+    def size(self) -> int:
+        return len(self._packed) + (self.last.size if self.last else 0)
+
+    def add(self, piece: _Piece) -> None:
+        if last := self.last:
+            header = _HEADER.pack(len(last.data), len(last.notes), last.tokens, last.finish)
+            self._packed += header + last.data + last.notes
+        self.last = piece
+        self.count += 1
+
+    def take(self) -> _Piece:
+        self.count -= 1
+        if not self._packed:
+            piece, self.last = self.last, None
+            assert piece
+            return piece
+        data_bytes, note_bytes, tokens, finish = _HEADER.unpack_from(self._packed)
+        end = _HEADER.size + data_bytes + note_bytes
+        both = bytes(self._packed[_HEADER.size : end])
+        del self._packed[:end]
+        return _Piece(both[:data_bytes], tokens, finish, both[data_bytes:])
 
 
 class Reply:
@@ -55,8 +94,7 @@ class Reply:
         self._bills = bills
         self._hold = hold
         self._events: Events | None = None
-        self._waiting: deque[_Piece] = deque()
-        self._waiting_bytes = 0
+        self._waiting = _Queue()
 
     def announce(self, name: CompletionId | None) -> None:
         if not self.streaming:
@@ -71,7 +109,7 @@ class Reply:
 
     def add(self, text: Text) -> None:
         events = self._events
-        if events and not self._waiting and self.connection.writable:
+        if events and not self._waiting.count and self.connection.writable:
             data = events.text(text.text, text.tokens, text.finish, text.notes)
             self._write(data, text.tokens, text.finish)
             return
@@ -82,38 +120,38 @@ class Reply:
         self.write_on()
 
     def write_on(self) -> None:
-        while self._waiting and self.connection.writable:
-            piece = self._waiting.popleft()
-            self._waiting_bytes -= piece.size
+        waiting = self._waiting
+        while waiting.count and self.connection.writable:
+            piece = waiting.take()
             data = piece.data
             if self._events:
                 data = self._events.text(data.decode(), piece.tokens, piece.finish, piece.notes)
             self._write(data, piece.tokens, piece.finish)
-        if not (self.finished or self._hold(self._waiting_bytes)):
-            is_growing = self._waiting and not self._waiting[-1].finish
-            if is_growing and self._waiting_bytes > BEHIND_BYTES:
+        if not (self.finished or self._hold(waiting.size)):
+            is_growing = waiting.last and not waiting.last.finish
+            if is_growing and waiting.size > BEHIND_BYTES:
                 self.connection.drop()
 
     def _add_to_stream(self, piece: _Piece) -> None:
-        self._waiting_bytes += piece.size
-        if self._waiting and (last := self._waiting[-1]).size < PIECE_BYTES:
+        last = self._waiting.last
+        if last and self._waiting.count > SEPARATE_PIECES and last.size < JOINED_BYTES:
             piece.data = last.data + piece.data
             piece.notes = last.notes + piece.notes
-            self._waiting.pop()
-        self._waiting.append(piece)
+            self._waiting.last = piece
+        else:
+            self._waiting.add(piece)
 
     def _add_body(self, text: Text) -> None:
         assert self.heading
         created = int(self.arrival.unix_time)
         body = whole(self.heading, created, text.text, text.tokens, text.finish, text.notes)
         self.connection.begin_response(JSON + _names(self.heading.id), len(body))
-        self._waiting_bytes = len(body)
         # The text comes first in the body, so a cut body holds about this share of its tokens.
         text_bytes = max(1, len(text.text.encode()))
-        for end in range(PIECE_BYTES, len(body) + PIECE_BYTES, PIECE_BYTES):
+        for end in range(BODY_PIECE_BYTES, len(body) + BODY_PIECE_BYTES, BODY_PIECE_BYTES):
             tokens = min(text.tokens, text.tokens * end // text_bytes)
             finish = text.finish if end >= len(body) else 0
-            self._waiting.append(_Piece(body[end - PIECE_BYTES : end], tokens, finish))
+            self._waiting.add(_Piece(body[end - BODY_PIECE_BYTES : end], tokens, finish))
 
     def _write(self, data: bytes, tokens: int, finish: int) -> None:
         if finish:

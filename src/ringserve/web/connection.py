@@ -204,14 +204,14 @@ class Connection(asyncio.Protocol):
     def stream(self, data: bytes, tokens: int = 0) -> None:
         """`tokens` is how many the response has with these bytes, if they add any."""
         if tokens:
-            self._output.tokens = tokens
+            self._output.count(tokens)
         if self._chunked:
             data = b"%x\r\n%b\r\n" % (len(data), data)
         self._flusher.stream(self._output, data)
 
     def end_stream(self, data: bytes, tokens: int = 0) -> None:
         if tokens:
-            self._output.tokens = tokens
+            self._output.count(tokens)
         if self._chunked:
             self._write(b"%x\r\n%b\r\n0\r\n\r\n" % (len(data), data))
         else:

@@ -23,7 +23,7 @@ from ringserve.web.unsent import Unsent, stop_sending
 BUSY_EVENTS_PER_S = 10_000
 HOLD_S = 0.05
 RATE_WINDOW_S = 0.5
-PIECE_BYTES = 16 << 10
+SEND_BYTES = 16 << 10
 """This much is sent at once, so that a writer soon learns of a client that is not reading."""
 _TCP_CLOSE = 7
 _TCP_INFO = struct.Struct("24xI92xQ16xI52xQ")
@@ -69,7 +69,13 @@ class Output:
         """Count the tokens of another response."""
         self.tokens = self._flushed = 0
         self._marks: list[tuple[int, int]] = []
-        """Where each send began that may not have left, and the tokens before it."""
+        """Where each send and event began that may not have left, and the tokens before it."""
+
+    def count(self, tokens: int) -> None:
+        """The response has this many with the bytes that come next."""
+        if self.data:  # Under TLS they begin a little later.
+            self._marks.append((self._written + len(self.data), self.tokens))
+        self.tokens = tokens
 
     def close(self) -> None:
         self._unsent.forget(self._file)
@@ -84,7 +90,8 @@ class Output:
             self._file = sock.fileno()
             self._block()
             return True
-        self._marks.clear()
+        if not self.data:
+            self._marks.clear()
         return False
 
     def freeze(self) -> None:
@@ -114,7 +121,7 @@ class Output:
             # A transport forgets its own buffer at a reset. Then the kernel's count is the lower.
             sent = min(self._written - self.transport.get_write_buffer_size() - waiting, at_most)
             if sent < self._written:
-                return next((tokens for at, tokens in self._marks if at >= sent), self._flushed)
+                return min([self._flushed, *(tokens for at, tokens in self._marks if at >= sent)])
         return self.tokens_flushed()
 
     def tokens_flushed(self) -> int | None:
@@ -159,7 +166,7 @@ class Flusher:
         self._events += 1
         is_due = bool(output.data)
         output.data += data
-        if len(output.data) >= PIECE_BYTES:
+        if len(output.data) >= SEND_BYTES:
             output.flush()
         elif is_due:
             return
