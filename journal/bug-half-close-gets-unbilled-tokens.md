@@ -14,5 +14,4 @@ time allowed. Any other client is sent, and billed for, all that was written.
 **Test.** `test_a_client_that_closes_only_its_sending_half_is_billed_for_all_that_it_can_read` in
 `tests/gateway/test_slow_clients.py`.
 
-**Cost.** One more system call when a client leaves. A client that wakes in the very instant in which it is dropped
-could still read more.
+**Cost.** One more system call when a client leaves. [A later fix](bug-unsent-ends-billed.md) covers a client that wakes just as it is dropped.

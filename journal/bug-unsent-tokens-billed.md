@@ -18,5 +18,4 @@ version trusted the transport's count of its own buffer, which billed one more p
 
 **Cost.** One system call in 64 sends, and one for each running answer at a checkpoint. I did not measure it. A dropped client now gets a reset.
 
-**Still open.** A send of up to about 16 KiB counts whole if it has begun to leave. An answer whose end, or error, is already in the socket is billed
-as written. Holding that end back would need a record of answers that are over for the gateway and not for the kernel. It is possible, and was not built.
+**Still open.** Little: see [bug-unsent-ends-billed.md](bug-unsent-ends-billed.md).

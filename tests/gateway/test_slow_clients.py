@@ -367,6 +367,7 @@ def test_a_client_that_closes_only_its_sending_half_is_billed_for_all_that_it_ca
             late = late_reader(front, sock)
             sock.shutdown(socket.SHUT_WR)
             await until(lambda: not (front.core.answers.requests or front.site._clients))
+            assert [each.result for each in front.bills.running({})] == ["cancelled"]
             data, _ = await read(sock)
             await until(lambda: not front.site.connections)
             return front.booked[-1], words(b"".join(late) + data)
@@ -512,6 +513,31 @@ def test_a_last_write_is_completed_only_once_it_has_left(tmp_path, reads):
             return front.final
 
     assert [bill.result for bill in uvloop.run(main())] == ["completed" if reads else "cancelled"]
+
+
+def test_an_error_that_follows_a_send_just_as_it_leaves_ends_the_response(tmp_path):
+    async def main():
+        async with asked(tmp_path, False, b"1.1", True) as (front, sock):
+            made, data = await fill(front, sock), b""
+            while data.count(b"#") < made:  # The gateway's loop does not turn meanwhile.
+                data += sock.recv(1 << 20)
+            front.assign(retired=[1])
+            await until(lambda: front.final)
+            assert b"event: error" in (await read(sock))[0]
+
+    uvloop.run(main())
+
+
+def test_a_half_close_resets_no_stream_that_was_written_to_its_end(tmp_path):
+    async def main():
+        async with asked(tmp_path, False, b"1.0", True) as (front, sock):
+            front.give(front.opens[0], 0, 20 * WORD, Finish.LENGTH)
+            sock.shutdown(socket.SHUT_WR)
+            await until(lambda: front.connection._hung_up)
+            data, clean = await read(sock)
+            assert clean and b"[DONE]" in data and front.final[0].result == "completed"
+
+    uvloop.run(main())
 
 
 def test_a_gateway_that_leaves_books_the_ends_that_its_kernel_will_still_send(tmp_path):

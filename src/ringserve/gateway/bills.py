@@ -84,9 +84,12 @@ class Bills:
         unfinished = {client: word.delivery for client, word in self._made.items()} | dict(in_core)
         sent = {client: each.tokens_sent() for client, each in self._connections.items()}
         return [
-            self._so_far(client, each, "unknown", sent.get(client))
+            self._so_far(client, each, self._sure_result(client, each), sent.get(client))
             for client, each in unfinished.items()
         ]
+
+    def _sure_result(self, client: int, last: Delivery) -> Result:
+        return last.result if client in self._over and last.result != "completed" else "unknown"
 
     def _begin(self, client: int, tokens: int, connection: Connection) -> None:
         self._written[client] = tokens

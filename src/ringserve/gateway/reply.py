@@ -159,8 +159,8 @@ class Reply:
             self._bills.finishing(self.arrival.client, self.connection)
             self.connection.end_stream(data, tokens)
             return
-        self._bills.writing(self.arrival.client, tokens, self.connection)
-        if data:
+        if data:  # The parser of calls may hold text back.
+            self._bills.writing(self.arrival.client, tokens, self.connection)
             self.silent = False
             self.connection.stream(data, tokens)
 

@@ -339,6 +339,8 @@ class Connection(asyncio.Protocol):
             return
         self.blocked = False
         if self._hung_up:
+            if self._leaving:
+                self._reset_on_close(False)
             self.transport.close()
         elif not self._closing:
             self._write_by = NEVER

@@ -138,13 +138,14 @@ class Output:
         except ssl.SSLError:
             self.transport.abort()
             return
-        self._unsent.forget(self._file)  # A watched socket takes no more.
+        was_watched = self._unsent.forget(self._file)  # A watched socket takes no more.
         self.transport.write(data)
         if not self.transport.is_closing():
             self._marks.append((self._written, self._flushed))
             self._written += len(data)
             self._flushed = self.tokens
-            self.is_waiting()
+            if not self.is_waiting() and was_watched:
+                asyncio.get_running_loop().call_soon(self._sent)
 
 
 class Flusher:

@@ -48,13 +48,15 @@ class Unsent:
         self._watched[file] = sock, then
         return True
 
-    def forget(self, file: int) -> None:
+    def forget(self, file: int) -> bool:
+        """Return whether it was watched."""
         if watched := self._watched.pop(file, None):
             with suppress(OSError):  # It has just been closed.
                 self._epoll.unregister(file)
                 watched[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 0)
             if not self._watched:
                 asyncio.get_running_loop().remove_reader(self._epoll.fileno())
+        return watched is not None
 
     def _tell(self) -> None:
         for file, _ in self._epoll.poll(0):
