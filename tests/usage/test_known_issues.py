@@ -118,15 +118,15 @@ def test_a_period_stays_the_same_when_its_digest_is_lost_everywhere():
     assert again == first or not all(gap.accepted for gap in gaps)
 
 
-@known("whether a resend is left out depends on what had expired, which is in no log")
-def test_a_rebuilt_ledger_gives_a_period_that_left_a_resend_out():
+@known("a request's line has its first sending's date, and a rebuilt ledger knows an earlier one")
+def test_a_rebuilt_ledger_gives_the_requests_of_a_period_that_left_a_resend_out():
     books = Books(InMemory())
     send(books, 1)
     pass_minutes(books, 20)
+    period = {"by": "request", "since": books.now, "until": books.now + 1}
     send(books, 2, first_sent=NOW)
-    books.checkpoint(3600 - 1200)
+    books.checkpoint(1)
     accept_all(books)
-    period = {"by": "tenant", "since": NOW, "until": books.now}
     lines, gaps = books.export(**period)
     if not all(gap.accepted for gap in gaps):
         pytest.fail("the export was not complete")

@@ -92,6 +92,8 @@ class Request(Struct, array_like=True, gc=False):
     completion_id: str = ""
     has_shed: bool = False
     orphan: Orphan | None = None
+    delays: tuple[tuple[float, float], ...] = ()
+    """What is dated between two of these times counts at the second. The latest come first."""
 
     def attempt(self, session: int) -> Attempt | None:
         for attempt in self.attempts:
@@ -118,6 +120,16 @@ class Request(Struct, array_like=True, gc=False):
                 kept.append(old)
         self.claims = kept
 
+    def delay(self, delays: Iterable[tuple[float, float]]) -> None:
+        """Take those that move nothing which it has counted."""
+        if new := [each for each in delays if each[0] > self.latest]:
+            self.delays = tuple(sorted([*self.delays, *new], reverse=True))
+
+    @property
+    def counts_until(self) -> float:
+        """The last time at which its count changes."""
+        return max(self.latest, *(end for _, end in self.delays)) if self.delays else self.latest
+
     def result(self, before: float) -> Result | None:
         ranks = [claim[1] for claim in self.claims if claim[0] < before]
         return RANKED[max(ranks)] if ranks else None
@@ -133,6 +145,9 @@ class Request(Struct, array_like=True, gc=False):
         """Add what it had counted for by then, or with a `sign` of -1, take that back."""
         if self.orphan and self.orphan.since < before <= self.orphan.until:
             return
+        for since, until in self.delays:
+            if since < before <= until:
+                before = since
         if len(self.attempts) == 1:  # Nearly all do, and a report waits for each running one.
             only = self.attempts[0]
             start = only.start

@@ -35,12 +35,13 @@ from ringserve.protocol.usage import (
 )
 from ringserve.rows import tenant_id
 from ringserve.sql import Database
-from ringserve.usage import older
+from ringserve.usage import left_out, older
 from ringserve.usage.accounting import RANKED, Claim, Counts, Orphan, Request
 from ringserve.usage.gaps import NO_OUTCOMES
 from ringserve.usage.log import LENGTH
 from ringserve.usage.runs import Account, read_accounts, write_accounts
 from ringserve.usage.tables import (
+    DAY_S,
     HOUR_S,
     LARGEST,
     LONG_S,
@@ -122,6 +123,7 @@ class Booking:
         self._horizon = min(self._expired_through, now - LONG_S)
         ((self._closed,),) = db.execute("SELECT closed FROM usage_ledger")
         self._forgot_at = last_restart(db)
+        self._delays = left_out.delays(db)
         self._accounts: dict[int, Account] = {}
         self._parts: defaultdict[RingId, list[tuple[Part, float, float]]] = defaultdict(list)
         """With the earliest and the latest date that each part's facts may have."""
@@ -357,7 +359,7 @@ class Booking:
             self._apply(key, request, news)
             if not request.claims and key in self._unwitnessed:
                 add_gap(db, "", NO_OUTCOMES, key[1], news.first, news.latest)
-            latest = request.latest if request.latest > request.first + LONG_S else None
+            latest = last if (last := request.counts_until) > request.first + LONG_S else None
             if row and row[3] == request.first and row[4] == latest:  # Indexes cost most.
                 grown.append((encode(request), *key))
             else:
@@ -408,6 +410,8 @@ class Booking:
         return bool(news.ranges or news.claims)
 
     def _apply(self, key: Key, request: Request, news: _News) -> None:
+        if delays := self._delays.get(key):
+            request.delay(delays)
         request.latest = max(request.latest, news.latest, news.running_at)
         # Safeguard: a request's earlier count is taken back
         self._count(request, key[1], news.first, -1)
@@ -445,21 +449,24 @@ class Booking:
             orphan.until = min(orphan.until, news.first)
         request.orphan = orphan if orphan.since < orphan.until else None
         # A stretch that ended in a closed period stays as it is, and a later resend begins another.
-        own = "FROM usage_orphans WHERE request = ? AND generation = ? AND since >= ?"
-        stretches = self._db.execute(f"SELECT since, until {own}", (*key, orphan.since))
+        own = "WHERE request = ? AND generation = ? AND since >= ?"
+        sql = f"SELECT since, until FROM usage_orphans {own}"
+        stretches = self._db.execute(sql, (*key, orphan.since))
         since, until = max(stretches, default=(orphan.since, NEVER))
         if until < self._closed:
             since = news.first
-        self._db.execute(f"DELETE {own}", (*key, since))
+        self._db.execute(f"DELETE FROM usage_orphans {own}", (*key, since))
         if since < orphan.until:
-            row = *key, int(since // (24 * HOUR_S)), since, min(orphan.until, request.latest)
-            self._db.execute("INSERT INTO usage_orphans VALUES (?, ?, ?, ?, ?)", row)
+            row = *key, int(since // DAY_S), since, min(orphan.until, request.latest)
+            self._db.execute("INSERT INTO usage_orphans VALUES (?, ?, ?, ?, ?, NULL)", row)
+        sql = f"UPDATE usage_orphans SET resumed_at = ? {own}"
+        self._db.execute(sql, (orphan.until, *key, orphan.since))
 
     def _count(self, request: Request, generation: int, since: float, sign: int) -> None:
         """Only the hours from the first new date on can change."""
         hour = int(since // HOUR_S)
         totals = self._totals[hour, generation, request.tenant]
-        while (end := (hour + 1.0) * HOUR_S) <= request.latest:
+        while (end := (hour + 1.0) * HOUR_S) <= request.counts_until:
             request.count_into(totals, end, sign)
             hour += 1
             totals = self._totals[hour, generation, request.tenant]

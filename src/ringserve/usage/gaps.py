@@ -5,7 +5,7 @@ dates on either side of a period's end.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 from msgspec.structs import replace
 
@@ -96,19 +96,31 @@ def accept(db: Database, name: str, now: float) -> None:
 
 def _lasting(db: Database, generation: int | None, start: float, end: float) -> Iterator[Gap]:
     accepted = dict(db.execute("SELECT gap, at FROM usage_accepted"))
-    losses = db.execute("SELECT * FROM usage_gaps WHERE cause != ?", (CLOCK,))
-    orphans = db.execute(
-        "SELECT day, generation, generation, MIN(since), MAX(until) FROM usage_orphans "
+    for day, number, since, until, is_own in db.execute(
+        "SELECT day, generation, MIN(since), MAX(until), MAX(is_own) FROM ("
+        "SELECT day, generation, since, until, 1 AS is_own FROM usage_orphans UNION ALL "
+        "SELECT day, generation, since, until, 0 FROM usage_left_out) AS resends "
         "WHERE until >= ? AND since < ? GROUP BY day, generation",
         (start, end),
-    )
-    losses += (("", ORPHANS, *row) for row in orphans)
+    ):
+        if generation in (None, number):
+            gap = of_orphans(day, number, since, until)
+            # An earlier ledger left a note only once its gap was accepted.
+            yield _judged(gap, accepted, end) if is_own else replace(gap, accepted=True)
+    losses = db.execute("SELECT * FROM usage_gaps WHERE cause != ?", (CLOCK,))
     for host, cause, day, oldest, newest, since, until in losses:
         is_mended = cause in (NEW_LEDGER, RESTORED) and _knows_the_runs(db, until)
         if not is_mended and (generation is None or oldest <= generation <= newest):
-            gap = make_gap((host, cause, day, oldest), cause, since, until)
-            # Safeguard: accepting a loss covers no later time
-            yield replace(gap, accepted=accepted.get(gap.id, -math.inf) >= min(until, end))
+            yield _judged(make_gap((host, cause, day, oldest), cause, since, until), accepted, end)
+
+
+def _judged(gap: Gap, accepted: Mapping[str, float], end: float) -> Gap:
+    # Safeguard: accepting a loss covers no later time
+    return replace(gap, accepted=accepted.get(gap.id, -math.inf) >= min(gap.until, end))
+
+
+def of_orphans(day: int, generation: int, since: float, until: float) -> Gap:
+    return make_gap(("", ORPHANS, day, generation), ORPHANS, since, until)
 
 
 def _knows_the_runs(db: Database, restarted_at: float) -> bool:

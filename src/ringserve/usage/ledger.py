@@ -9,7 +9,7 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 
 from ringserve.protocol.usage import NEVER, Booked, Gap, Run
 from ringserve.sql import Database
-from ringserve.usage import exports, forgotten, gaps, rewind, tables
+from ringserve.usage import exports, forgotten, gaps, left_out, rewind, tables
 from ringserve.usage.booking import Arrival, Booking
 from ringserve.usage.runs import (
     FORGOTTEN,
@@ -97,8 +97,11 @@ class Ledger:
         journaled = {number: run for number, run in journaled.items() if number not in marks}
         with transaction(db):
             mark = marks.pop(MARK, None)
+            resends = {number: run for number, run in marks.items() if left_out.is_note(run)}
+            marks = {number: run for number, run in marks.items() if number not in resends}
             digests, old_digests = exports.share(db, marks)
             digests += self._compare_marks(mark, now)
+            notes, old_notes = left_out.share(db, resends, now)
             accounts = read_accounts(db) | read_accounts(db, {FORGOTTEN, *journaled})
             changed = []
             for number, run in journaled.items():
@@ -116,7 +119,7 @@ class Ledger:
             dropped = forgotten.drop(db, accounts, wanted, ended, now)
         runs = (each.run for n, each in accounts.items() if n in wanted or n == FORGOTTEN)
         news = [run for run in runs if run != journaled.get(run.number)]
-        return news + digests, dropped + old_digests
+        return news + digests + notes, dropped + old_digests + old_notes
 
     def _compare_marks(self, mark: Run | None, now: float) -> list[Run]:
         """The journal keeps how far periods are closed, which gives away a ledger's old copy."""

@@ -28,6 +28,7 @@ from ringserve.usage.accounting import (
 from ringserve.usage.exports import Export
 from ringserve.usage.runs import make_gap
 from ringserve.usage.tables import (
+    DAY_S,
     HOUR_S,
     LONG_S,
     STAMP,
@@ -39,7 +40,6 @@ from ringserve.usage.tables import (
 
 PAGE = 2000
 """Requests read in one transaction, and the most in one answer."""
-DAY_S = 24 * HOUR_S
 HOURS_AT_ONCE = 24 * 7
 FOR_EVER = 3600.0 * 2**29
 
@@ -232,7 +232,7 @@ class Search:
             None,
             request.tenant,
         )
-        if not is_wanted or request.first >= until or request.latest < since:
+        if not is_wanted or request.first >= until or request.counts_until < since:
             return
         if request.has_shed:
             read_repeats(self._db, (key, generation), request)
@@ -242,7 +242,7 @@ class Search:
                 self._requests.append((key, generation, request, counts))
             return
         first_day = int(max(since, request.first) // DAY_S)
-        for day in range(first_day, int(min(until, request.latest) // DAY_S) + 1):
+        for day in range(first_day, int(min(until, request.counts_until) // DAY_S) + 1):
             sums = self._sums[self._group(day, request.tenant, generation)]
             request.count_into(sums, min(until, (day + 1) * DAY_S), 1)
             request.count_into(sums, max(since, day * DAY_S), -1)

@@ -12,9 +12,10 @@ from ringserve.sql import Database, StoreError
 from ringserve.usage import older
 from ringserve.usage.accounting import Attempt, Request
 
-VERSION = 4
+VERSION = 5
 DETAILS_VERSION = 3
 HOUR_S = 3600
+DAY_S = 24 * HOUR_S
 LONG_S = 300
 """A request whose facts span more than this is also filed under its last date."""
 CACHE_KIB = 64 << 10
@@ -56,6 +57,9 @@ TABLES = {
     # Resends whose first sending the ledger lacks, with the dates that count nothing of them.
     "orphans": f"""request BYTEA, generation BIGINT, day BIGINT, since {TIME}, until {TIME},
         PRIMARY KEY (request, generation, since)""",
+    # The same, of earlier ledgers. See `left_out`.
+    "left_out": f"""number BIGINT PRIMARY KEY, request BYTEA, generation BIGINT, since {TIME},
+        until {TIME}, resumed_at {TIME}, day BIGINT""",
 }
 ADDED_COLUMNS = (
     # The end of the latest period that was reported complete.
@@ -149,6 +153,15 @@ def create(db: Database, found_version: int = 0) -> None:
     for name, columns in TABLES.items():
         if not db.has_table(f"usage_{name}"):
             db.execute(f"CREATE TABLE usage_{name} ({columns})")
+    if found_version < 4:
+        _reach_format_4(db, found_version)
+    # When a resend began to count after all, or `NEVER`. An older release did not note it.
+    db.execute(f"ALTER TABLE usage_orphans ADD COLUMN resumed_at {TIME}")
+    db.execute("CREATE INDEX usage_orphans_since ON usage_orphans (since)")
+    db.execute("UPDATE usage_ledger SET version = ?", (VERSION,))
+
+
+def _reach_format_4(db: Database, found_version: int) -> None:
     for column in ADDED_COLUMNS if found_version < 3 else ():
         db.execute(f"ALTER TABLE {column}")
     # A period that ends by this time may have been exported, though no digest of it is kept.
@@ -159,8 +172,8 @@ def create(db: Database, found_version: int = 0) -> None:
     if found_version:
         if found_version < 3:
             older.migrate(db, found_version)
-        sql = "UPDATE usage_ledger SET version = ?, unproven = closed, old_restart = ?"
-        db.execute(sql, (VERSION, last_restart(db)))
+        sql = "UPDATE usage_ledger SET unproven = closed, old_restart = ?"
+        db.execute(sql, (last_restart(db),))
     else:
         db.execute("CREATE INDEX usage_requests_began ON usage_requests (began)")
         db.execute(
