@@ -9,8 +9,6 @@ A stretch that ended in a closed period now stays as it is, and the next resend 
 `test_a_further_resend_reopens_no_period_that_has_the_last_one` shows it. My first version of that test
 failed with the fix in place, and passed once it asked for whole hours, as expired details demand.
 
-The script's `--ledger-lost` case is not fixed. A rebuilt ledger has the first sending, so it counts the
-resend's rows as repeated, and refuses the period as changed. A fix would have to keep every such
-resend in the journal, and I built none. `test_a_rebuilt_ledger_gives_a_period_that_left_a_resend_out` fails as expected.
+The script's `--ledger-lost` case has [its own fix](bug-rebuilt-ledger-counts-a-left-out-resend.md).
 
 **Cost.** Not measured.

@@ -19,13 +19,4 @@ placement. The journal forgets earlier placements and old runs, so the ledger mu
 could send one of those. A head's host also keeps a copy of gateways' deliveries, which name no ring. A fix needs signed
 descriptions of rings and signed deliveries, which is a new format of the log. It is possible, and was not done.
 
-**A rebuilt ledger refuses a period that had left a late resend out.** It now has the first sending, so it counts the resend's rows as
-repeated. Which resends were left out depends on when each request's details expired, so the gap's times do not say it: the journal
-would have to keep each such request's id. The refusal says why, and no bill is wrong.
-
-I tried that. An export noted each resend that it left out beside its digest, and a rebuilt ledger dropped that request's facts of those
-dates. The test passed. But a resend is also left out while its first sending's log is away, and is counted once that comes. After a rebuild such a
-request fell from 10 rows, 3 tokens and `completed` to 4 rows, 1 token and `cancelled`, where today's ledger keeps its total. A refusal is
-better than a lost bill, so I did not keep it. The notes would have to record when each resend began to count again. That may be possible.
-
 **Cost.** Not measured.
