@@ -37,6 +37,12 @@ class Writers:
         self._opens: Counter[int] = Counter()
         self._changed: set[int] = set()
         """The watches that have seen a write, and no writer's close since."""
+        self._made: set[int] = set()
+        """The same, of a file's creation. Its maker's `open` may be merged with a reader's."""
+        self._held: set[int] = set()
+        """Those whose write came through an open file. Only a writer's close ends that, since
+        readers that open at one instant are merged, and so their closes can use up the count."""
+        self._suspected: set[int] = set()
         self.follow()
 
     def follow(self) -> None:
@@ -44,6 +50,8 @@ class Writers:
         for watch, mask, name in self._read():
             if mask & _OVERFLOW:
                 self._opens.clear()
+                self._made.clear()
+                self._held.clear()
             elif mask & _IGNORED or (watch, name) in self._sources:
                 self._note(watch, mask)
         real = Path(os.path.realpath(self._path))
@@ -64,6 +72,10 @@ class Writers:
         Opening the folder puts another event between them, for every process that follows it.
         """
         self.follow()
+        # On older kernels a truncation comes ahead of its `open`. Once could be a passing reader.
+        suspected = {watch for watch in self._changed if self._opens[watch]}
+        self._held |= suspected & self._suspected
+        self._suspected = suspected
         with suppress(OSError):
             os.close(os.open(Path(os.path.realpath(self._path)).parent, os.O_RDONLY))
 
@@ -77,19 +89,33 @@ class Writers:
             return True
         except OSError:
             self.follow()
-            return any(self._opens[watch] for watch in self._changed)
+            is_open = any(self._opens[watch] for watch in self._changed)
+            return is_open or bool(self._held) or self._is_just_made()
         return False
+
+    def _is_just_made(self) -> bool:
+        """A link makes a name too, with no close to come, but it changes the file's `ctime`."""
+        if not self._made:
+            return False
+        found = self._path.stat()
+        return (found.st_size, found.st_nlink, found.st_ctime_ns) == (0, 1, found.st_mtime_ns)
 
     def _note(self, watch: int, mask: int) -> None:
         if mask & _OPEN:
             self._opens[watch] += 1
         elif mask & (_MODIFY | _CREATE):
             self._changed.add(watch)
+            if mask & _CREATE:
+                self._made.add(watch)
+            elif self._opens[watch] or watch in self._made:
+                self._held.add(watch)
         elif mask & _CLOSE_NOWRITE:
             self._opens[watch] = max(0, self._opens[watch] - 1)
         else:
             del self._opens[watch]
             self._changed.discard(watch)
+            self._made.discard(watch)
+            self._held.discard(watch)
 
     def _read(self) -> Iterator[tuple[int, int, bytes]]:
         data = b""

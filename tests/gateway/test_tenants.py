@@ -173,8 +173,32 @@ def test_no_gateway_s_read_hides_a_new_file_s_writer_from_another(tmp_path):
         assert [keys.tenant(b"Bearer old") for keys in gateways] == ["a"] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=ApiError, reason="Linux merges events, so they cannot count")
-@pytest.mark.parametrize("other", ["r", "a"])
+@pytest.mark.parametrize("written", ["", 'b = "half"'])
+@pytest.mark.parametrize("truncates_first", [False, True])
+def test_readers_whose_opens_are_merged_hide_no_writer(
+    tmp_path, monkeypatch, written, truncates_first
+):
+    monkeypatch.setattr("fcntl.fcntl", Mock(side_effect=PermissionError))
+    keys, path = keys_from(tmp_path, b'a = "old"'), tmp_path / "keys.toml"
+    early = path.open()  # Its close is one too many, as is that of a reader whose open was merged.
+    path.open("a").close()
+    if truncates_first:
+        os.truncate(path, 0)
+    with path.open("a" if truncates_first else "w") as file:
+        print(written, end="", file=file, flush=True)
+        look(keys, 2 * truncates_first)
+        early.close()
+        look(keys, 3 * SETTLED_LOOKS)
+        assert keys.tenant(b"Bearer old") == "a"
+    look(keys)
+    with pytest.raises(ApiError):
+        keys.tenant(b"Bearer old")
+
+
+SECOND_WRITER = pytest.mark.xfail(strict=True, raises=ApiError, reason="a close names no opener")
+
+
+@pytest.mark.parametrize("other", ["r", pytest.param("a", marks=SECOND_WRITER)])
 def test_no_other_program_hides_the_writer_of_another_user_s_file(tmp_path, monkeypatch, other):
     monkeypatch.setattr("fcntl.fcntl", Mock(side_effect=PermissionError))
     keys, path = keys_from(tmp_path, b'a = "old"'), tmp_path / "keys.toml"
@@ -186,12 +210,17 @@ def test_no_other_program_hides_the_writer_of_another_user_s_file(tmp_path, monk
 
 
 @pytest.mark.usefixtures("either_user")
-@pytest.mark.parametrize("way", ["truncate", "rename", "link"])
+@pytest.mark.parametrize("way", ["truncate", "rename", "link", "touch", "hard link"])
 def test_a_revocation_with_no_writer_left_counts_at_once(tmp_path, way):
     keys = keys_from(tmp_path, b'a = "old"')
     path, new = tmp_path / "keys.toml", tmp_path / "new"
     if way == "truncate":
         os.truncate(path, 0)
+        look(keys)
+    elif way in ("touch", "hard link"):
+        path.unlink()
+        new.touch()
+        path.touch() if way == "touch" else os.link(new, path)
         look(keys)
     else:
         (tmp_path / "empty").touch()
