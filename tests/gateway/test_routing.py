@@ -445,3 +445,19 @@ def test_a_canary_takes_no_conversation_that_is_under_way():
     assert route(rig, "an old topic", "answer", "more").generation == 1
     assert route(rig, "a new topic").generation == 2
     assert route(rig, "a new topic", "answer", "more").generation == 2
+
+
+@pytest.mark.parametrize(("share", "generation"), [(1e-9, 2), (0.0, 1)])
+def test_a_smaller_share_leaves_a_canary_its_conversations_unless_it_is_none(share, generation):
+    rig = Rig(load(1, a=SERVING), load(2, share=1.0, b=SERVING))
+    assert route(rig, "a topic").generation == 2
+    rig.assign(load(1, a=SERVING), load(2, share=share, b=SERVING))
+    assert route(rig, "another topic").generation == 1
+    assert route(rig, "a topic", "answer", "more").generation == generation
+
+
+def test_a_canary_takes_no_conversation_of_a_retired_generation():
+    rig = Rig(load(1, a=SERVING))
+    route(rig, "a topic")
+    rig.assign(load(2, b=SERVING), load(3, share=1.0, c=SERVING), retired=[1])
+    assert route(rig, "a topic", "answer", "more").generation == 2

@@ -158,8 +158,11 @@ class Router:
         model = request.arrival.ask.model
         draw = (request.conversation.key >> 32) / (1 << 32)
         for generation in self._rings.generations.values():
-            is_drawn = draw < (generation.load.share or 0) and not generation.rolled_back
-            if is_drawn and generation.is_named(model) and not self._is_settled(request):
+            share = generation.load.share
+            if not share or generation.rolled_back or not generation.is_named(model):
+                continue
+            home = self._home_generation(request)
+            if draw < share if home is None else home == generation.number:
                 pool = self._generation_pool(generation)
                 if pool.rings:
                     return pool
@@ -173,12 +176,11 @@ class Router:
             raise _no_such_model(model, self._names)
         return self._main_pool(model)
 
-    def _is_settled(self, request: Request) -> bool:
-        """Whether it is a later turn of a conversation that began outside any canary."""
+    def _home_generation(self, request: Request) -> int | None:
+        """For a later turn, the generation of the last, whether or not it still serves."""
         conversation = request.conversation
         known = self.homes.find(conversation.key) if conversation.earlier_rows else None
-        home = self._rings.generations.get(known[0].generation) if known else None
-        return bool(home and not home.is_canary)
+        return known[0].generation if known else None
 
     def _main_pool(self, model: str | None) -> Pool:
         def rings() -> list[RingView]:
