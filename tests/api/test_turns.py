@@ -11,6 +11,7 @@ pytest.importorskip("ml_dtypes")
 from ringserve.api import tokenize
 from ringserve.api.errors import ApiError
 from ringserve.api.request import parse
+from ringserve.api.tool_calls import CallParser
 from ringserve.backends.interface import ModelError
 from ringserve.backends.llama.backend import Llama
 from ringserve.backends.llama.checkpoint import Checkpoint
@@ -284,7 +285,8 @@ def test_a_mention_of_thinking_swallows_no_call(tmp_path, lead, known, strict):
     assert ("°C" in found["message"]["tool_calls"][0]["function"]["arguments"]) == strict
     with pytest.raises(ApiError, match="earlier release"):
         choice(of_version_1(tmp_path, 2), tools=tools(strict=strict))
-    assert choice(of_version_1(tmp_path), tools=tools(strict=strict)) == found
+    for version in (1, 3):
+        assert choice(of_version_1(tmp_path, version), tools=tools(strict=strict)) == found
 
 
 @pytest.mark.parametrize("strict", [False, True])
@@ -296,11 +298,68 @@ def test_a_tag_between_sentences_or_after_a_quotation_opens_a_draft(tmp_path, le
     assert (found["message"]["content"], found["finish_reason"]) == (said, "stop")
 
 
-@pytest.mark.xfail(strict=True, reason="it reads like a block that begins after some text")
+DRAFT = f'{OPENING}{{"unit": "K"}}}}</tool_call>'
+
+
+@pytest.mark.parametrize("strict", [False, True])
+@pytest.mark.parametrize("opened", ["Why: <think>\n", "So <think>\n", "Sure, <think> Hm. "])
+def test_a_block_that_begins_within_a_sentence_holds_drafts(tmp_path, opened, strict):
+    said = f"{opened}{DRAFT}\nToo risky.</think>No."
+    found = choice(scripted(tmp_path, ["<asked>", said], []), tools=tools(strict=strict))
+    assert (found["message"]["content"], found["finish_reason"]) == (said, "stop")
+    with pytest.raises(ApiError, match="earlier release"):
+        choice(of_version_1(tmp_path, 3), tools=tools())
+
+
+@pytest.mark.parametrize("size", [1, 3, 1000])
+@pytest.mark.parametrize("knows_thinking", [False, True])
+@pytest.mark.parametrize(
+    ("rest", "calls"),
+    [
+        (f"{DRAFT}\nToo risky.</think>No.", []),
+        (f"{DRAFT}</think>", []),
+        (f'{OPENING}{{"unit": "K}}}}</tool_call></think>No.', []),
+        (f"{DRAFT}{DRAFT}</think>Yes.{OPENING}{{}}}}</tool_call>", ["{}"]),
+        (f'{OPENING}{{"find": "</think>"}}}}</tool_call>', ['{"find": "</think>"}']),
+    ],
+)
+def test_a_closing_tag_shows_that_a_mention_was_a_block(rest, calls, knows_thinking, size):
+    said = f"Take a <think> first. {rest}"
+    parser = CallParser("hermes", (), False, knows_thinking=knows_thinking)
+    fed = [parser.feed(said[at : at + size], False) for at in range(0, len(said), size)]
+    fed.append(parser.feed("", True))
+    assert "".join(a for _, pieces in fed for each in pieces for a in each.arguments) == "".join(
+        calls
+    )
+    assert parser.calls == len(calls)
+    content = "".join(text for text, _ in fed)
+    assert content == (said.rpartition(OPENING)[0].rstrip() if calls else said)
+
+
+@pytest.mark.parametrize("strict", [False, True])
+def test_a_thinking_model_s_tag_after_an_article_swallows_no_call(tmp_path, strict):
+    call = ['{"unit": "K"}}</tool_call>', '{"unit": "°C"}}</tool_call>']
+    lead = "See the <think> tag."
+    script = ["<asked>", lead, OPENING, call[0]], [OPENING, call[0]], [OPENING, call[1]]
+    found = choice(scripted(tmp_path, *script, ["<think>"]), tools=tools(strict=strict))
+    assert (found["message"]["content"], found["finish_reason"]) == (lead, "tool_calls")
+    assert ("°C" in found["message"]["tool_calls"][0]["function"]["arguments"]) == strict
+    with pytest.raises(ApiError, match="earlier release"):
+        choice(of_version_1(tmp_path, 3), tools=tools(strict=strict))
+
+
+@pytest.mark.xfail(strict=True, reason="it reads like a block that the model forgot to close")
 def test_a_thinking_model_s_bare_mention_of_thinking_swallows_no_call(tmp_path):
-    said = f"See the <think> tag.{OPENING}{{}}}}</tool_call>"
+    said = f"First <think> must go.{OPENING}{{}}}}</tool_call>"
     model = scripted(tmp_path, ["<asked>", said], ["<think>"])
     assert choice(model, tools=tools())["finish_reason"] == "tool_calls"
+
+
+@pytest.mark.xfail(strict=True, reason="the mask must decide before the block is closed")
+def test_a_strict_tool_leaves_a_block_free_that_begins_like_a_mention(tmp_path):
+    pieces = ["So <think> maybe ", OPENING + "{}}</tool_call>", " no</think>No."]
+    found = choice(scripted(tmp_path, ["<asked>", *pieces], []), tools=tools(strict=True))
+    assert found["message"]["content"] == "".join(pieces)
 
 
 def test_a_call_s_arguments_are_an_object_even_if_its_schema_allows_more(tmp_path):

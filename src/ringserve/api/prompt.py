@@ -186,7 +186,7 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
         shape = constraint, features.call_format, bool(calling and calling.thinking)
         in_force = newest = grammar(*shape, NEWEST, knows_thinking)
         if (version := getattr(features, "version", NEWEST)) < NEWEST:
-            in_force = grammar(*shape, version)
+            in_force = grammar(*shape, version, knows_thinking)
             if calling or in_force != newest:
                 pinned = Pinned(version, in_force, newest)
         sampling = replace(

@@ -10,7 +10,8 @@
 - The result depends on the text alone, and not on how it is divided. So a stream adds up to the
   whole answer, also across a failover.
 - Thinking is content, wherever it begins and whatever it holds: a call in it is only a draft.
-  A tag that is only mentioned begins none.
+  A tag that is only mentioned begins none. Unless it is quoted, that is a guess. So calls after it
+  wait for the answer's end, and are drafts after all if a closing tag comes first.
 - Under a `response_format`, only what begins as the grammar's calls do is a call. The rest is JSON.
 - Arguments are passed on as the model writes them, so only `all_whole` says that they are JSON.
 - What turns out to be no call is content. No text is lost but the calls' own framing.
@@ -37,11 +38,24 @@ _OPENING_LENGTH = 512
 _OPENING = re.compile(r'\{\s*"name"\s*:\s*"([^"\\]+)"\s*,\s*"(arguments|parameters)"\s*:\s*')
 _QUOTED = "[`\"']", "[`\"']"
 _IN_SENTENCE = "[^ \\t\\r\\n.!?>`\"'\u3002\uff01\uff1f] ?", "[^0-9A-Za-z<]"
-MENTIONS = {True: (_QUOTED,), False: (_QUOTED, _IN_SENTENCE)}
-"""What comes before and after a `<think>` that is only spoken of, by whether the model knows
-thinking. No text ends in both of the first patterns."""
+_AFTER_WORD = "[^ \\t\\r\\n.!?>`\"'\u3002\uff01\uff1f:,;*] ?", "[^0-9A-Za-z<\\r\\n]"
+_IN_LIST = "[:,;*] ?", "[,.;:)*]"
+_AFTER_ARTICLE = "(The| the|An| an| a) ", "[ ,.]"
+_LONGEST_LEAD = len(" the ")
 _TAG = re.compile(f"{THINK}|{THOUGHT}")
 _NAMED = re.compile(r"\s*([^[\s]+)\s*(?:\[CALL_ID\][^[]*)?\[ARGS\]\s*")
+
+
+def mentions(version: int, knows_thinking: bool) -> tuple[tuple[str, str], ...]:
+    """What comes before and after a `<think>` that is only spoken of.
+
+    No text ends in two of the first patterns.
+    """
+    if version < 3:
+        return ()
+    if version == 3:
+        return (_QUOTED,) if knows_thinking else (_QUOTED, _IN_SENTENCE)
+    return (_QUOTED, _AFTER_ARTICLE) if knows_thinking else (_QUOTED, _AFTER_WORD, _IN_LIST)
 
 
 def read_arguments(text: str) -> dict[str, Any] | None:
@@ -58,6 +72,16 @@ class CallPiece:
     name: str | None
     """Only a call's first piece has it."""
     arguments: list[str] = field(default_factory=list)
+
+
+@dataclass(slots=True)
+class _Doubt:
+    """All the text since a call began that may be a draft, and how much there was before it."""
+
+    text: list[str]
+    content: int
+    pieces: int
+    calls: int
 
 
 class CallParser:
@@ -77,9 +101,13 @@ class CallParser:
         """`thinking`: the prompt has opened a thinking block. `or_json`: there is a schema.
 
         `version` 1 knew nothing of a schema or of thinking after text, and 2 nothing of mentions.
+        3 never took a mention back.
         """
         self._version = version
-        self._mentions = MENTIONS[knows_thinking] if version > 2 else ()
+        self._mentions = mentions(version, knows_thinking)
+        self._guessed = False
+        """A tag that is not yet closed was taken for a mention, with no quotes to show it."""
+        self._doubt: _Doubt | None = None
         self._if_mention = ""
         """Right after a tag that opened a block: the next characters that would take that back."""
         self._opener, self._closer = _FRAMES[call_format]
@@ -117,20 +145,40 @@ class CallParser:
 
     def feed(self, text: str, last: bool) -> tuple[str, list[CallPiece]]:
         """Take more text, and return the content and the pieces of calls that it releases."""
-        if self._read == self._in_text and not self._held:
+        if self._read == self._in_text and not (self._held or self._doubt):
             # Most text is far from any call, and need not be read a character at a time.
             plain = text.partition(self._opener[0])[0].rstrip(_SPACE) if self._opener else text
             self._say(plain)
             text = text[len(plain) :]
         for character in text:
+            if self._doubt:
+                self._doubt.text.append(character)
             self._read(character)
+            if self._doubt and not self._guessed:
+                self._take_back(self._doubt)
         if last:
+            # A draft that is no JSON may have hidden the closing tag in a string.
+            is_broken = self._doubt and (self._depth or not self.all_whole)
+            if is_broken and self._doubt and THOUGHT in "".join(self._doubt.text):
+                self._take_back(self._doubt)
+            self._doubt = None
             self._content.append(self._held + "".join(self._object))
-        content = "".join(self._content)
-        pieces = [piece for piece in self._pieces if not (self._one_call and piece.index)]
-        self._content = []
-        self._pieces = []
+        doubt = self._doubt
+        said = doubt.content if doubt else len(self._content)
+        begun = doubt.pieces if doubt else len(self._pieces)
+        content = "".join(self._content[:said])
+        pieces = [each for each in self._pieces[:begun] if not (self._one_call and each.index)]
+        del self._content[:said], self._pieces[:begun]
+        if doubt:
+            doubt.content = doubt.pieces = 0
         return content, pieces
+
+    def _take_back(self, doubt: _Doubt) -> None:
+        self._content[doubt.content :] = doubt.text
+        del self._pieces[doubt.pieces :], self._arguments[doubt.calls :]
+        self._doubt, self._held, self._object, self._depth = None, "", [], 0
+        self._in_string = self._escaped = False
+        self._read = self._in_text
 
     def _say(self, text: str) -> None:
         self._content.append(text)
@@ -140,16 +188,19 @@ class CallParser:
             if tag.end() <= at:
                 continue
             if tag[0] == THINK and not self._thinking:
-                lead = seen[max(0, tag.start() - 2) : tag.start()]
+                lead = seen[max(0, tag.start() - _LONGEST_LEAD) : tag.start()]
                 afters = (a for before, a in self._mentions if re.search(rf"{before}\Z", lead))
                 self._if_mention = next(afters, "")
             self._thinking = tag[0] == THINK
+            self._guessed &= self._thinking
             self._settle(seen[tag.end() : tag.end() + 1])
-        self._tail = seen[-len(THOUGHT) :]
+        self._tail = seen[-len(THINK) - _LONGEST_LEAD :]
 
     def _settle(self, following: str) -> None:
         if following and self._if_mention:
             self._thinking = not re.match(self._if_mention, following)
+            if not self._thinking and self._if_mention != _QUOTED[1] and self._version > 3:
+                self._guessed = True
             self._if_mention = ""
 
     def _call_or_json(self, character: str) -> None:
@@ -198,6 +249,10 @@ class CallParser:
         if character in _SPACE and not self._held[-2:].strip(_SPACE):
             return
         if self._held.endswith(self._opener):
+            if self._guessed and not self._doubt:
+                self._doubt = _Doubt(
+                    [self._held], len(self._content), len(self._pieces), self.calls
+                )
             self._read = self._in_name if self._name_first else self._before_call
             return
         # The opener's first character occurs only once in it.

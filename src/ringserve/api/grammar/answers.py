@@ -8,7 +8,7 @@ from msgspec.json import decode, encode
 from ringserve.api.constraints import Constraint, Function
 from ringserve.api.grammar.rules import Rules
 from ringserve.api.grammar.values import json_rule
-from ringserve.api.tool_calls import MENTIONS
+from ringserve.api.tool_calls import mentions
 from ringserve.backends.features import NEWEST, THINK, THOUGHT, CallFormat
 from ringserve.backends.prompts import on_schema
 
@@ -98,8 +98,8 @@ def _text_or_calls(rules: Rules, opener: str, thinking: bool, knows_thinking: bo
         free = rules.terminal(f'{said} ("{THINK}" UNFINISHED)?{"|UNFINISHED" * thinking}')
     else:
         # What precedes a tag that opens a block, and what then follows it.
-        mentions = MENTIONS[knows_thinking]
-        cases = [(f"(TEXT /{lead}/)", f"(TEXT & ~(/{after}/ TEXT))") for lead, after in mentions]
+        spoken = mentions(rules.version, knows_thinking)
+        cases = [(f"(TEXT /{lead}/)", f"(TEXT & ~(/{after}/ TEXT))") for lead, after in spoken]
         cases.append((f"(TEXT & ~({'|'.join(lead for lead, _ in cases)}))", "TEXT"))
         opens = "|".join(f'{lead} "{THINK}" {rest}' for lead, rest in cases)
         plain = rules.terminal(f"TEXT & ~(TEXT {opener} TEXT|{opens})")

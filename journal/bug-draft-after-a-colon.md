@@ -1,0 +1,20 @@
+# A draft call became a real one if its block began within a sentence
+
+Found by an independent tester, a model: part `t-clients`, script `draft-after-colon-is-called.py`.
+
+**How it showed.** A model that knows no thinking wrote `Here is my reasoning: <think>`, a call, `No, too risky.` and `</think>`.
+The client got the call.
+
+**Cause.** [Telling a mention from a block](bug-mention-of-think.md) went by two characters before the tag and one after it, and was final.
+
+**Fix.** A tag before a line break opens a block, and so does one after a colon or comma unless punctuation follows.
+Any mention without quotes is now only a guess. Calls after it wait for the answer's end, and are content if `</think>` comes first.
+
+**Tests.** `test_a_block_that_begins_within_a_sentence_holds_drafts` and `test_a_closing_tag_shows_that_a_mention_was_a_block`.
+On 30,000 random texts the result did not depend on how they were divided. Versions 1 to 3 kept their grammars, and their results on 6,000 texts.
+
+**Cost.** Such calls do not stream. The rules are now of version 4, so every node must be upgraded before the next load. A generation of
+version 3 keeps its grammars, has its answers with tools checked at their end, and ends one in `model_error` if the two versions read it differently.
+
+**Still open.** A strict tool's mask cannot wait: at a call's first token it must either hold the model to the tool, or not. So after
+`So <think> maybe`, on a model that knows no thinking, the call is real. `test_a_strict_tool_leaves_a_block_free_that_begins_like_a_mention` is expected to fail.
