@@ -15,6 +15,4 @@ queue.
 
 **Test.** `test_no_gateway_s_read_hides_a_new_file_s_writer_from_another` in `tests/gateway/test_tenants.py`.
 
-**Cost.** One more `open` at each look. **Still open:** any other program that opens the file meanwhile can end the
-count, as the script's `--touch` does. `test_no_other_program_hides_the_writer_of_another_user_s_file` is expected
-to fail.
+**Cost.** One more `open` at each look. It was not enough: see [bug-readers-hide-a-keys-file-s-writer.md](bug-readers-hide-a-keys-file-s-writer.md).
