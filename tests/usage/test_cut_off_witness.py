@@ -1,10 +1,19 @@
 """After a loss of the journal, a node vouches only for the time in which it was in touch."""
 
+import asyncio
+import errno
 import socket
 
 import pytest
 
+from ringserve.loader.fleet import Fleet, Node
+from ringserve.loader.shell import LoaderNode
 from ringserve.loader.state import State
+from ringserve.net import tcp
+from ringserve.protocol.control import Assignment
+from ringserve.protocol.fence import Tombstones
+from ringserve.protocol.handshake import Hello, Identity
+from ringserve.protocol.link import dial_loader, serve
 from ringserve.protocol.usage import NEVER
 from ringserve.usage.touch import AWAY_S, Touch
 from tests.usage.test_reporting import story, until  # noqa: F401
@@ -46,3 +55,82 @@ def test_a_lost_journal_is_a_gap_if_its_only_witness_was_cut_off(story, address)
         assert "journal was lost" in gaps if address == "is silent" else not gaps
 
     story(tell)
+
+
+def test_a_loader_s_address_that_is_new_to_a_node_may_have_had_a_leader_all_along():
+    touch = Touch()
+    touch.heard(100, "a")
+    for now in range(101, 120):
+        assert not touch.check(now, "a")
+        touch.vacant(now, "a")
+    assert touch.check(120, "b") == (100, NEVER)
+
+
+async def is_vacant(world):
+    """What a gateway makes of its first dial."""
+    tried, vacant = asyncio.Event(), []
+    identity = Identity(world.cluster, "gateway", "g")
+    dialling = dial_loader(identity, "usage", lambda why: tried.set(), refused=vacant.append)
+    async with world.running(dialling):
+        await tried.wait()
+    return bool(vacant)
+
+
+@pytest.mark.parametrize(
+    "reason",
+    [
+        "gateway g holds the credential of gateway other",
+        "gateway g runs ringserve 9 with wire version 4, but loader l runs 8 with wire version 3",
+        "loader l is a standby, and other leads",
+        None,
+    ],
+)
+def test_only_a_loader_that_knows_of_no_leader_shows_that_none_leads(story, reason):
+    async def tell(world):
+        identity = Identity(world.cluster, "loader", "l")
+        objection = LoaderNode(identity, world.folder / "store")._objection
+        links = serve(identity, world.listener, None, objection=lambda h: reason or objection(h))
+        async with world.running(links):
+            assert await is_vacant(world) == (reason is None)
+
+    story(tell)
+
+
+@pytest.mark.parametrize("other", [errno.EHOSTUNREACH, errno.ECONNREFUSED, errno.EADDRNOTAVAIL])
+def test_a_name_shows_no_leader_only_if_all_its_usable_addresses_refuse(story, monkeypatch, other):
+    async def fail(family, target):
+        raise OSError(errno.ECONNREFUSED if family == socket.AF_INET else other, "no")
+
+    async def tell(world):
+        found = [(socket.AF_INET, 0, 0, "", ("127.0.0.1", 1)), (0, 0, 0, "", ("::1", 1))]
+        monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: found)
+        monkeypatch.setattr(tcp, "open_socket", fail)
+        assert await is_vacant(world) == (other != errno.EHOSTUNREACH)
+
+    story(tell)
+
+
+def test_a_lost_journal_is_a_gap_if_its_only_witness_got_no_assignments(story):
+    async def tell(world):
+        async with world.gateway() as reporter:
+            async with world.loader():
+                assert await world.usage() == (0, "")
+                world.journal.fleet.is_current = lambda peer, sequence: False
+                left_at = reporter._now()
+                await until(lambda: reporter._now() > left_at + AWAY_S + 1)
+            world.lose_ledger()
+            world.journal.state = State(runs=world.journal.state.runs, lost=True)
+            world.journal.fleet.is_current = lambda peer, sequence: True
+            async with world.loader():
+                assert "journal was lost" in (await world.usage())[1]
+
+    story(tell)
+
+
+def test_a_process_whose_name_another_has_taken_is_not_current():
+    fleet = Fleet()
+    old, new = (Hello(3, "", "c", "gateway", "g", number, "usage") for number in (1, 2))
+    sent = Assignment(1, 5, 0, (), Tombstones(), {})
+    fleet.gateways["g"] = Node(0, "gateway", new, 0, sent=sent, sequence=5)
+    assert fleet.is_current(new, 5)
+    assert not (fleet.is_current(old, 5) or fleet.is_current(new, 6))

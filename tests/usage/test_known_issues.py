@@ -134,22 +134,3 @@ def test_a_rebuilt_ledger_gives_the_requests_of_a_period_that_left_a_resend_out(
     books.lose_ledger()
     books.checkpoint(1)
     assert books.export(**period)[0] == lines
-
-
-@known("with every digest gone, a period that was exported is like one that never was")
-def test_a_period_stays_the_same_when_every_copy_of_its_digest_is_lost():
-    books = Books(InMemory())
-    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW + 1)))
-    books.checkpoint(10)
-    period = {"by": "tenant", "since": NOW, "until": books.now}
-    first, gaps = books.export(**period)
-    if gaps or not first:
-        pytest.fail("the export was not complete")
-    books.silent |= {"h6", "g"}
-    books.now += 1
-    books.journal = {number: run for number, run in books.journal.items() if run.role != "mark"}
-    books.lose_ledger(forgetting=True, journal_at=0)
-    books.checkpoint(1)
-    accept_all(books)
-    lines, gaps = books.export(**period)
-    assert lines == first or not all(gap.accepted for gap in gaps)

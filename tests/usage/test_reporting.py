@@ -8,6 +8,7 @@ import shutil
 import threading
 import time
 from contextlib import AsyncExitStack, asynccontextmanager, closing
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -35,6 +36,7 @@ class Journal:
 
     def __init__(self):
         self.state = State()
+        self.fleet = SimpleNamespace(is_current=lambda peer, sequence: True)
         self._ahead_s = time.time() - clock.now()
 
     @property

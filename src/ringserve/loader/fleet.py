@@ -178,6 +178,11 @@ class Fleet:
     def joined(self) -> list[Node]:
         return [*self.agents.values(), *self.gateways.values()]
 
+    def is_current(self, peer: Hello, sequence: int) -> bool:
+        """Whether that very process has joined, and knows the journal up to that entry."""
+        node = (self.agents if peer.role == "agent" else self.gateways).get(peer.name)
+        return bool(node and node.hello.incarnation == peer.incarnation and node.has(sequence))
+
     def has_older_gateways(self, now: float) -> bool:
         return any(now - at < RESTART_S for at in self.older_gateways.values())
 

@@ -47,6 +47,7 @@ from ringserve.protocol.handshake import (
     Rejected,
     RejectedError,
     frame,
+    says_none_leads,
     split_address,
 )
 from ringserve.protocol.health import FULL_SIZE_BYTES, Pulse
@@ -393,7 +394,7 @@ async def dial_loader(
 ) -> Link:
     """Try every loader until the leading one answers.
 
-    `waiting` hears of each failed try, and `refused` of each address that answered with a no.
+    `waiting` hears of each failed try, and `refused` of each address that shows no leader.
     """
     began = clock.now()
 
@@ -401,7 +402,7 @@ async def dial_loader(
         waiting(str(error))
         if isinstance(error, NameTakenError):
             name_taken()
-        elif isinstance(error, RejectedError) or tcp.REFUSED in cause_of(error):
+        elif isinstance(error, tcp.RefusedError) or says_none_leads(str(error)):
             refused(address)
 
     async def keep_trying(address: str) -> Link:

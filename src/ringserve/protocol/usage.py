@@ -217,6 +217,8 @@ class Collect(Struct, frozen=True, tag=True):
     """The loader's Unix time. A node uses no other."""
     went_back: bool = False
     """An earlier loader's clock was ahead of it."""
+    is_outdated: bool = False
+    """The node has not confirmed its latest assignment, so it may not know every run."""
 
 
 class Trouble(Struct, frozen=True, tag=True):

@@ -80,8 +80,11 @@ class Reporter:
         if away:
             self._writer.begin(partial(self._scribe.note_away, away))
 
+    def _check_touch(self) -> None:
+        self._note_away(self._touch.check(self._now(), self._identity.cluster.settings.loaders))
+
     def _refused(self, address: str) -> None:
-        self._note_away(self._touch.check(self._now()))
+        self._check_touch()
         self._touch.vacant(self._now(), address)
 
     def assigned(self, assignment: Assignment) -> None:
@@ -178,7 +181,7 @@ class Reporter:
         scribe = self._scribe
         async with self._in_round:
             self._round_began = clock.now()
-            self._note_away(self._touch.check(self._now()))
+            self._check_touch()
             facts = self._now(), self._asked, self.running()
             await self._writer.call(partial(scribe.checkpoint, *facts, last=last))
             self._is_all_booked = False
@@ -207,7 +210,6 @@ class Reporter:
         replies: asyncio.Queue[dict[int, int]] = asyncio.Queue()
         link.send(Offer((*self._scribe.log.ends, self._identity.incarnation)))
         self._link = link
-        loaders = self._identity.cluster.settings.loaders
         sending = asyncio.create_task(self._send(link, replies))
         try:
             while True:
@@ -215,9 +217,11 @@ class Reporter:
                 if not isinstance(message, Collect):
                     replies.put_nowait(message.positions)
                     continue
-                self._note_away(self._touch.check(self._now()))
+                self._check_touch()
                 self._ahead_s = message.now - clock.now()
-                self._note_away(self._touch.heard(message.now, loaders))
+                loaders = self._identity.cluster.settings.loaders
+                away = self._touch.heard(message.now, loaders, is_outdated=message.is_outdated)
+                self._note_away(away)
                 self._scribe.clock_went_back = message.went_back
                 if message.through > self._asked:
                     self._asked = message.through

@@ -148,9 +148,11 @@ class LedgerService:
     def _now(self) -> float:
         return self._loader.unix_time(clock.now())
 
-    def _collect_through(self, through: float) -> wire.Collect:
+    def _send_collect(self, node: _Node) -> None:
         now = self._now()
-        return wire.Collect(through, now, any(now < gap.until for gap in self._rewinds))
+        went_back = any(now < gap.until for gap in self._rewinds)
+        is_current = self._loader.fleet.is_current(node.link.peer, self._loader.state.sequence)
+        node.link.send(wire.Collect(node.asked, now, went_back, not is_current))
 
     async def run(self) -> None:
         beating = asyncio.create_task(self._show_life())
@@ -201,7 +203,7 @@ class LedgerService:
         while True:
             await asyncio.sleep(2 * TICK_S)
             for node in self._nodes.values():
-                node.link.send(self._collect_through(node.asked))
+                self._send_collect(node)
 
     async def converse(self, link: Link) -> None:
         if link.peer.role == "operator":
@@ -220,7 +222,7 @@ class LedgerService:
         if earlier := self._nodes.pop(run, None):
             earlier.link.abort()
         self._nodes[run] = node
-        link.send(self._collect_through(0))
+        self._send_collect(node)
         try:
             while True:
                 await self._hear(node, await link.receive(FROM_NODE, QUIET_S, MAX_MESSAGE_BYTES))
@@ -394,7 +396,7 @@ class LedgerService:
                 owing = True
                 if node.asked < through:
                     node.asked = through
-                    node.link.send(self._collect_through(through))
+                    self._send_collect(node)
                 if not self.problem:
                     give_up_at = max(give_up_at, node.busy_until)
             if not (missing or owing) or clock.now() >= min(give_up_at, began + CATCH_UP_S):

@@ -1,8 +1,8 @@
 """When a node could not tell whether some loader led. It has no clock or socket.
 
 After a loss of the journal, nodes' memories stand in for its list of runs. A memory is good for the
-time in which its node heard the leader, or heard from every loader's address that none led there.
-Silence shows nothing: the node may be cut off, while others join and serve.
+time in which its node had the leader's latest assignment, or heard from every loader's address that
+none led there. Anything else shows nothing: others may join and serve meanwhile.
 """
 
 from collections.abc import Iterable
@@ -21,8 +21,12 @@ class Touch:
         self._vacant_at: dict[str, float] = {}
         self._away_since = 0.0
 
-    def heard(self, now: float, loaders: Iterable[str]) -> tuple[float, float] | None:
+    def heard(
+        self, now: float, loaders: Iterable[str], *, is_outdated: bool = False
+    ) -> tuple[float, float] | None:
         """From the leader, whose clock may be another than the last one's. `check` first."""
+        if is_outdated and self._heard_at:
+            return None
         since, self._away_since = self._away_since, 0
         self._heard_at = now
         self._vacant_at = dict.fromkeys(loaders, now)
@@ -32,7 +36,9 @@ class Touch:
         """No loader leads there. `check` first."""
         self._vacant_at[address] = now
 
-    def check(self, now: float) -> tuple[float, float] | None:
+    def check(self, now: float, loaders: Iterable[str] = ()) -> tuple[float, float] | None:
+        for address in loaders:  # One that is new to this node may have had a leader all along.
+            self._vacant_at.setdefault(address, self._heard_at)
         since = min(self._vacant_at.values(), default=0)
         if self._heard_at and not self._away_since and now > since + AWAY_S:
             self._away_since = since
