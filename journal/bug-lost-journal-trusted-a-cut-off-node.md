@@ -16,5 +16,4 @@ witness from then on, if the journal was lost by the end of that time.
 **Cost.** If the loader's whole machine is lost with its disk, so that its address is silent, reports need one `--accept`.
 Log entries and the ledger's accounts have a new optional field, which older releases skip.
 
-**What remains.** A firewall that refuses a node's connections to a live loader sends the same packets as the machine of a
-dead one. A cut within the last 6 s goes unnoticed, and a node of an older release logs no silence.
+[A later fix](bug-lost-journal-trusted-a-node-that-was-turned-away.md) narrows what counts as a no, and says what remains.

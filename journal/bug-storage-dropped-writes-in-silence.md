@@ -19,4 +19,7 @@ survive a kill. A checksum in place of the copy would differ after a kill betwee
 **Cost.** One more array write for each batch, and 32 KiB of `/dev/shm` for each stage that has served a client.
 
 **What remains.** If `/dev/shm` is emptied as well, as when a container restarts, the host's disk and memory are exactly
-those of a stage that never ran the rows. Only syncing each batch would tell the two apart.
+those of a stage that never ran the rows. So the next run cannot be right about both, unless it reports a gap after every kill of a
+container, which counts are promised to survive. The stage could keep the two apart only by syncing each batch before its output leaves.
+That took 0.19 ms at the median on a local ext4 disk, for each stage of each token, and a stalled disk would then stop every answer, where today it
+costs nothing at first. Neither was kept.
