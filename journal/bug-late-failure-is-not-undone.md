@@ -9,6 +9,4 @@ An error ended a load only before its rings served. Now it also does, with a res
 the load's deadline, no sign of life from its rings, and a healthy old ring, so that neither a loader that is cut off nor a power cut
 undoes a load. In the second, the generation's last whole plan is loaded under a new number, since a removed ring's name is used up.
 
-`tests/loader/test_late_failures.py` shows both. If the old generation has gone before the deadline, the load is complete, and
-the dead host is an ordinary failure, for a standby or `replace`, although the waiting `load` exits 1. That part
-was not attempted, and its test there is expected to fail.
+`tests/loader/test_late_failures.py` shows both. For a drain that ends before the deadline, see `bug-late-failure-after-the-drain.md`.

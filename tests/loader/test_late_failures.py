@@ -55,14 +55,98 @@ def test_a_swap_stops_no_ring_for_one_whose_link_has_failed_since_it_was_checked
     assert world.states()[1] == "serving"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the load is complete by then")
-def test_a_load_that_dies_in_a_drain_is_undone_if_the_drain_ends_before_its_deadline():
+@pytest.mark.parametrize("strategy", ["overlap", "swap"])
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_load_that_dies_in_a_drain_is_undone_if_the_drain_ends_before_its_deadline(
+    strategy, restart
+):
+    world = dying_in_a_drain(EAST, strategy)
+    if restart:
+        world.restart()
+    world.run(30)
+    assert serving(world) == {("a", "h1")}
+
+
+def dying_in_a_drain(old_rings, strategy="overlap"):
     world = Answering("h1 h2")
-    world.load(plan("a", EAST))
+    world.load(plan("a", old_rings))
     world["g1"].busy = world["h1"].busy = True
-    begin(world, plan("b", {"east": "h2"}, strategy="swap", place_s=10))
+    begin(world, plan("b", {"east": "h2"}, strategy=strategy, place_s=10))
     world["h2"].up = False
     world.run(4)
     world["g1"].busy = world["h1"].busy = False
+    world.run(2)
+    return world
+
+
+@pytest.mark.parametrize(("old_hosts", "away_s"), [("h1", 1), ("h1 h2", 200)])
+def test_such_a_load_completes_if_its_host_returns_in_time_or_the_old_one_needs_it_too(
+    old_hosts, away_s
+):
+    world = dying_in_a_drain({"east": old_hosts})
+    world.run(away_s)
+    world["h2"].up = True
+    world.run(3)
+    assert world.ask(op.Wait(2)) == op.Settled(2)
+    assert serving(world) == {("b", "h2")}
+
+
+@pytest.mark.parametrize("west", ["drained", "dead", "healthy"])
+def test_a_swap_by_amendment_is_undone_beside_a_ring_that_takes_no_request(west):
+    world = loaded("a", {"east": "h1", "west": "h3"}, strategy="swap")
+    if west == "drained":
+        world.ask(op.Drain(("h3",)))
+    world["h3"].up = west != "dead"
+    world["h2"].crashing_models.add("a")
+    world.ask(op.Amend(plan("a", {"north": "h1 h2", "west": "h3"}, strategy="swap"), PIN))
+    world.run(60)
+    assert (("a", "h1") in serving(world)) == (west != "healthy")
+
+
+def test_a_swap_by_amendment_is_undone_while_the_generation_before_still_drains():
+    world = Answering("h1 h2 h3")
+    world.load(plan("a", {"east": "h3"}))
+    world["g1"].busy = world["h3"].busy = True
+    begin(world, plan("b", EAST, strategy="swap"))
+    world["h2"].crashing_models.add("b")
+    world.ask(op.Amend(plan("b", {"north": "h1 h2"}, strategy="swap"), PIN))
+    world["g1"].busy = False
+    world.run(60)
+    assert serving(world) == {("b", "h1")}
+
+
+def test_a_power_cut_in_a_drain_undoes_no_load_if_the_old_hosts_return_a_little_sooner():
+    world = dying_in_a_drain(EAST)
+    world["h1"].up = False
+    world.run(100)
+    for host in "h1", "h2":
+        world[host].up = True
+        world.run(3)
+    assert serving(world) == {("b", "h2")}
+
+
+def test_maintenance_of_the_new_ring_in_a_drain_undoes_no_load():
+    world = Answering("h1 h2")
+    world.load(plan("a", EAST))
+    world["g1"].busy = world["h1"].busy = True
+    begin(world, plan("b", {"east": "h2"}, place_s=10))
+    world.begin(op.Drain(("h2",), force=True))
+    world.run(1)
+    world["h2"].up = False
     world.run(30)
-    assert serving(world) == {("a", "h1")}
+    assert world.states() == {1: "draining", 2: "serving"}
+
+
+def test_no_load_is_undone_for_an_old_ring_that_is_drained_for_maintenance():
+    world = Answering("h1 h2")
+    world.load(plan("a", EAST))
+    world["g1"].busy = world["h1"].busy = True
+    begin(world, plan("b", {"east": "h2"}, place_s=10))
+    world.begin(op.Drain(("h1",)))
+    world.run(1)
+    for up, seconds in (False, 30), (True, 5):
+        world["h2"].up = up
+        world.run(seconds)
+    world.ask(op.Undrain(("h1",)))
+    world.run(5)
+    assert serving(world) == {("b", "h2")}

@@ -82,3 +82,14 @@ def test_a_stale_memory_makes_no_spare_of_a_host_that_an_operator_has_since_repl
     world.lose_journal()
     world.run(70)
     assert spares(world) == ()
+
+
+def test_a_failed_rollback_that_a_restore_has_lost_still_rejects_what_it_was_to_skip():
+    world = loaded("abc")
+    copy = backup(world)
+    world["h1"].bad_models.add("a")
+    roll_back(world, 1)
+    world.run(2)
+    restore(world, copy)
+    answer = world.ask(op.GetLoad("previous"))
+    assert "was rolled back" in getattr(answer, "message", "")

@@ -38,6 +38,18 @@ def owed(review: Review, failing: LiveLoad) -> int:
     return old.generation if old and not old.unloaded else 0
 
 
+def has_hosts(review: Review, generation: int) -> bool:
+    """Whether some ring of it could answer. If not, a lost host's return mends either load."""
+    state = review.state
+    old = state.load(generation)
+    return any(
+        ring.name not in state.resting_rings
+        and state.resting_hosts.isdisjoint(ring.hosts)
+        and not review.fleet.silent(ring.hosts)
+        for ring in (succession.in_service(state, old) if old else ())
+    )
+
+
 def advance(review: Review) -> bool:
     """Save the load that is owed, and say whether that must wait for a later review."""
     state = review.state

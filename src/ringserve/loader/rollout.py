@@ -193,26 +193,36 @@ class _Rollout:
         """What to load again, if a load that has served must fail after all, or nothing answers."""
         if self.live.held:
             return 0
-        if self.live.complete:
-            # An amendment's swap stops the rings that it removes before it tries the new ones.
-            swapped = self.swap and not self.live.settled
-            return self.live.generation if swapped and self._is_left_with_nothing() else 0
-        serving = self.live.within(RingState.SERVING)
-        overdue = any(ring.id in self.errors for ring in serving)
-        given_up = overdue and not any(map(self._may_answer, serving))
-        # An old ring that still drains shows that its weights would answer, and the loader hears.
-        draining = (old for old in self.old if old.state == RingState.DRAINING)
-        if given_up and any(map(self.fleet.healthy, draining)):
-            return restoration.owed(self.review, self.live)
-        return 0
+        if (self.live.complete or self.live.was_whole) and self._is_left_with_nothing():
+            return self.live.generation
+        owed = self._way_back()
+        if not owed or not restoration.has_hosts(self.review, owed):
+            return 0
+        # After a power cut, the old hosts may only have been the first to return.
+        ready_s = self.review.waited(self.live.generation, "way back")
+        overdue = any(ring.id in self.errors for ring in self.live.within(RingState.SERVING))
+        return owed if overdue and ready_s >= self.limit_s / 2 else 0
+
+    def _way_back(self) -> int:
+        """The generation that this one has replaced, while none of its own rings answers."""
+        in_service = [ring for ring in self.rings if self._in_service(ring)]
+        if self.live.complete or not in_service or any(map(self._may_answer, in_service)):
+            return 0
+        return restoration.owed(self.review, self.live)
 
     def _is_left_with_nothing(self) -> bool:
-        serves = any(ring.state == RingState.SERVING for ring in self.state.rings())
-        unknown = self.state.undescribed(self.live) or self.live.last_whole()[1]
-        doubted = self.live.generation in self.state.doubted
-        return not (serves or unknown or doubted or self.only_drained) and all(
-            ring.id in self.errors for ring in self.rings
-        )
+        """An amendment's swap stops the rings that it removes before it tries the new ones."""
+        live = self.live
+        added = [ring for ring in self.rings if not ring.served and not self.state.rests(ring)]
+        removed = (ring for name, ring in live.rings.items() if name not in self.names)
+        swapped = any(ring.served and ring.state >= RingState.DRAINING for ring in removed)
+        if not (self.swap and added and swapped) or live.settled:
+            return False
+        serves = any(self._in_service(r) and self._answered_lately(r) for r in self.state.rings())
+        unknown = self.state.undescribed(live) or live.last_whole()[1]
+        doubted = live.generation in self.state.doubted
+        failed = all(ring.id in self.errors for ring in added)
+        return failed and not (serves or unknown or doubted or self.only_drained)
 
     def _notes(self) -> tuple[str, ...]:
         notes = []
@@ -554,6 +564,8 @@ class _Rollout:
         stopping = [host for host in self._hosts_with_leftovers() if host in self.fleet.agents]
         if stopping and self.review.waited(generation, "stop") < STOP_S:
             self.waits.append(f"waiting for {listed('host', stopping)} to stop the old stages")
+        elif self._way_back():
+            return  # A complete load is never undone, so this one waits for its rings' health.
         elif not self.live.completion or self.live.completion.plan != self.live.load.plan:
             self.journal.write(records.LoadCompleted(generation))
 

@@ -1,7 +1,7 @@
 """The loader's state: a fold over the journal, the same in replay as in normal running."""
 
 import heapq
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import assert_never, get_args
 
 from msgspec import Struct
@@ -496,8 +496,8 @@ class State(Struct):
                 if unloaded:  # The operator has called the rollback off.
                     other.rejected_by = 0
 
-    def _note_rejections(self, rollback: Load) -> None:
-        for other in self.kept():
+    def _note_rejections(self, rollback: Load, among: Iterable[LiveLoad]) -> None:
+        for other in among:
             between = rollback.rolls_back < other.generation < rollback.generation
             if between and other.load.rolls_back != rollback.rolls_back:
                 other.rejected_by = rollback.generation
@@ -551,6 +551,10 @@ class State(Struct):
         for host, replacement, why in past.given_up:
             self.replaced[host] = replacement
             self.given_up[host] = why
+        for load in past.plans:
+            if load.rolls_back:  # A load that is still live has outlasted it.
+                ended = (each for each in self.recent.values() if not each.rejected_by)
+                self._note_rejections(load, ended)
         self.recalled |= {row.generation: row for row in past.loads}
         plans = self.recalled_plans | {load.generation: load for load in past.plans}
         self.recalled_plans = dict(sorted(plans.items())[-2 * KEPT_PLANS :])
@@ -621,7 +625,7 @@ class State(Struct):
             self.live[load.generation] = LiveLoad(load, self.sequence)
             self.live = dict(sorted(self.live.items()))
             if load.rolls_back:
-                self._note_rejections(load)
+                self._note_rejections(load, self.kept())
         live = self.live[load.generation]
         live.was_held |= load.share is not None
         for ring in load.plan.rings:

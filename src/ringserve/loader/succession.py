@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from ringserve.errors import RingserveError
 from ringserve.loader import catching_up
 from ringserve.loader.review import Review
-from ringserve.loader.state import LiveLoad, State
+from ringserve.loader.state import LiveLoad, LiveRing, State
 from ringserve.plan.schema import Plan, Ring
 from ringserve.protocol.control import RingState
 
@@ -137,12 +137,21 @@ def today(state: State) -> tuple[LiveLoad, Plan] | None:
     return newest, replace(newest.load.plan, rings=tuple(rings.values()))
 
 
+def _before_amendment(load: LiveLoad) -> list[LiveRing]:
+    if load.completion:
+        return [load.rings[name] for name in load.completion.ring_names if name in load.rings]
+    served = (ring for ring in load.rings.values() if ring.served)
+    return [r for r in served if r.id.ring in load.ring_names or r.sequence > load.sequence]
+
+
 def in_service(state: State, load: LiveLoad) -> tuple[Ring, ...]:
     """The rings that the load has, or had last, on the hosts that do their work now."""
     whole = load.completion.plan.rings if load.completion else load.load.plan.rings
     names = set() if load.in_part else {ring.name for ring in whole}
     rings = [ring for ring in load.planned() if ring.served or ring.id.ring in names]
     rings += (r for r in load.within(RingState.SERVING) if r.id.ring not in load.ring_names)
+    if load.restores == load.generation:  # An amendment failed, so its removals are undone.
+        rings = _before_amendment(load)
     # A retired ring has missed the moves since. One within this load is another ring's.
     own = {host for ring in rings for host in ring.hosts}
     missed = {old: new for old, new in state.replaced.items() if new not in own}
