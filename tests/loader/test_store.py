@@ -123,19 +123,29 @@ def test_a_standby_claims_only_a_lead_that_is_free_or_has_stood_still():
     assert Standby().should_claim(0, Lead(1, 9, ""))
 
 
-def test_a_leader_that_hears_no_node_offers_the_lead_once_until_it_has_heard_one():
+def turn(isolation, began):
+    """For how long a leader that hears no node keeps the lead."""
+    return next(s for s in range(1000) if isolation.offers(began + s, alone=True))
+
+
+def test_a_leader_that_hears_no_node_offers_the_lead_ever_later_until_it_has_heard_one():
+    isolation, now, turns = Isolation(), 0, []
+    for _ in range(6):
+        turns.append(turn(isolation, now))
+        isolation.deposed()
+        now += 2 * turns[-1]
+    assert turns == [ALONE_S, 20, 40, 80, 160, 160]
+    assert not isolation.offers(now, alone=False)
+    assert turn(isolation, now + 1) == ALONE_S
+
+
+def test_an_error_of_the_store_does_not_count_as_having_given_way():
     isolation = Isolation()
-    assert not isolation.offers(0, alone=True)
-    assert isolation.offers(ALONE_S, alone=True)
-    isolation.deposed()
-    assert not isolation.offers(2 * ALONE_S, alone=True)
-    assert not isolation.offers(9 * ALONE_S, alone=True)
-    assert not isolation.offers(10 * ALONE_S, alone=False)
-    assert not isolation.offers(11 * ALONE_S, alone=True)
-    assert isolation.offers(12 * ALONE_S, alone=True)
+    turn(isolation, 0)
+    isolation.deposed(by_another=False)
+    assert turn(isolation, 20) == ALONE_S
 
 
-@pytest.mark.xfail(strict=True, reason="it is not told that the other loader heard the nodes")
 def test_a_leader_that_is_still_cut_off_offers_the_lead_again_after_another_has_served():
     isolation = Isolation()
     isolation.offers(0, alone=True)

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 TAKEOVER_S = 2.5
 POLL_S = 0.2
 ALONE_S = 10.0
+LONGEST_TURN_S = 160.0
 
 
 @dataclass(frozen=True)
@@ -40,19 +41,27 @@ class Standby:
 
 
 class Isolation:
-    """It outlasts terms: while all nodes are down, loaders must not pass the lead to and fro."""
+    """It outlasts terms. While all nodes are down the loaders take turns, since any one of them may
+    be cut off when the nodes return. Turns grow longer, so that a load can reach its deadline."""
 
     def __init__(self) -> None:
         self._since = math.inf
+        self._led_at = -math.inf
         self._offering = False
-        self._gave_way = False
+        self._turn_s = ALONE_S
 
     def offers(self, now: float, *, alone: bool) -> bool:
+        # A loader that has kept the lead for longer than any turn has heard the nodes.
+        if not alone or now - self._led_at > LONGEST_TURN_S + ALONE_S:
+            self._turn_s = ALONE_S
+        self._led_at = now
         self._since = min(self._since, now) if alone else math.inf
-        self._gave_way &= alone
-        self._offering = now - self._since >= ALONE_S and not self._gave_way
+        self._offering = now - self._since >= self._turn_s
         return self._offering
 
-    def deposed(self) -> None:
-        self._gave_way |= self._offering
+    def deposed(self, *, by_another: bool = True) -> None:
+        """A term that an error of the store has ended was no turn."""
+        if self._offering and by_another:
+            self._turn_s = min(2 * self._turn_s, LONGEST_TURN_S)
+        self._offering = False
         self._since = math.inf

@@ -20,7 +20,7 @@ from ringserve.loader.core import TICK_S, Close, Commit, Loader, Send
 from ringserve.loader.election import POLL_S, Isolation, Lead, Standby
 from ringserve.loader.keys import KeyService
 from ringserve.loader.review import listed
-from ringserve.loader.store import Store
+from ringserve.loader.store import DeposedError, Store
 from ringserve.loader.witness import Witness
 from ringserve.protocol.control import AgentToLoader, Bind, GatewayToLoader, Join, Restore
 from ringserve.protocol.handshake import Hello, Identity, LinkError
@@ -253,9 +253,11 @@ class LoaderNode:
             with suppress(StoreError):
                 await worker.call(partial(store.resign, leadership.term), within_s=RESIGN_S)
             raise
+        except StoreError as error:
+            self._isolation.deposed(by_another=isinstance(error, DeposedError))
+            raise
         finally:
             self._leadership = None
-            self._isolation.deposed()
 
     async def _offer_when_alone(self, lead: Leadership, store: Store, worker: Worker) -> NoReturn:
         offered = False
