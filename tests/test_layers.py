@@ -17,7 +17,7 @@ SHELLS = {
     "head": "",
     "health": "",
     "keeper": "handover messages process",
-    "loader": "keys reserve shell store",
+    "loader": "keys reserve shell store witness",
     "mirror": "image sender shell",
     "protocol": "handshake link lobby trust",
     "stage": "arena flags linux loading process",

@@ -77,12 +77,13 @@ def archivers_suffice(setting: str, streams: Sequence[tuple[Any, ...]]) -> bool:
     """Whether a commit may be confirmed by no replica, given the rows of `STREAMS`."""
     counted = re.match(r"\s*(?:any|first)?\s*(\d+)\s*\(", setting.lower())
     names = set(re.split(r'[\s,()"]+', setting.lower()))
-    has_replica = any(is_replica for *_, is_replica in streams)
+    # A backup comes and goes, so it queues behind a replica that is there. A quorum has no queue.
+    is_quorum = re.match(r"\s*any\s*\d", setting.lower())
+    queued = BACKUPS if not is_quorum and any(is_replica for *_, is_replica in streams) else ()
     confirming = sum(
         state in ("sync", "quorum")
         if state
-        # A backup comes and goes, so it queues behind a replica that is there.
-        else bool(names & {"*", name.lower()}) and not (has_replica and name in BACKUPS)
+        else bool(names & {"*", name.lower()}) and name not in queued
         for state, name, is_replica in streams
         if not is_replica
     )

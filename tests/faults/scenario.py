@@ -168,5 +168,7 @@ class Scenario(Trial):
 
 def as_block_snapshot(loader):
     """Make an old disk stand for a snapshot of its block device, which is not noticed."""
-    with closing(sqlite3.connect(loader.state_dir / "journal.sqlite")) as journal:
-        journal.execute("DROP TABLE anchor")
+    with closing(sqlite3.connect(loader.state_dir / "journal.sqlite")) as journal, journal:
+        changed_at = (loader.state_dir / "journal.anchor").stat().st_ctime_ns
+        journal.execute("DELETE FROM anchor")
+        journal.execute("INSERT INTO anchor VALUES (?)", (changed_at,))

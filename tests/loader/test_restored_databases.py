@@ -1,6 +1,8 @@
 """A PostgreSQL database that is put back, and one that is slow to read."""
 
 import asyncio
+import shutil
+import time
 from contextlib import closing
 from unittest.mock import Mock
 
@@ -12,8 +14,9 @@ from ringserve.loader.election import TAKEOVER_S, Standby
 from ringserve.loader.records import Entry, Retired, RunsNoted
 from ringserve.loader.store import Store
 from ringserve.loader.witness import Witness
+from ringserve.proof.local import wait_for
 from ringserve.protocol.fence import Tombstones
-from ringserve.sql import Database
+from ringserve.sql import Database, StoreError
 from ringserve.sql_worker import Worker
 from tests.postgres import postgres  # noqa: F401
 
@@ -174,3 +177,93 @@ def test_a_dump_that_is_restored_under_a_leader_ends_its_term(url):
         with pytest.raises(store.DeposedError):
             leader.commit(Commit(term, term, (), None))
     assert lead(url, None).lost
+
+
+def test_a_copy_that_lacks_only_a_run_is_noticed_when_put_back_in_place(tmp_path):
+    store.create(tmp_path, "c")
+    lead(tmp_path, None, UNLOAD)
+    copy = (tmp_path / "journal.sqlite").read_bytes()
+    assert not lead(tmp_path, None, Entry(6, 0, RunsNoted(()))).lost
+    (tmp_path / "journal.sqlite").write_bytes(copy)
+    assert lead(tmp_path, None).lost
+
+
+def as_an_earlier_release_wrote_it(location):
+    for sequence in 1, 2:
+        lead(location, None, Entry(sequence, time.time(), RunsNoted(())))
+    with closing(Database(location, "journal")) as database, database.transaction():
+        database.execute("DROP TABLE anchor")
+
+
+@pytest.mark.parametrize("copied", [False, True])
+def test_a_folder_from_before_the_upgrade_is_known_for_a_copy(tmp_path, copied):
+    store.create(folder := tmp_path / "state", "c")
+    as_an_earlier_release_wrote_it(folder)
+    if copied:
+        written_at = time.time()
+        wait_for(lambda: tmp_path.touch() or tmp_path.stat().st_ctime > written_at, "the clock")
+        folder = shutil.copytree(folder, tmp_path / "copy")
+    assert lead(folder, None).lost == copied
+
+
+@pytest.mark.parametrize("dumped", [False, True])
+def test_a_database_from_before_the_upgrade_is_known_for_a_dump(url, dumped):
+    as_an_earlier_release_wrote_it(url)
+    if dumped:
+        change(url, "CREATE TABLE copy AS TABLE journal", "DROP TABLE journal")
+        change(url, "ALTER TABLE copy RENAME TO journal")
+        change(url, "ALTER TABLE journal ADD PRIMARY KEY (sequence, term)")
+    assert lead(url, None).lost == dumped
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the upgrade itself")
+def test_a_base_backup_from_before_the_upgrade_is_known_for_old(postgres, url, tmp_path):  # noqa: F811
+    as_an_earlier_release_wrote_it(url)
+    change(url, "DROP TABLE server_run, server_intact")
+    postgres.back_up()
+    lead(url, None, UNLOAD)
+    postgres.restore()
+    assert lead(url, tmp_path).lost
+
+
+def test_a_second_backup_is_known_for_old_too(url, tmp_path):
+    lead(url, tmp_path, UNLOAD, Entry(9, 0, RunsNoted(())))
+    change(url, "CREATE TABLE later AS SELECT * FROM journal WHERE sequence = 5")
+    change(url, "DELETE FROM journal")
+    assert lead(url, tmp_path).lost
+    change(url, "DELETE FROM journal", "INSERT INTO journal TABLE later")
+    assert lead(url, tmp_path).lost
+
+
+def test_a_dump_on_a_new_server_is_doubted_although_its_tables_have_the_same_ids(
+    postgres,  # noqa: F811
+    url,
+    tmp_path,
+):
+    lead(url, tmp_path)
+    change(url, "UPDATE server_intact SET written_by = written_by")
+    postgres.stop()
+    postgres.start()
+    assert lead(url, tmp_path, witness=Witness(lambda: True)).lost
+
+
+def test_a_restore_that_one_loader_has_noted_is_no_second_one_to_another(url, tmp_path):
+    lead(url, tmp_path, UNLOAD)
+    change(url, "DELETE FROM journal", "UPDATE anchor SET changed_at = 0")
+    lead(url, None)
+    assert len(lead(url, tmp_path).events) == 1
+
+
+def test_no_loader_leads_before_a_dump_has_its_indexes(url):
+    change(url, "CREATE TABLE copy AS TABLE snapshots", "DROP TABLE snapshots")
+    change(url, "ALTER TABLE copy RENAME TO snapshots")
+    with pytest.raises(StoreError, match="let the restore finish"):
+        lead(url, None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new cluster")
+def test_a_copy_from_before_the_first_loader_is_known_for_old(url, tmp_path, postgres):  # noqa: F811
+    postgres.back_up()
+    lead(url, tmp_path, UNLOAD)
+    postgres.restore()
+    assert lead(url, tmp_path).lost

@@ -268,6 +268,8 @@ REPLICA, ARCHIVER = ("walreceiver", True), ("pg_receivewal", False)
         ("FIRST 1 (walreceiver, pg_receivewal)", [(None, *ARCHIVER)], False),
         ("walreceiver", [(None, *REPLICA), (None, *ARCHIVER)], True),
         ("*", [(None, *REPLICA), (None, "pg_basebackup", False)], True),
+        ("ANY 1 (*)", [(None, *REPLICA), (None, "pg_basebackup", False)], False),
+        ("ANY 1 (walreceiver)", [(None, *REPLICA), (None, "pg_basebackup", False)], True),
         ("*", [("sync", *REPLICA), ("potential", *ARCHIVER)], True),
         (
             "ANY 1 (*)",

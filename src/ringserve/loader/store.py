@@ -10,7 +10,8 @@ import logging
 import os
 import shutil
 import time
-from contextlib import AbstractContextManager, closing, nullcontext, suppress
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import msgspec
@@ -42,6 +43,16 @@ TABLES = (
 PROMOTED = "a promoted replica, or a copy"
 OID_MASK = 0xFFFFFFFF
 """The part of a lineage that a promotion leaves as it is."""
+RESTORE_JUMP = 1_000_000
+"""Past any loader's `journal.seen`: none takes this journal for a second copy, nor another backup
+for its future."""
+UNFINISHED = (
+    "SELECT relname FROM pg_class WHERE NOT relhasindex"
+    " AND oid IN (to_regclass('journal'), to_regclass('snapshots'))"
+)
+"""A dump's indexes are made last. What is written before then could keep them from being made."""
+_NOT_TO_BE_MISSED = LoadSaved | Retired | RunsNoted
+"""A copy that lacks one of these serves old weights, or calls a report complete that is not."""
 APPEND = "INSERT INTO journal VALUES (?, ?, ?)"
 ENTRY = msgspec.msgpack.Decoder(Entry)
 log = logging.getLogger(__name__)
@@ -66,6 +77,17 @@ def create(location: str | Path, cluster_id: str, *, lost: bool = False) -> None
         if lost:
             entry = Entry(1, time.time(), JournalLost())
             database.execute(APPEND, (1, 0, checksums.encode_entry(entry)))
+
+
+@contextmanager
+def _naming_damage(sequence: int) -> Iterator[None]:
+    try:
+        yield
+    except (msgspec.DecodeError, KeyError, TypeError, UnicodeDecodeError) as error:
+        raise RingserveError(
+            f"journal entry {sequence} is damaged ({error}); restore a copy of the "
+            "journal, or move it away and run `ringserve recover`"
+        ) from error
 
 
 class Store:
@@ -106,6 +128,10 @@ class Store:
                 if database.has_table("leader"):
                     rows = database.execute(
                         "SELECT format, cluster_id, term, beat, holder FROM leader"
+                    )
+                if not database.path and (bare := database.execute(UNFINISHED)):
+                    raise StoreError(
+                        f"table {bare[0][0]} has no primary key yet; let the restore finish"
                     )
                 if marked := witness.is_marked(database):
                     restart = witness.restart(database)
@@ -157,14 +183,14 @@ class Store:
                 [(self._beat,)] = self._database.execute("SELECT beat FROM leader")
                 [(last,)] = self._database.execute("SELECT COALESCE(MAX(sequence), 0) FROM journal")
                 self._database.execute("UPDATE leader SET format = ?", (FORMAT,))
-                self._note_restore(seen.term + 1, last)
+                noted = self._note_restore(seen.term + 1, last)
                 if not self._database.path:
                     witness.mark(self._database)
         # Safeguard: a claim is a compare-and-set
         if not won:
             raise DeposedError("another loader has the lead")
-        if self._seen and self._has_seen() > last:
-            self._note_seen(last)
+        if noted or self._has_seen() > last:
+            self._note_seen(noted or last)
         self._note_sight(seen.term + 1, self._beat)
         return seen.term + 1
 
@@ -183,6 +209,8 @@ class Store:
         database = self._database
         moved = self._has_moved()
         if not database.has_table("backup"):
+            if moved is None:
+                moved = int(self._shows_copying())
             if database.path:
                 return "a copy of its folder" if moved else ""
             if moved & OID_MASK:
@@ -196,8 +224,8 @@ class Store:
         database.execute("DROP TABLE backup")
         return f"the backup of {time.strftime('%Y-%m-%d %H:%M:%S UTC', time.gmtime(taken_at))}"
 
-    def _has_moved(self) -> int:
-        """The bits of the anchor that differ.
+    def _has_moved(self) -> int | None:
+        """The bits of the anchor that differ, or None if there was none.
 
         No tool that copies files can keep the time at which an inode last changed.
 
@@ -214,13 +242,30 @@ class Store:
         before = database.execute("SELECT changed_at FROM anchor")
         database.execute("DELETE FROM anchor")
         database.execute("INSERT INTO anchor VALUES (?)", (changed_at,))
-        return int(before[0][0] ^ changed_at) if before else 0
+        return int(before[0][0] ^ changed_at) if before else None
 
-    def _note_restore(self, term: int, last: int) -> None:
-        """A copy that is put back has missed some of the past."""
+    def _shows_copying(self) -> bool:
+        """For a journal with no anchor, as earlier releases wrote it."""
+        database = self._database
+        if database.path is None:  # A restore writes all of a table's rows in one transaction.
+            sql = "SELECT COUNT(*) > 1 AND COUNT(DISTINCT CAST(xmin AS TEXT)) = 1 FROM journal"
+            return bool(database.execute(sql)[0][0])
+        # The lock file is made before the first entry, and never written.
+        made_at = database.path.with_suffix(".lock").stat().st_ctime
+        last = database.execute(
+            "SELECT sequence, entry FROM journal ORDER BY sequence DESC LIMIT 1"
+        )
+        for sequence, entry in last:
+            with _naming_damage(sequence):
+                return ENTRY.decode(checksums.checked_entry(entry)).at < made_at
+        return False
+
+    def _note_restore(self, term: int, last: int) -> int:
+        """A copy that is put back has missed some of the past. Return the last entry, or 0."""
         database = self._database
         if not (source := self._restored_from(term, last)):
-            return
+            return 0
+        last = max(last, self._has_seen()) + (0 if database.path else RESTORE_JUMP)
         now = time.time()
         event = Event(now, "restore", detail=f"the store is {source}")
         for sequence, record in (
@@ -230,6 +275,7 @@ class Store:
             entry = checksums.encode_entry(Entry(sequence, now, record))
             database.execute(APPEND, (sequence, term, entry))
         log.warning("%s, so the loader catches up from the nodes", event.detail)
+        return last + 2
 
     def replay(self) -> tuple[State, int]:
         """The state, and the number of entries that it took on top of the snapshot."""
@@ -253,13 +299,8 @@ class Store:
                 (state.sequence,),
             )
         for sequence, entry in rows:
-            try:
+            with _naming_damage(sequence):
                 state.apply(ENTRY.decode(checksums.checked_entry(entry)))
-            except (msgspec.DecodeError, KeyError, TypeError, UnicodeDecodeError) as error:
-                raise RingserveError(
-                    f"journal entry {sequence} is damaged ({error}); restore a copy of the "
-                    "journal, or move it away and run `ringserve recover`"
-                ) from error
         return len(rows)
 
     def commit(self, commit: Commit) -> str:
@@ -272,8 +313,8 @@ class Store:
             snapshot = None  # It is only a cache, and must not use up the reserve.
         if rows and self._reserve and (snapshot or self._inner_bytes < reserve.INNER_BYTES // 2):
             self._inner_bytes = database.hold_room(reserve.INNER_BYTES) - len(snapshot or b"")
-        changes_weights = any(isinstance(e.record, LoadSaved | Retired) for e in commit.entries)
-        moves_anchor = self._anchor is not None and changes_weights
+        matters = any(isinstance(e.record, _NOT_TO_BE_MISSED) for e in commit.entries)
+        moves_anchor = self._anchor is not None and matters
         # Safeguard: the journal has room on a full disk
         room = self._room(sum(len(row[2]) for row in rows)) if rows else nullcontext()
         with room, database.transaction():
@@ -307,7 +348,7 @@ class Store:
             self._note_sight(term, self._beat)
         if moves_anchor:
             self._move_anchor(rows[-1][0])
-        if changes_weights or any(isinstance(e.record, RunsNoted) for e in commit.entries):
+        if matters:
             self._note_seen(rows[-1][0])
         return weakness
 

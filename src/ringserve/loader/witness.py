@@ -21,7 +21,7 @@ WATCHED_BEATS = 100
 @dataclass(frozen=True)
 class Restart:
     crashed: bool
-    """Or it is a base backup or a replica. All three empty an unlogged table."""
+    """Or it is a base backup, a replica or a dump. None keeps an unlogged row as it was written."""
 
 
 def _started_at(database: Database) -> str:
@@ -39,15 +39,18 @@ def restart(database: Database) -> Restart | None:
     """Of a marked database: what its server has been through since a loader last took the lead."""
     if database.execute("SELECT started_at FROM server_run") == [(_started_at(database),)]:
         return None
-    return Restart(crashed=not database.execute("SELECT 1 FROM server_intact"))
+    intact = "SELECT 1 FROM server_intact WHERE written_by = CAST(xmin AS TEXT)"
+    return Restart(crashed=not database.execute(intact))
 
 
 def mark(database: Database) -> None:
     """Call it in the transaction that takes the lead, and journals any doubt."""
-    for kind, table in ("", "server_run"), ("UNLOGGED", "server_intact"):
-        database.execute(f"CREATE {kind} TABLE IF NOT EXISTS {table} (started_at TEXT NOT NULL)")
-        database.execute(f"DELETE FROM {table}")
-        database.execute(f"INSERT INTO {table} VALUES (?)", (_started_at(database),))
+    database.execute("CREATE TABLE IF NOT EXISTS server_run (started_at TEXT NOT NULL)")
+    database.execute("DELETE FROM server_run")
+    database.execute("INSERT INTO server_run VALUES (?)", (_started_at(database),))
+    database.execute("CREATE UNLOGGED TABLE IF NOT EXISTS server_intact (written_by TEXT NOT NULL)")
+    database.execute("DELETE FROM server_intact")
+    database.execute("INSERT INTO server_intact VALUES (txid_current() % 4294967296)")
 
 
 class Witness:
