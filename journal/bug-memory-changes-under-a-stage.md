@@ -40,7 +40,7 @@ background lets a wrong token leave first.
 
 **What no checksum can cover.**
 
-- Values in the middle of a step, and a block in the step that writes it. No right value is known yet. That is 0.3 ms of each
+- Values in the middle of a step. (A block in the step that writes it was [covered later](bug-damage-in-open-block-was-sealed.md).) No right value is known yet. That is 0.3 ms of each
   step on the stand-in, and all of a step for the real model's scratch rows. Only computing twice would cover it.
 - Bytes that change and change back within one step.
 - Code, and private memory: a gateway's or head's tokens, a sampler's state, the rotary table.

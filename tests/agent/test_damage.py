@@ -97,6 +97,60 @@ def test_a_real_model_checks_every_earlier_block_even_for_damage_in_mid_step(tmp
         stage.take(50, 51)
 
 
+@pytest.fixture(params=["native", "torch"])
+def llama(request, tmp_path, monkeypatch):
+    if request.param == "torch":
+        pytest.importorskip("torch")
+    monkeypatch.setenv("RINGSERVE_LLAMA_ENGINE", request.param)
+    return stages(tmp_path, "llama")[0]
+
+
+def test_the_rows_that_a_step_has_just_stored_are_checked(llama):
+    layers, run = llama.core._layers, llama.core._layers.run
+
+    def damaged(memory, at, batches):
+        tokens = run(batches)
+        flip(memory, at)
+        return tokens
+
+    for plane in llama.blocks.planes:
+        for at in range(0, plane.shape[1], 1 + plane.shape[1] // 10):
+            layers.run = partial(damaged, plane[2], at)
+            with pytest.raises(DamagedError, match="cache"):
+                llama.take(0, 32)
+
+
+def test_rows_that_write_over_each_other_are_not_taken_for_damage(llama):
+    other = sequence_table(range(100, 120), Options(1), [4, 3])
+    llama.pool.write_table(0, 40, TABLE[:20].tobytes() + other.tobytes())
+    assert isinstance(llama.run(40), Done)
+
+
+def test_the_earlier_rows_of_the_block_that_a_step_continues_are_checked(llama):
+    stage = llama
+    layers, plane = stage.core._layers, stage.blocks.planes[-1][2]
+    run = layers.run
+    assert isinstance(stage.take(0, 18), Done)
+    before = plane.copy()
+    assert isinstance(stage.take(18, 19), Done)
+    written = np.flatnonzero(plane != before)
+    for at in written[:: len(written) // 20]:  # Throughout the third row's keys and values.
+        layers.run = run
+        assert isinstance(stage.take(0, 22), Done)
+        layers.run = lambda batches, at=at: flip(plane, at) or run(batches)
+        with pytest.raises(DamagedError, match="cache"):
+            stage.take(22, 23)
+
+
+def test_a_row_that_changes_while_its_step_is_checked_gets_no_good_checksum(tmp_path):
+    stage, _ = stages(tmp_path)
+    stage.in_mid_step = partial(flip, stage.blocks.planes[-1][4])
+    assert isinstance(stage.take(0, 16), Done)
+    stage.in_mid_step = lambda: None
+    with pytest.raises(DamagedError, match="cache"):
+        stage.take(16, 17)
+
+
 @pytest.mark.parametrize("part_bytes", [1 << 20, 300], ids=["whole", "parts"])
 def test_weights_that_change_in_mid_step_release_and_seal_nothing(
     tmp_path, monkeypatch, part_bytes

@@ -17,7 +17,7 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.mirror import PLACED, Copy, Mirrored
 from ringserve.rows import BLOCK_ROWS, ENTRY
-from ringserve.stage.blocks import Blocks, cache_bytes
+from ringserve.stage.blocks import Blocks, Touched, cache_bytes
 
 RING = RingId(7, 1234, "east")
 PLAN = Plan("m", "/model", (), limits=Limits(mirror_rows=3 * BLOCK_ROWS))
@@ -32,6 +32,7 @@ def cache(real_bytes, counted_bytes, fill=None):
         table["slot"] = np.arange(len(table))
         blocks.seals.advance(table)
         blocks.planes[0][:] = np.random.default_rng(fill).integers(256, size=(8, real_bytes))
+        blocks.note(Touched.by(table).written)
         blocks.seal(table)
     return blocks
 

@@ -119,6 +119,11 @@ class Slice(Protocol):
     If a row reads more of the cache than its own block and that of its `previous` slot, the slice
     should have `earlier_blocks(table)`, which returns the blocks that those rows have just read.
     The stage checks them before any output leaves.
+
+    If a block keeps each of its rows apart, the slice should have `word_rows`: for each plane, an
+    array that says which row of a block writes each of its 4-byte words. The stage then also checks
+    that a step has left the earlier rows of its own blocks as they were. If later work of a `run`
+    reads what it has stored, `holds_last_run()` should say whether that is still in the cache.
     """
 
     def attach(self, data: bytes) -> None:

@@ -8,7 +8,7 @@
 - A saved block carries its seal. One that was read while it changed just fails that check.
 """
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -30,6 +30,7 @@ _IN_PLACE_BYTES = 4096
 """A block of this size costs less to hash where it lies."""
 _COVERED = slice(0, SEAL.itemsize - 8)
 """A seal's bytes but for its checksum."""
+_DAMAGED = "the cache was damaged in memory, and will be computed again"
 
 Numbers = npt.NDArray[np.integer]
 
@@ -54,15 +55,28 @@ class Touched(NamedTuple):
 
     written: set[int]
     read: set[int]
-    continued: set[int]
-    """Those that hold earlier rows, and that its rows both read and write."""
+    continued: dict[int, int]
+    """Those that its rows both read and write, with how many earlier rows each holds."""
 
     @staticmethod
     def by(table: Table) -> "Touched":
         blocks, offsets = np.divmod(table["slot"], BLOCK_ROWS)
         written = set(blocks.tolist())
         read = set((table["previous"][table["position"] > 0] // BLOCK_ROWS).tolist())
-        return Touched(written, read, (read & written).difference(blocks[offsets == 0].tolist()))
+        # A block's rows come in order, so its first is the last to be stored here.
+        firsts = dict(zip(blocks[::-1].tolist(), offsets[::-1].tolist(), strict=True))
+        continued = (read & written).difference(blocks[offsets == 0].tolist())
+        return Touched(written, read, {block: firsts[block] for block in continued})
+
+
+class Copied(NamedTuple):
+    """One plane of some partly full blocks, as 4-byte words."""
+
+    plane: npt.NDArray[np.uint32]
+    numbers: Numbers
+    words: npt.NDArray[np.uint32]
+    is_earlier: npt.NDArray[np.bool_]
+    """Which of the words belong to the rows that the blocks already held."""
 
 
 class Blocks:
@@ -86,20 +100,43 @@ class Blocks:
         """This process's own checksums. Only a whole block may have one in its seal."""
         self._chunk = max(1, _CHUNK_BYTES // self.record.itemsize)
 
-    def seal(self, table: Table) -> None:
-        """Checksum the blocks that these rows have just written, and seal those that are whole."""
-        slots = table["slot"]
-        written = np.fromiter(set((slots // BLOCK_ROWS).tolist()), np.intp)
+    def note(self, blocks: Collection[int]) -> None:
+        """Checksum blocks that have just been written."""
+        written = np.fromiter(blocks, np.intp)
         self._latest[written] = np.fromiter(self._hashes(written), np.uint64)
+
+    def seal(self, table: Table) -> None:
+        """Seal the blocks that these rows have made whole, as `note` found them."""
+        slots = table["slot"]
         filled = slots[slots % BLOCK_ROWS == BLOCK_ROWS - 1] // BLOCK_ROWS
         self._checksums[filled] = self._latest[filled]
 
     def check(self, blocks: Collection[int]) -> None:
-        """Raise `DamagedError` unless these are as `seal` or `verify` last found them."""
+        """Raise `DamagedError` unless these are as `note` or `verify` last found them."""
         if blocks and self.planes:
             numbers = np.array(list(blocks))
             if list(self._hashes(numbers)) != self._latest[numbers].tolist():
-                raise DamagedError("the cache was damaged in memory, and will be computed again")
+                raise DamagedError(_DAMAGED)
+
+    def copy(self, held: Mapping[int, int], word_rows: Sequence[Numbers]) -> list[Copied]:
+        """Copy blocks that hold so many rows, and are about to get more. See `Slice.word_rows`."""
+        if not (held and word_rows):
+            return []
+        numbers, counts = np.array(list(held)), np.array(list(held.values()), np.uint8)
+        # Most planes share one map, and making its mask costs as much as the copy.
+        maps = {id(rows): rows for rows in word_rows}
+        masks = {key: rows < counts[:, None] for key, rows in maps.items()}
+        planes = (plane.view(np.uint32) for plane in self.planes)
+        return [
+            Copied(plane, numbers, plane[numbers], masks[id(rows)])
+            for plane, rows in zip(planes, word_rows, strict=True)
+        ]
+
+    def compare(self, copies: Sequence[Copied]) -> None:
+        """Raise `DamagedError` unless the rows that those blocks held are as they were."""
+        for plane, numbers, words, is_earlier in copies:
+            if ((plane[numbers] != words) & is_earlier).any():
+                raise DamagedError(_DAMAGED)
 
     def verify(self) -> int:
         """Clear the seal of every block that cannot be trusted, and return how many were read."""

@@ -9,7 +9,7 @@
 - A block is sealed before its last row leaves, so whatever the head counts on can be kept.
 - No output leaves, and no block is sealed, unless all that the step read has passed its checksum.
   What a step overwrites is checked before it. The rest is checked after it, which covers damage in
-  mid-step too.
+  mid-step too. What it wrote is summed first, or damage during those checks would pass as sound.
 
 The loop reaches the world only through `StageIO`. In a real stage those calls block, and in the
 simulator they wait for simulated time.
@@ -75,6 +75,7 @@ class StageCore:
     ) -> None:
         self._ring = ring
         self._layers = layers
+        self._word_rows = getattr(layers, "word_rows", ())
         self._check_weights = check_weights
         self._blocks = blocks
         self._io = io
@@ -156,6 +157,7 @@ class StageCore:
                 raise DamagedError("a batch was damaged on its way to this stage")
         whole = np.frombuffer(b"".join(table.view(np.uint8).data for table, _ in batches), ENTRY)
         touched = Touched.by(whole)
+        earlier_rows = self._blocks.copy(touched.continued, self._word_rows)
         # Safeguard: a block that a step continues passes its checksum
         self._blocks.check(touched.continued)
         for table, _ in batches:
@@ -165,11 +167,17 @@ class StageCore:
         for attachment in filter(None, attachments):
             self._layers.attach(attachment)
         tokens = self._layers.run(batches)
+        self._blocks.note(touched.written)
         for (table, rows), summed in zip(batches, sums, strict=True):
             # Safeguard: rows are recorded before they leave
             self._io.record(table)
             summed.goes_with(rows)
         ran_at = io.now()
+        # Safeguard: a step leaves the earlier rows of its blocks as they were
+        self._blocks.compare(earlier_rows)
+        # Safeguard: the rows that a step has stored are as it made them
+        if not getattr(self._layers, "holds_last_run", lambda: True)():
+            raise DamagedError("the cache was damaged in mid-step, and will be computed again")
         earlier = getattr(self._layers, "earlier_blocks", lambda table: ())(whole)
         # Safeguard: a block that a step has read passes its checksum
         self._blocks.check(touched.read.union(earlier) - touched.written)

@@ -44,12 +44,14 @@ class LlamaSlice:
         self._attach_s = 0.0
         self._embedding = weights.get("embedding")
         self._cache = Cache(config, cache)
+        self._stored: list[tuple[Table, list[Floats]]] = []
         head = _part(weights, "head")
         self._sampler = Sampler(Vocabulary(checkpoint), self._cache) if head else None
         parts = [_part(weights, str(layer)) for layer in layers]
         self._engine = engine_class()(
             config, parts, head, self._cache, rotary_table(config, checkpoint.version), threads
         )
+        self.word_rows = self._cache.word_rows(keys_by_row=self._engine.keys_by_row)
 
     def attach(self, data: bytes) -> None:
         if self._sampler:
@@ -65,12 +67,14 @@ class LlamaSlice:
         else:
             x = self._embedding[table["token"]].astype(np.float32)
         tokens: list[Token] = []
+        self._stored = []
         started, layers_s = clock.now(), 0.0
         for start in range(0, len(table), MAX_BATCH_ROWS):
             part = slice(start, start + MAX_BATCH_ROWS)
             entered = clock.now()
             self._cache.link(table[part])
             x[part] = self._engine.forward(table[part], x[part])
+            self._stored.append((table[part], self._engine.stored()))
             layers_s += clock.now() - entered
             chosen = start + np.flatnonzero(table["flags"][part] & SAMPLE)
             if self._sampler and len(chosen):
@@ -90,6 +94,13 @@ class LlamaSlice:
 
     def earlier_blocks(self, table: Table) -> set[int]:
         return self._cache.chains(table)
+
+    def holds_last_run(self) -> bool:
+        tables, parts = zip(*self._stored, strict=True)
+        layers = map(np.concatenate, zip(*parts, strict=True))
+        return self._cache.holds(
+            np.concatenate(tables), layers, keys_by_row=self._engine.keys_by_row
+        )
 
     def wait(self, started: float, rows: int, slowdown: float) -> None:
         pass

@@ -45,6 +45,36 @@ class Cache:
         self._tokens = tokens.view(np.uint32).ravel()
         self._context = config.context_tokens
 
+    def word_rows(self, *, keys_by_row: bool) -> list[npt.NDArray[np.uint8]]:
+        """See `Slice`."""
+        rows = np.arange(BLOCK_ROWS, dtype=np.uint8)
+        layer = np.empty(self.entries[0].shape[1:], np.uint8)
+        size = layer[0, 0].size // BLOCK_ROWS
+        layer[0] = np.repeat(rows, size) if keys_by_row else np.tile(rows, size)
+        layer[1] = np.repeat(rows, size)
+        return [rows[:1], rows, *[layer.ravel()] * len(self.entries)]
+
+    def holds(self, table: Table, stored: Iterable[Floats], *, keys_by_row: bool) -> bool:
+        """Whether all that these rows wrote is still there, bit for bit."""
+        # Probes write over each other in the same few blocks, which no answer reads.
+        ordered = table["slot"][np.argsort(table["slot"] // BLOCK_ROWS, kind="stable")]
+        rewritten = ordered[1:][ordered[1:] <= ordered[:-1]] // BLOCK_ROWS
+        kept = ~np.isin(table["slot"] // BLOCK_ROWS, rewritten)
+        table = table[kept]
+        blocks, offsets = np.divmod(table["slot"], BLOCK_ROWS)
+        opens = table["position"] % BLOCK_ROWS == 0
+        parents = table["previous"] * (table["position"] > 0) // BLOCK_ROWS
+        pairs = [(self._tokens[table["slot"]], table["token"])]
+        pairs.append((self.parents[blocks[opens]], parents[opens]))
+        for layer, made in zip(self.entries, stored, strict=True):
+            words = layer.view(np.uint32)
+            by_row = words.reshape(*words.shape[:3], BLOCK_ROWS, -1)
+            interleaved = words.reshape(*words.shape[:3], -1, BLOCK_ROWS).swapaxes(3, 4)
+            keys = by_row if keys_by_row else interleaved
+            found = keys[blocks, 0, :, offsets], by_row[blocks, 1, :, offsets]
+            pairs.append((np.hstack(found).ravel(), made[kept].view(np.uint32).ravel()))
+        return all(np.array_equal(*pair) for pair in pairs)
+
     def link(self, table: Table) -> None:
         """Note the blocks that these rows open. The kernel trusts what is checked here."""
         positions = table["position"]
@@ -77,6 +107,9 @@ class Cache:
 
 
 class Engine(Protocol):
+    keys_by_row: bool
+    """Whether a head's keys lie row after row in a block, as its values do, or interleaved."""
+
     def __init__(
         self,
         config: Config,
@@ -99,6 +132,9 @@ class Engine(Protocol):
 
     def forward(self, table: Table, x: Floats) -> Floats:
         """Run at most `MAX_BATCH_ROWS` rows through the layers. The next call reuses the result."""
+
+    def stored(self) -> list[Floats]:
+        """For each layer, a copy of the keys and then the values that the last `forward` stored."""
 
     def logits(self, x: Floats) -> Floats: ...
 

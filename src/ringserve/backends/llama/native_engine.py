@@ -31,6 +31,8 @@ class Operation(enum.IntEnum):
 
 
 class NativeEngine:
+    keys_by_row = False
+
     def __init__(
         self,
         config: Config,
@@ -47,7 +49,9 @@ class NativeEngine:
         self._held: list[Tensor] = []
         self._x = _rows(config.hidden_size)
         self._normed = _rows(config.hidden_size)
-        self._qkv = _rows(_padded(config.query_size + 2 * config.key_size))
+        self._qkvs: list[Floats] = []
+        """Each layer has its own, so that what it stored can be checked after the last."""
+        self._count = 0
         self._mixed = _rows(config.query_size)
         self._inner = _rows(config.intermediate_size)
         self._logits = _rows(_padded(config.vocab_size) if head else 0)
@@ -103,7 +107,12 @@ class NativeEngine:
         self._positions[: len(x)] = table["position"]
         self._slots[: len(x)] = table["slot"]
         self._run(self._layers, x)
+        self._count = len(x)
         return self._x[: len(x)]
+
+    def stored(self) -> list[Floats]:
+        start, size = self._config.query_size, 2 * self._config.key_size
+        return [qkv[: self._count, start : start + size].copy() for qkv in self._qkvs]
 
     def logits(self, x: Floats) -> Floats:
         self._run(self._head, x)
@@ -120,7 +129,8 @@ class NativeEngine:
     def _layer(self, layer: Weights, cache: Floats) -> Steps:
         x = self._x
         normed = self._normed
-        qkv = self._qkv
+        qkv = _rows(_padded(self._config.query_size + 2 * self._config.key_size))
+        self._qkvs.append(qkv)
         mixed = self._mixed
         inner = self._inner
         return np.array(

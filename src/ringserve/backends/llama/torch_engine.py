@@ -33,6 +33,8 @@ Tensors = dict[str, torch.Tensor]
 
 
 class TorchEngine:
+    keys_by_row = True
+
     def __init__(
         self,
         config: Config,
@@ -46,6 +48,7 @@ class TorchEngine:
         self._layers = list(map(_share, layers))
         self._head = _share(head or {})
         self._parents = cache.parents
+        self._stored: list[Floats] = []
         self._cache = [
             torch.from_numpy(layer).view(*layer.shape[:-1], BLOCK_ROWS, -1)
             for layer in cache.entries
@@ -85,6 +88,7 @@ class TorchEngine:
         groups = self._groups(table)
         heads = [self._config.num_attention_heads, *[self._config.num_key_value_heads] * 2]
         tiles = _tiles(torch.tensor(x))
+        self._stored = []
         for layer, cache in zip(self._layers, self._cache, strict=True):
             projected = self._pool.map(functools.partial(self._project, layer), tiles, rotations)
             queries, keys, values = torch.split(torch.cat(list(projected))[:count], heads, dim=1)
@@ -92,10 +96,14 @@ class TorchEngine:
             cache[blocks[offsets == 0]] = 0
             cache[blocks, 0, :, offsets] = keys
             cache[blocks, 1, :, offsets] = values
+            self._stored.append(torch.cat([keys, values], dim=1).flatten(1).numpy())
             attended = self._pool.map(functools.partial(_attend, cache, queries), groups)
             mixed = _tiles(torch.cat(list(attended)))
             tiles = list(self._pool.map(functools.partial(self._finish, layer), tiles, mixed))
         return torch.cat(tiles)[:count].numpy()
+
+    def stored(self) -> list[Floats]:
+        return self._stored
 
     def logits(self, x: Floats) -> Floats:
         def of_tile(tile: torch.Tensor) -> torch.Tensor:
