@@ -1,5 +1,11 @@
 """After a loss, a complete period gives the same lines and gaps, or a refusal that says why."""
 
+import itertools
+import shutil
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -7,11 +13,14 @@ from ringserve.loader.runs import remembered_by
 from ringserve.loader.state import State
 from ringserve.protocol.usage import NEVER, Closed, Run
 from ringserve.sql import StoreError
-from ringserve.usage import exports, ledger, search, tables
+from ringserve.usage import exports, ledger, older, search, tables
+from ringserve.usage.booking import Arrival
+from ringserve.usage.log import Disk
+from ringserve.usage.scribe import Scribe
 from tests.postgres import postgres  # noqa: F401
 from tests.usage.books import NOW, Books, ended, replace_time
 from tests.usage.model import part
-from tests.usage.test_ledger import books, db  # noqa: F401
+from tests.usage.test_ledger import books, db, restore  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -262,3 +271,52 @@ def test_a_copied_store_doubts_exports_with_no_digest_only_if_it_may_lack_one(db
         books.journal[ledger.MARK] = Run(ledger.MARK, "mark", "", 0, revised_at=NOW + 20)
     books.checkpoint(1)
     assert ("cannot show" in books.gaps(since=NOW, until=NOW + 10)) == (copy != "is whole")
+
+
+@pytest.mark.parametrize("gateway", ["was running", "had stopped"])
+def test_a_rebuilt_ledger_waits_for_the_log_of_a_gateway_of_0_5_0(db, tmp_path, gateway):
+    def read_logs(*nodes):
+        for node in nodes:
+            role = "gateway" if node == "gw1" else "agent"
+            with closing(Scribe(kept / node, role, node, next(numbers), Disk())) as scribe:
+                scribe.checkpoint(books.now, books.now, [], last=True)
+                scribe.booked.update(books.ledger.positions([*scribe.log.ends]).positions)
+                while scribe.log.owed(scribe.booked):
+                    (booked,) = books.ledger.book([Arrival(role, node, books.now, scribe.report())])
+                    scribe.booked.update(booked.positions)
+
+    kept = shutil.copytree(Path(__file__).with_name("format-2"), tmp_path / "kept")
+    restore(db, kept)
+    with db.transaction():
+        states = dict(db.execute("SELECT * FROM usage_runs"))
+        for number, state in states.items():
+            fields = msgspec.msgpack.decode(state)
+            until = fields[4]
+            if fields[0] == "gateway" and gateway == "had stopped":
+                fields[8:10] = fields[3], True
+                sql = "UPDATE usage_runs SET state = ? WHERE run = ?"
+                db.execute(sql, (msgspec.msgpack.encode(fields), number))
+    books, numbers = Books(db, nodes=()), itertools.count(100)
+    books.now = 2e9
+    books.share()
+    books.share()
+    books.now += 1
+    books.lose_ledger()
+    read_logs("h1", "h2")
+    assert "gateway gw1" in books.gaps()
+    read_logs("gw1")
+    assert "gateway gw1" not in books.gaps()
+    assert "cannot show" in books.gaps(until=until - 0.001)
+
+
+def test_an_upgrade_mends_a_gateway_s_run_that_an_earlier_one_took_for_idle(books):
+    number = books.runs["g"]
+    books.journal[number] = replace(books.journal[number], idle_since=NOW, revised_at=1)
+    books.checkpoint(10)
+    with books.db.transaction():
+        older.recall_runs(books.db)
+    books.silent.add("g")
+    books.now += 1
+    books.lose_ledger()
+    books.checkpoint(1)
+    assert "gateway g did not report" in books.gaps()

@@ -14,12 +14,13 @@ from ringserve.errors import RingserveError
 from ringserve.loader import reserve
 from ringserve.loader.shell import Leadership
 from ringserve.protocol.usage import Query
-from ringserve.sql import StoreError
+from ringserve.sql import Database, StoreError
 from ringserve.usage import backup, service
 from ringserve.usage.ledger import Ledger
 from ringserve.usage.search import Search
 from tests.loader import world as fleet
 from tests.postgres import postgres  # noqa: F401
+from tests.usage.books import Books
 from tests.usage.test_reporting import run_stage, story, until  # noqa: F401
 
 
@@ -111,6 +112,20 @@ def test_a_damaged_total_fails_the_backup_and_stays_in_status_once_a_report_has_
             assert [each.kind for each in ledger.problems()] == ["ledger_down"]
 
     story(tell)
+
+
+@pytest.mark.parametrize("name", [b"\xe1cme", b"bcme"])
+def test_a_damaged_name_of_a_tenant_is_in_no_backup_and_no_report(tmp_path, name):
+    with closing(Database(tmp_path, "ledger")) as db:
+        books = Books(db)
+        books.answer(1)
+        backup._copy(db.path).close()
+        with db.transaction():
+            db.execute("UPDATE usage_tenants SET name = ?", (name,))
+        with pytest.raises(sqlite3.DatabaseError, match="cannot be read"):
+            backup._copy(db.path)
+        with pytest.raises(StoreError, match="damaged row"):
+            books.ask("tenant")
 
 
 @pytest.mark.parametrize("damage", ["x'0393c1'", "x''"])

@@ -9,6 +9,7 @@ import os
 import sqlite3
 import tempfile
 import time
+from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 from typing import BinaryIO
@@ -20,7 +21,14 @@ from ringserve.protocol.link import Link
 from ringserve.protocol.usage import Backup, Piece
 from ringserve.sql import StoreError
 from ringserve.usage.runs import Account
-from ringserve.usage.tables import STAMP, UNREADABLE, decode_repeat, decode_request, decode_ring
+from ringserve.usage.tables import (
+    STAMP,
+    UNREADABLE,
+    decode_repeat,
+    decode_request,
+    decode_ring,
+    decode_tenant,
+)
 
 PIECE_BYTES = 64 << 10
 """The command takes a message that is slow to arrive for silence, so each is small."""
@@ -96,14 +104,16 @@ def _check(copy: sqlite3.Connection) -> None:
 
 def _read_rows(ledger: sqlite3.Connection) -> None:
     """These have no stamp, so only damage that would stop a report shows."""
-    for table, column, decode in (
+    readers: tuple[tuple[str, str, Callable[..., object]], ...] = (
         ("accounts", "state", msgspec.msgpack.Decoder(Account).decode),
         ("rings", "stages", decode_ring),
+        ("tenants", "tenant, name", decode_tenant),
         ("requests", "details", decode_request),
         ("repeats", "attempt", lambda data: decode_repeat(data, 0)),
-    ):
-        for (data,) in ledger.execute(f"SELECT {column} FROM usage_{table}"):
+    )
+    for table, column, decode in readers:
+        for row in ledger.execute(f"SELECT {column} FROM usage_{table}"):
             try:
-                decode(data)
+                decode(*row)
             except UNREADABLE as error:
                 raise sqlite3.DatabaseError(f"a row of {table} cannot be read") from error

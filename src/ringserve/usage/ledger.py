@@ -102,8 +102,12 @@ class Ledger:
             digests, old_digests = exports.share(db, marks)
             digests += self._compare_marks(mark, now)
             notes, old_notes = left_out.share(db, resends, now)
-            accounts = read_accounts(db) | read_accounts(db, {FORGOTTEN, *journaled})
-            changed = []
+            accounts = read_accounts(db)
+            # Only a migration leaves such a one unsettled, until the journal has it.
+            settling = [each for each in accounts.values() if each.is_settled]
+            recalled = {a.run.number for a in settling if a.run.since < NEVER} - journaled.keys()
+            changed = [each for each in settling if each.run.number not in recalled]
+            accounts = read_accounts(db, {FORGOTTEN, *journaled}) | accounts
             for number, run in journaled.items():
                 known = accounts.get(number)
                 if not known or known.run.merge(run) != known.run:
@@ -115,7 +119,7 @@ class Ledger:
             ended = {n for n, a in accounts.items() if a.whole or a.is_written_off(forgot_at)}
             ended.discard(FORGOTTEN)
             wanted = {n for n, a in accounts.items() if n not in ended and a.run.since < NEVER}
-            wanted |= journaled.keys()
+            wanted |= recalled | journaled.keys()
             dropped = forgotten.drop(db, accounts, wanted, ended, now)
         runs = (each.run for n, each in accounts.items() if n in wanted or n == FORGOTTEN)
         news = [run for run in runs if run != journaled.get(run.number)]
@@ -125,7 +129,7 @@ class Ledger:
         """The journal keeps how far periods are closed, which gives away a ledger's old copy."""
         marked = mark.revised_at if mark else 0
         # An older release kept no digests, and its mark has an `idle_since` of `NEVER`.
-        known_unproven = min(mark.idle_since, marked) if mark else 0
+        known_unproven = mark.idle_since if mark and mark.idle_since < NEVER else marked
         # Only a ledger that has missed exports learns of them here.
         sql = "UPDATE usage_ledger SET unproven = ?, old_restart = 0 WHERE unproven < ?"
         self._db.execute(sql, (known_unproven, known_unproven))
@@ -136,7 +140,7 @@ class Ledger:
         # Safeguard: an old copy of the ledger is noticed
         if now >= marked > max(closed, last_restart(self._db)) and not is_void:
             add_gap(self._db, "", RESTORED, None, closed, now)
-        if closed <= marked and min(unproven, marked) <= known_unproven:
+        if closed <= marked and unproven <= known_unproven:
             return []
         return [Run(MARK, "mark", "", 0, unproven, max(closed, marked))]
 

@@ -23,7 +23,7 @@ from ringserve.protocol.usage import (
 from ringserve.rows import tenant_id
 from ringserve.sql import Database
 from ringserve.usage.accounting import RANKED, Attempt, Request
-from ringserve.usage.runs import Account, make_gap, write_accounts
+from ringserve.usage.runs import FORGOTTEN, Account, all_accounts, make_gap, write_accounts
 
 GONE_S = 600
 """A run that had been silent for this long at the upgrade is taken to have ended."""
@@ -126,6 +126,17 @@ def migrate(db: Database, version: int) -> None:
         db.execute(f"DROP TABLE IF EXISTS usage_{table}")
 
 
+def recall_runs(db: Database) -> None:
+    """Have the journal note the runs of format 2, whose logs a rebuilt ledger must wait for."""
+    accounts = all_accounts(db)
+    gateways = [a for a in accounts if a.run.role == "gateway" and a.run.idle_since < a.through]
+    for each in gateways:  # An earlier migration took them for idle from their start.
+        each.run = msgspec.structs.replace(each.run, idle_since=each.through)
+    write_accounts(db, gateways)
+    if all(each.run.number != FORGOTTEN for each in accounts):
+        db.execute("UPDATE usage_accounts SET settled = 0")
+
+
 def _from_format_1(db: Database) -> list[Account]:
     """All that a host had done counts as one run, whose log has a length of 1."""
     now = time.time()
@@ -151,9 +162,10 @@ def _from_format_2(db: Database) -> list[Account]:
         since = min(since, closed_at, last_seen)
         is_gone = seen < last_seen - GONE_S
         ended_at = min(closed_at, max(seen, since) + GONE_S if is_gone else math.inf, NEVER)
-        # Heads logged every gateway's tokens too, and an agent that nobody used had no rows.
+        # No more is awaited of a gateway, whose tokens heads logged too, or of an unused agent.
         is_idle = role == "gateway" or (not has_stages and fields[11] <= through)
-        run = Run(number, role, host, since, since if is_idle else NEVER, ended_at=ended_at)
+        idle_since = max(since, through) if is_idle else NEVER
+        run = Run(number, role, host, since, idle_since, ended_at=ended_at)
         accounts.append(account := Account(run, position, through, whole))
         gap = account.gap(last_seen + 1, 0)
         if gap and make_gap(number, "", 0, 0).id in accepted and ended_at < NEVER:

@@ -58,6 +58,11 @@ class Account(msgspec.Struct, array_like=True):
             self.run = replace(self.run, since=0)
 
     @property
+    def is_settled(self) -> bool:
+        """No report has to mention it."""
+        return self.whole and not self.run.cuts
+
+    @property
     def booked_through(self) -> float:
         return max(self.run.since, self.through)
 
@@ -177,7 +182,7 @@ def write_accounts(db: Database, accounts: Collection[Account]) -> None:
         "INSERT INTO usage_accounts VALUES (?, ?, ?) "
         "ON CONFLICT (run) DO UPDATE SET settled = excluded.settled, state = excluded.state",
         [
-            (each.run.number, int(each.whole and not each.run.cuts), msgspec.msgpack.encode(each))
+            (each.run.number, int(each.is_settled), msgspec.msgpack.encode(each))
             for each in accounts
         ],
     )

@@ -34,6 +34,7 @@ from ringserve.usage.tables import (
     STAMP,
     decode_request,
     decode_ring,
+    decode_tenant,
     read_repeats,
     transaction,
 )
@@ -248,7 +249,8 @@ class Search:
             request.count_into(sums, max(since, day * DAY_S), -1)
 
     def _named(self, tenant: int) -> str:
-        return self._names[tenant].decode() if tenant in self._names else f"#{tenant:016x}"
+        name = self._names.get(tenant)
+        return f"#{tenant:016x}" if name is None else decode_tenant(tenant, name)
 
     def _lines(self) -> list[Line]:
         by = self._query.by

@@ -8,9 +8,11 @@ import msgspec
 from ringserve.plan.schema import Ring
 from ringserve.protocol.fence import RingId, admits
 from ringserve.protocol.usage import NEVER
+from ringserve.rows import tenant_id
 from ringserve.sql import Database, StoreError
 from ringserve.usage import older
 from ringserve.usage.accounting import Attempt, Request
+from ringserve.usage.runs import all_accounts
 
 VERSION = 5
 DETAILS_VERSION = 3
@@ -100,6 +102,12 @@ def decode_repeat(data: bytes, first: float) -> Attempt:
     return older.repeat(data, first)
 
 
+def decode_tenant(tenant: int, name: bytes) -> str:
+    if tenant_id(name.decode()) != tenant:
+        raise ValueError("a tenant's name does not match its hash")
+    return name.decode()
+
+
 def read_repeats(
     db: Database, key: tuple[bytes, int], request: Request, sessions: set[int] | None = None
 ) -> None:
@@ -159,6 +167,7 @@ def create(db: Database, found_version: int = 0) -> None:
     db.execute(f"ALTER TABLE usage_orphans ADD COLUMN resumed_at {TIME}")
     db.execute("CREATE INDEX usage_orphans_since ON usage_orphans (since)")
     db.execute("UPDATE usage_ledger SET version = ?", (VERSION,))
+    older.recall_runs(db)
 
 
 def _reach_format_4(db: Database, found_version: int) -> None:
@@ -170,10 +179,13 @@ def _reach_format_4(db: Database, found_version: int) -> None:
     db.execute(f"ALTER TABLE usage_ledger ADD COLUMN old_restart {TIME} DEFAULT 0")
     db.execute("ALTER TABLE usage_totals ADD COLUMN stamp BIGINT")
     if found_version:
-        if found_version < 3:
+        if found_version < 3:  # It closed no period, and may have exported any that it had.
             older.migrate(db, found_version)
-        sql = "UPDATE usage_ledger SET unproven = closed, old_restart = ?"
-        db.execute(sql, (last_restart(db),))
+            unproven = max((each.through for each in all_accounts(db)), default=0)
+        else:
+            ((unproven,),) = db.execute("SELECT closed FROM usage_ledger")
+        sql = "UPDATE usage_ledger SET unproven = ?, old_restart = ?"
+        db.execute(sql, (unproven, last_restart(db)))
     else:
         db.execute("CREATE INDEX usage_requests_began ON usage_requests (began)")
         db.execute(
