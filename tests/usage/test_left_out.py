@@ -13,7 +13,7 @@ from tests.usage.books import NOW, Books, ended
 from tests.usage.model import part
 from tests.usage.test_expiry import bill, pass_minutes, send
 from tests.usage.test_ledger import books, db  # noqa: F401
-from tests.usage.test_rebuilt import accept_all
+from tests.usage.test_rebuilt import accept_all, back_to_format_4
 
 # ruff: noqa: F811
 
@@ -89,11 +89,7 @@ def test_a_ledger_of_format_4_opens_with_its_resends(books):
     pass_minutes(books, 20)
     send(books, 2, first_sent=NOW)
     period, export = close_hour(books)
-    with books.db.transaction():
-        books.db.execute("DROP TABLE usage_left_out")
-        books.db.execute("DROP INDEX usage_orphans_since")
-        books.db.execute("ALTER TABLE usage_orphans DROP COLUMN resumed_at")
-        books.db.execute("UPDATE usage_ledger SET version = 4")
+    back_to_format_4(books.db)
     send(books, 3, first_sent=NOW)
     close_hour(books)
     assert books.export(**period) == export and bill(books) == [(10, 3, 1)]

@@ -13,7 +13,7 @@ from ringserve.loader.runs import remembered_by
 from ringserve.loader.state import State
 from ringserve.protocol.usage import NEVER, Closed, Run
 from ringserve.sql import StoreError
-from ringserve.usage import exports, ledger, older, search, tables
+from ringserve.usage import exports, ledger, search, tables
 from ringserve.usage.booking import Arrival
 from ringserve.usage.log import Disk
 from ringserve.usage.scribe import Scribe
@@ -309,12 +309,19 @@ def test_a_rebuilt_ledger_waits_for_the_log_of_a_gateway_of_0_5_0(db, tmp_path, 
     assert "cannot show" in books.gaps(until=until - 0.001)
 
 
+def back_to_format_4(db):
+    with db.transaction():
+        db.execute("DROP TABLE usage_left_out")
+        db.execute("DROP INDEX usage_orphans_since")
+        db.execute("ALTER TABLE usage_orphans DROP COLUMN resumed_at")
+        db.execute("UPDATE usage_ledger SET version = 4")
+
+
 def test_an_upgrade_mends_a_gateway_s_run_that_an_earlier_one_took_for_idle(books):
     number = books.runs["g"]
     books.journal[number] = replace(books.journal[number], idle_since=NOW, revised_at=1)
     books.checkpoint(10)
-    with books.db.transaction():
-        older.recall_runs(books.db)
+    back_to_format_4(books.db)
     books.silent.add("g")
     books.now += 1
     books.lose_ledger()

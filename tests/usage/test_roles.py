@@ -35,3 +35,11 @@ def test_a_gateway_cannot_speak_for_a_host(how):
     books.silent.clear()
     books.checkpoint(1)
     assert (books.rows(), books.gaps()) == (10, "")
+
+
+def test_a_renamed_host_s_earlier_log_is_booked():
+    books = Books(InMemory())
+    books.begin("new")
+    report = books.arrival("h6", part("solo", 0, (1, 1, 0, 10, NOW))).report
+    books.ledger.book([Arrival("agent", "new", books.now, report)])
+    assert books.rows() == 10
