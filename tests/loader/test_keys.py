@@ -20,8 +20,9 @@ from ringserve.loader.shell import Leadership
 from ringserve.protocol.control import Bind, Bound, OfferKeys, Restore, Restored
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.keys import MAX_HOLD_S, MIN_HOLD_S, PAGE, RETENTION_S, Hold, Offer, copy_to
-from ringserve.sql import Database, FileGoneError
+from ringserve.sql import Database, FileGoneError, StoreError
 from tests.loader.world import World
+from tests.postgres import postgres  # noqa: F401
 
 COUNT, AT = 4 * PAGE + 7, time.time()
 
@@ -317,3 +318,42 @@ def test_a_host_that_returns_later_holds_keys_only_while_it_brings_lost_ones(tmp
         return service._hold.holds(clock.now())
 
     assert asyncio.run(offer()) == lacked
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_an_expired_binding_that_an_idle_log_brings_back_gives_way_to_a_later_one(tmp_path, order):
+    expired = Bound(0, bytes(16), 1, (1).to_bytes(16), AT - RETENTION_S - 60, True)
+    again = replace(expired, generation=2, at=expired.at + RETENTION_S + 0.0001)
+    with closing(Keys(tmp_path)) as store:
+        for key in (expired, again)[::order]:
+            store.restore([key], AT)
+        assert bind(store, [1], 3)[0].generation == 2
+
+
+@pytest.mark.parametrize(
+    ("lack", "mend"),
+    [
+        (
+            "ALTER TABLE keys DROP CONSTRAINT keys_pkey",
+            "ALTER TABLE keys ADD PRIMARY KEY (request)",
+        ),
+        ("DELETE FROM keys_format", "INSERT INTO keys_format VALUES (2)"),
+    ],
+)
+def test_a_dump_that_is_half_restored_takes_no_key(postgres, lack, mend):  # noqa: F811
+    def change(statement):
+        with closing(Database(url, "test")) as database, database.transaction():
+            database.execute(statement)
+
+    url = postgres.database()
+    with closing(Keys(url)) as store:
+        logged = bind(store, [1], 1)
+        change(lack)
+        if "pkey" in lack:
+            with pytest.raises(StoreError):
+                bind(store, [1], 2)
+    with closing(Keys(url)) as store, pytest.raises(StoreError, match="dump"):
+        store.restore(logged, AT)
+    change(mend)
+    with closing(Keys(url)) as store:
+        assert bind(store, [1], 2)[0].generation == 1

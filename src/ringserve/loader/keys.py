@@ -30,8 +30,14 @@ BATCH = 1000
 RETRY_S = 0.5
 HOLD_POLL_S = 0.02
 RESTORED_LATER_S = 0.001
+RESTORES_S = 1.0
+"""More than all its restores have added to a key's time."""
 ROUNDING_S = 0.001
 FORMAT = 2
+HALF_RESTORED = (
+    "PostgreSQL: a dump is being restored, or its restore left the table `keys` without its "
+    "primary key; see the runbook on `keys_down`"
+)
 
 Place = tuple[float, bytes]
 """A key's time and request."""
@@ -75,7 +81,12 @@ class Keys:
                 # The store has lost its clock too, and these may be dated by a slower one.
                 self._clock = SureClock(clock.now(), newest)
                 oldest = self._oldest_kept(unix_time)
-        live = [key for key in keys if _storable(key) and key.at >= oldest]
+            live = [key for key in keys if _storable(key) and key.at >= oldest]
+            # An idle log may have brought back a binding that had expired before this one was made.
+            self._database.execute_many(
+                "DELETE FROM keys WHERE request = ? AND bound_at < ?",
+                [(key.request, key.at - RETENTION_S + RESTORES_S) for key in live],
+            )
         marked = [replace(key, at=key.at + RESTORED_LATER_S) for key in live]
         held = self._insert(marked, unix_time) if live else []
         self.put_back = sum(key.new for key in held)
@@ -134,7 +145,7 @@ class Keys:
                 database.execute(
                     f"INSERT INTO keys VALUES {', '.join(['(?, ?, ?, ?, ?)'] * len(wanted))}"
                     # Safeguard: a key's first binding wins
-                    " ON CONFLICT DO NOTHING",
+                    " ON CONFLICT (request) DO NOTHING",
                     [value for key in wanted for value in _row(key)],
                 )
             held = {row[0]: row for row in database.execute(find, requests)}
@@ -172,6 +183,9 @@ class Keys:
                 " generation BIGINT NOT NULL, bound_at DOUBLE PRECISION NOT NULL)"
             )
             database.execute("CREATE INDEX keys_by_age ON keys (bound_at)")
+        elif not (database.path or database.has_table("keys_pkey")):
+            # A dump makes that last, and without it every binding of a key would win.
+            raise StoreError(HALF_RESTORED)
         if not database.has_table("keys_clock"):
             database.execute("CREATE TABLE keys_clock (sure DOUBLE PRECISION NOT NULL)")
             newest = "SELECT COALESCE(MAX(bound_at), ?) FROM keys"
@@ -184,10 +198,12 @@ class Keys:
             database.execute(
                 "CREATE TABLE keys_owed (gateway TEXT PRIMARY KEY, since DOUBLE PRECISION NOT NULL)"
             )
-        [(version,)] = database.execute("SELECT version FROM keys_format")
+        if not (rows := database.execute("SELECT version, sure FROM keys_format, keys_clock")):
+            raise StoreError(HALF_RESTORED)
+        version, sure = max(rows)
         if version > FORMAT:
             raise StoreError(f"the keys have format {version}, but this release reads {FORMAT}")
-        return float(database.execute("SELECT sure FROM keys_clock")[0][0])
+        return float(sure)
 
     def abort(self) -> None:
         self._database.abort()
