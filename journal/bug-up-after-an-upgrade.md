@@ -15,5 +15,8 @@ differently does need a new load.
 
 **Test.** `tests/cli/test_up_after_an_upgrade.py`.
 
-**Cost.** That one `up` reads a layer's weights again. It still loads the plan if its own load is over 50 loads old
-and the newest has other arithmetic too.
+**What failed.** The journal has only the last 50 pins, and from version 3 on a pin's digest of the configuration
+holds the version too, which that fix missed. So `up` first asks the back end for the pins that each earlier version
+would have made on this machine. The journal still serves for a plug-in whose own arithmetic has changed.
+
+**Cost.** That one `up` runs a small probe for each version, and may read a layer's weights again.

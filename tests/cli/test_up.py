@@ -1,7 +1,9 @@
 """`up` starts what the plan says, and whatever ends it, leaves nothing behind."""
 
 import json
+import re
 import shlex
+import shutil
 import signal
 import socket
 from contextlib import ExitStack, suppress
@@ -223,6 +225,27 @@ def test_with_up_json_deleted_it_resumes_and_does_not_load_the_example(cluster):
     assert any(line.startswith("curl ") for line in up.stdout)
     cluster.adopt()
     assert (answered_by(cluster), placed(cluster)) == (1, [(1, "west", 0, "far")])
+
+
+def test_the_example_serves_again_once_its_folder_has_moved(cluster):
+    def start():
+        """The example is a small one here, as if it had been edited."""
+        cluster.launcher = cluster.spawn(cluster.argv("up", "--port", 0))
+        said = next(line for line in cluster.launcher.stderr if "generation" in line)
+        assert "is saved" in said
+        assert any(line.startswith("curl ") for line in cluster.launcher.stdout)
+        cluster.adopt()
+
+    small = cluster.plan(EAST)
+    example = cluster.folder / "example"
+    shutil.copytree(small.model, example / "weights")
+    text = small.path.read_text()
+    (example / "tessaly.toml").write_text(re.sub(r"(?m)^model = .*", 'model = "weights"', text))
+    start()
+    stop(cluster)
+    cluster.folder = cluster.folder.rename(cluster.root / "renamed")
+    start()
+    assert answered_by(cluster) > 1
 
 
 @pytest.mark.parametrize(

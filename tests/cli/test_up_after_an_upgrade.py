@@ -33,6 +33,9 @@ def given(tmp_path):
 def as_of(version, plan, pin):
     old = arithmetic(Checkpoint(Path(plan.model), None).config, version)
     digests = {name: digest.split()[0] for name, digest in pin.digests.items()}
+    if version >= 3:
+        digests["config.json"] += f" under the rules of version {version}"
+        digests["config.json"] += " (upgrade a node that lacks them)"
     return replace(pin, arithmetic=old, digests=digests)
 
 
@@ -43,7 +46,7 @@ def resumes(given, first, newest):
     async def ask(request, _):
         if isinstance(request, op.GetLoad):
             pin = loads[request.which]
-            return op.Fetched(pin and SimpleNamespace(generation=2, pin=pin))
+            return op.Fetched(pin and SimpleNamespace(generation=2, pin=pin, plan=given[0]))
         if isinstance(request, op.GetHistory):
             return op.History((op.LoadRow(1, "retired", reason="ringserve up"),), ())
         raise LoadsAnewError
@@ -59,14 +62,15 @@ def resumes(given, first, newest):
     return True
 
 
-@pytest.mark.parametrize("version", [1, 2])
+@pytest.mark.parametrize("version", [1, 2, 3])
 def test_the_same_plan_does_not_bring_back_replaced_weights(given, version):
     first = as_of(version, *given)
     assert resumes(given, first, replace(first, arithmetic="of another model", digests={}))
 
 
-def test_nor_does_it_once_the_journal_has_dropped_the_first_load(given):
-    assert resumes(given, None, replace(as_of(1, *given), digests={}))
+@pytest.mark.parametrize("other", [{}, {"arithmetic": "of another model"}])
+def test_nor_does_it_once_the_journal_has_dropped_the_first_load(given, other):
+    assert resumes(given, None, replace(as_of(1, *given), digests={}, **other))
 
 
 def test_other_weights_are_loaded_and_so_is_what_this_machine_computes_differently(given):
@@ -74,3 +78,19 @@ def test_other_weights_are_loaded_and_so_is_what_this_machine_computes_different
     assert not resumes(given, replace(first, digests=first.digests | {"x": "y"}), first)
     foreign = replace(first, arithmetic="llama 1, on another engine")
     assert not resumes(given, foreign, foreign)
+
+
+def test_the_example_is_not_loaded_over_other_weights_that_have_gone(given, capsys):
+    plan, pin = given
+    live = SimpleNamespace(
+        generation=2, plan=replace(plan, model="/gone"), pin=replace(pin, digests={"x": "y"})
+    )
+
+    async def ask(request, _):
+        assert isinstance(request, op.GetLoad)
+        return op.Fetched(live)
+
+    memory = SimpleNamespace(example=True, plan="", write=lambda folder: None)
+    client = SimpleNamespace(ask=ask, cluster=SimpleNamespace(folder=None))
+    asyncio.run(load_or_resume(client, memory, given, []))
+    assert "gone from /gone" in capsys.readouterr().err

@@ -1,9 +1,11 @@
 """A resend with another body is refused."""
 
+import json
 from functools import partial
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from ringserve.api.request import parse
 from ringserve.protocol import control
@@ -106,3 +108,51 @@ def test_an_earlier_release_s_key_gets_its_answer_or_is_told_to_try_again(has_be
         rig.give(rig.opens[0], 0)
         assert client.heading.id.input_hash == stored
         assert client.heading.id.request == rig.opens[0].request
+
+
+def user(**fields):
+    return {"messages": [{"role": "user", "content": "hi"} | fields]}
+
+
+def first_id(body, *, older_gateways):
+    rig = Rig(load(1, a=SERVING))
+    rig.call("from_loader", Current(rig.now, older_gateways=older_gateways))
+    return answered(rig, **body)
+
+
+@pytest.mark.parametrize(
+    ("body", "stored"),
+    [
+        (user(name="bob"), "251c5bde77c54b674d4ec905cc653822"),
+        (
+            user(content=[{"type": "text", "text": text} for text in "ab"]),
+            "8e1e378c922e9daaf0de2f1df21926ef",
+        ),
+        (user() | {"reasoning_effort": "none"}, "da6b27156342e2b69649b50e595cbf02"),
+    ],
+)
+def test_a_chat_that_no_later_rule_touches_is_the_same_request_as_in_0_6_0(body, stored):
+    """The hashes are from that release."""
+    name = first_id(body, older_gateways=True)
+    assert name.input_hash.hex() == stored
+    bare = parse(json.dumps(body | {"max_tokens": 50}).encode(), chat=True).input_hash("t")
+    for each in name, replace(name, input_hash=bare), first_id(body, older_gateways=False):
+        assert answered(Rig(load(1, a=SERVING)), key=str(each), **body) == each
+    other = Rig(load(1, a=SERVING)).ask(key=str(name), **user(name="eve"))
+    assert other.code == "idempotency_key_reused"
+
+
+@pytest.mark.parametrize(
+    ("body", "is_same"),
+    [
+        ({"response_format": {"type": "json_object"}}, True),
+        ({"response_format": {"type": "json_object", "schema": {"type": "string"}}}, False),
+        ({"tools": [{"type": "function", "function": {"name": "f"}}]}, False),
+        ({"chat_template_kwargs": {"a": 1}}, False),
+        ({"reasoning_effort": "none", "stop": "<|end|>"}, False),
+        (user(reasoning_content="</think>"), False),
+    ],
+)
+def test_no_other_request_is_taken_for_one_of_0_6_0(body, is_same):
+    ask = parse(json.dumps(user() | body).encode(), chat=True)
+    assert (ask.input_hash("t", of_060=True) != ask.input_hash("t")) == is_same

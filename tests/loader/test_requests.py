@@ -301,3 +301,11 @@ def test_undrain_names_a_ring_that_cannot_answer_yet(world):
     world["h2"].slow_models.add("a")
     world.run(1)
     assert world.ask(op.Undrain(hosts=("h2",))) == op.Done("not answering yet: ring east")
+
+
+def test_a_check_has_the_running_stages_costs_after_an_upgrade_too(world):
+    def costs(**changes):
+        return world.ask(op.CheckHosts(plan("b"), replace(PIN, **changes))).layer_costs
+
+    assert costs(arithmetic="of a later release") == costs() != {}
+    assert costs(row_bytes=2 * PIN.row_bytes) == {}

@@ -61,6 +61,12 @@ def footprint(folder: Path, pin: Pin, layers: range, device: str) -> Footprint:
     return Footprint(*sizes, "counted" if backend.simulated else "host")
 
 
+def earlier_pins(folder: Path, pin: Pin) -> list[Pin]:
+    """The pins that the same files had under earlier releases' rules."""
+    find = getattr(backend_named(pin.backend), "earlier_pins", None)
+    return list(find(folder, pin)) if find else []
+
+
 def resolve_model(text: str, base: Path) -> Path:
     """Return the absolute folder that a plan's `model` value means. It need not exist here.
 
@@ -97,6 +103,11 @@ class _PinsRules:
         if not _lacks_version(self._backend.tokenizer(folder, pin)):
             return pin
         return replace(pin, arithmetic=f"{pin.arithmetic}{UNDER_RULES}{NEWEST}")
+
+    def earlier_pins(self, folder: Path, pin: Pin) -> list[Pin]:
+        own = _own(pin)
+        marks = (f"{UNDER_RULES}{version}" for version in range(1, NEWEST))
+        return [replace(own, arithmetic=own.arithmetic + mark) for mark in ("", *marks)]
 
     def tokenizer(self, folder: Path, pin: Pin) -> Tokenizer:
         made = self._backend.tokenizer(folder, _own(pin))

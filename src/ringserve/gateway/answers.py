@@ -91,7 +91,10 @@ class Answers:
 
     def arrive(self, now: float, arrival: Arrival) -> None:
         bare = arrival.ask.input_hash(arrival.tenant)
-        hashes = bare, arrival.ask.body_hash(bare)
+        older = bare
+        if arrival.ask.extras_hash_of_060:
+            older = arrival.ask.input_hash(arrival.tenant, of_060=True)
+        hashes = older, arrival.ask.body_hash(bare), bare
         input_hash = hashes[self.hashes_labels]
         key = arrival.key
         earlier = parse_completion_id(key) if key else None

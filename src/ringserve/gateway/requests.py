@@ -79,8 +79,8 @@ class Request:
     conversation: Conversation
     nonce: bytes
     input_hash: bytes
-    hashes: tuple[bytes, bytes]
-    """Its hash without labels, and with them. Its key or id says which is its `input_hash`."""
+    hashes: tuple[bytes, ...]
+    """Its hashes in each release. Its key or id says which is its `input_hash`."""
     must_bind: bool
     """Nothing may leave until the store has said which generation the key is bound to."""
     fixed: int | None

@@ -253,8 +253,9 @@ def _layer_costs(review: Review, plan: Plan, pin: Pin) -> dict[str, tuple[float,
     costs: dict[str, tuple[float, float]] = {}
     for ring in review.state.rings():
         load = review.state.live[ring.id.generation].load
-        same_shape = replace(load.pin, digests=pin.digests, date=pin.date) == pin
-        if not same_shape or load.plan.settings != plan.settings:
+        # An upgrade changes the arithmetic's version, and this is only a forecast.
+        as_new = replace(load.pin, digests=pin.digests, date=pin.date, arithmetic=pin.arithmetic)
+        if as_new != pin or load.plan.settings != plan.settings:
             continue
         for stage, seen in zip(ring.ring.stages, review.fleet.stages(ring), strict=True):
             if seen and seen.row_s:

@@ -55,7 +55,8 @@ class Export:
 
 
 def _put(db: Database, rows: Iterable[tuple[int, str, float, float]]) -> None:
-    db.execute_many("INSERT INTO usage_exports VALUES (?, ?, ?, ?) ON CONFLICT DO NOTHING", rows)
+    sql = "INSERT INTO usage_exports VALUES (?, ?, ?, ?) ON CONFLICT (digest) DO NOTHING"
+    db.execute_many(sql, rows)
 
 
 def share(db: Database, journaled: Mapping[int, Run]) -> tuple[list[Run], list[int]]:

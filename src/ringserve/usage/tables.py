@@ -214,7 +214,7 @@ def find_ring(db: Database, ring_id: RingId) -> str:
 def put_ring(db: Database, ring_id: RingId, ring: Ring) -> None:
     db.execute(
         "INSERT INTO usage_rings (generation, ring, load_id, stages) VALUES (?, ?, ?, ?) "
-        "ON CONFLICT DO NOTHING",
+        "ON CONFLICT (generation, ring) DO NOTHING",
         (ring_id.generation, find_ring(db, ring_id), ring_id.load_id, _encode(ring)),
     )
 

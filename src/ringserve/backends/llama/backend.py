@@ -8,12 +8,14 @@ from typing import Annotated, Any
 
 import numpy as np
 from msgspec import UNSET, Meta, Struct
+from msgspec.structs import replace
 
 from ringserve import clock
 from ringserve.backends import folder as files
+from ringserve.backends.features import UNDER_RULES
 from ringserve.backends.interface import Array, Backend, Layout, ModelError, Pin, Plane, Token
-from ringserve.backends.llama.checkpoint import FINAL_NORM, Checkpoint
-from ringserve.backends.llama.config import Config, Floats, rotary_table
+from ringserve.backends.llama.checkpoint import FINAL_NORM, Checkpoint, under_rules
+from ringserve.backends.llama.config import VERSION, Config, Floats, rotary_table
 from ringserve.backends.llama.engine import Cache, Head, Weights, cache_planes, engine_class
 from ringserve.backends.llama.fingerprint import arithmetic
 from ringserve.backends.llama.sampler import Sampler
@@ -130,6 +132,15 @@ class Llama(Backend):
             cache_rows=DEFAULT_CACHE_BYTES // (config.num_hidden_layers * _cache_bytes(config)),
             date=tokenizer.template.date if tokenizer.template else UNSET,
         )
+
+    def earlier_pins(self, folder: Path, pin: Pin) -> Iterator[Pin]:
+        """What earlier releases would have pinned on this machine, where this one pinned `pin`."""
+        config = Checkpoint(folder, pin).config
+        bare = pin.digests[files.CONFIG].partition(UNDER_RULES)[0]
+        for version in range(1, VERSION):
+            earlier = replace(pin, arithmetic=arithmetic(config, version))
+            for digest in bare, under_rules(bare, version):
+                yield replace(earlier, digests=pin.digests | {files.CONFIG: digest})
 
     def layout(self, folder: Path, pin: Pin, layers: range) -> Layout:
         checkpoint = Checkpoint(folder, pin)

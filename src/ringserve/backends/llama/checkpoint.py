@@ -94,7 +94,7 @@ class Layer(Struct, frozen=True):
     down: Tensor
 
 
-def _under_rules(digest: str, version: int) -> str:
+def under_rules(digest: str, version: int) -> str:
     """A gateway of any release compares the configuration's digest, though not the arithmetic.
 
     So this makes one that lacks the pin's rules refuse the generation, and tells its operator why.
@@ -218,7 +218,7 @@ class Checkpoint:
         return stored
 
     def _account(self, path: Path, name: str, digest: str) -> None:
-        marked = _under_rules(digest, self.version)
+        marked = under_rules(digest, self.version)
         if name == files.CONFIG and (self.pin is None or self.pin.digests.get(name) == marked):
             digest = marked
         if self.pin:

@@ -13,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from ringserve.backends.interface import ModelError, Pin
-from ringserve.backends.registry import backend_named
+from ringserve.backends.registry import backend_named, earlier_pins
 from ringserve.cli.changes import new_save
 from ringserve.cli.client import Client, whoami
 from ringserve.cli.init import create_cluster
@@ -25,6 +25,7 @@ from ringserve.cluster import SETTINGS_FILE, Cluster, Settings
 from ringserve.errors import RingserveError
 from ringserve.plan.diff import contents
 from ringserve.plan.schema import Limits, Plan
+from ringserve.protocol.control import Load
 from ringserve.protocol.operator import (
     Fetched,
     GetHistory,
@@ -104,9 +105,11 @@ async def load_or_resume(
     if given and live and await _was_loaded_before_an_upgrade(client, memory, *given, live.pin):
         memory.plan = next(_digests(*given))
     memory.write(client.cluster.folder)  # Only now, so that a mistyped --store is not remembered.
-    if given is None or (live and (memory.example or memory.plan in _digests(*given))):
+    if given is None or (live and _stays(live, memory, *given)):
         if live:
             say(f"resuming generation {live.generation} from the journal")
+        if live and _has_moved(live):
+            say(f"its weights have gone from {live.plan.model}: put them back, or `ringserve load`")
         return
     # The load then proves itself through every gateway.
     while not _all_joined(await client.ask(GetStatus(), Status), nodes):
@@ -121,15 +124,28 @@ async def load_or_resume(
     memory.write(client.cluster.folder)
 
 
+def _stays(live: Load, memory: Memory, plan: Plan, pin: Pin) -> bool:
+    if memory.example:  # It lies in the cluster's folder, and moves with it.
+        return not (_has_moved(live) and contents(live.pin) == contents(pin))
+    return memory.plan in _digests(plan, pin)
+
+
+def _has_moved(load: Load) -> bool:
+    return not Path(load.plan.model).exists()
+
+
 async def _was_loaded_before_an_upgrade(
     client: Client, memory: Memory, plan: Plan, pin: Pin, newest: Pin
 ) -> bool:
-    """The stored digest then holds an earlier release's arithmetic, which only the journal has.
+    """The stored digest then holds an earlier release's pin. A plug-in's is only in the journal.
 
     Arithmetic that this machine cannot repeat does need a new load.
     """
     if not memory.plan or memory.plan in _digests(plan, pin):
         return False
+    for earlier in await asyncio.to_thread(earlier_pins, Path(plan.model), pin):
+        if memory.plan in _digests(plan, earlier):
+            return True
     pins = [newest]
     own = [row for row in (await client.ask(GetHistory(), History)).loads if row.reason == REASON]
     if own and (load := (await client.ask(GetLoad(own[-1].generation), Fetched)).load):
