@@ -9,9 +9,10 @@ The client got the call.
 
 **Fix.** A tag before a line break opens a block, and so does one after a colon or comma unless punctuation follows.
 Any mention without quotes is now only a guess. Calls after it wait for the answer's end, and are content if `</think>` comes first.
+On such a model, a `</think>` just after an opening quote or backtick closes nothing (`--quoted-end`). A tag that begins a longer span of code is a mention on any.
 
 **Tests.** `test_a_block_that_begins_within_a_sentence_holds_drafts` and `test_a_closing_tag_shows_that_a_mention_was_a_block`.
-On 30,000 random texts the result did not depend on how they were divided. Versions 1 to 3 kept their grammars, and their results on 6,000 texts.
+On 30,000 random texts the result did not depend on how they were divided, and on 5,000 the grammar and the parser agreed on what is a call. Versions 1 to 3 kept their grammars, and their results on 6,000 texts.
 
 **Cost.** Such calls do not stream. The rules are now of version 4, so every node must be upgraded before the next load. A generation of
 version 3 keeps its grammars, has its answers with tools checked at their end, and ends one in `model_error` if the two versions read it differently.

@@ -311,6 +311,20 @@ def test_a_block_that_begins_within_a_sentence_holds_drafts(tmp_path, opened, st
         choice(of_version_1(tmp_path, 3), tools=tools())
 
 
+@pytest.mark.parametrize("strict", [False, True])
+def test_a_quoted_closing_tag_ends_no_block_of_a_model_that_knows_no_thinking(tmp_path, strict):
+    said = f"<think>\nI end with `</think>`. {DRAFT}</think>No."
+    found = choice(scripted(tmp_path, ["<asked>", said], []), tools=tools(strict=strict))
+    assert (found["message"]["content"], found["finish_reason"]) == (said, "stop")
+
+
+@pytest.mark.parametrize("known", [[], ["<think>"]])
+def test_a_tag_that_begins_a_span_of_code_swallows_no_call(tmp_path, known):
+    said = f"See `<think> ...`.{OPENING}{{}}}}</tool_call>"
+    found = choice(scripted(tmp_path, ["<asked>", said], known), tools=tools())
+    assert found["finish_reason"] == "tool_calls"
+
+
 @pytest.mark.parametrize("size", [1, 3, 1000])
 @pytest.mark.parametrize("knows_thinking", [False, True])
 @pytest.mark.parametrize(

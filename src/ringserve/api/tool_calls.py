@@ -38,9 +38,11 @@ _OPENING_LENGTH = 512
 _OPENING = re.compile(r'\{\s*"name"\s*:\s*"([^"\\]+)"\s*,\s*"(arguments|parameters)"\s*:\s*')
 _QUOTED = "[`\"']", "[`\"']"
 _IN_SENTENCE = "[^ \\t\\r\\n.!?>`\"'\u3002\uff01\uff1f] ?", "[^0-9A-Za-z<]"
-_AFTER_WORD = "[^ \\t\\r\\n.!?>`\"'\u3002\uff01\uff1f:,;*] ?", "[^0-9A-Za-z<\\r\\n]"
+_AFTER_WORD = "[^ \\t\\r\\n.!?>`\"'\u3002\uff01\uff1f:,;*] ?", r"[^0-9A-Za-z<\[\r\n]"
+_IN_CODE = "[ (]`", r"[^<\[\r\n]"
 _IN_LIST = "[:,;*] ?", "[,.;:)*]"
 _AFTER_ARTICLE = "(The| the|An| an| a) ", "[ ,.]"
+_OPENING_QUOTE = "[ (][`\"']"
 _LONGEST_LEAD = len(" the ")
 _TAG = re.compile(f"{THINK}|{THOUGHT}")
 _NAMED = re.compile(r"\s*([^[\s]+)\s*(?:\[CALL_ID\][^[]*)?\[ARGS\]\s*")
@@ -49,13 +51,18 @@ _NAMED = re.compile(r"\s*([^[\s]+)\s*(?:\[CALL_ID\][^[]*)?\[ARGS\]\s*")
 def mentions(version: int, knows_thinking: bool) -> tuple[tuple[str, str], ...]:
     """What comes before and after a `<think>` that is only spoken of.
 
-    No text ends in two of the first patterns.
+    The first pair whose first pattern fits decides.
     """
     if version < 3:
         return ()
     if version == 3:
         return (_QUOTED,) if knows_thinking else (_QUOTED, _IN_SENTENCE)
-    return (_QUOTED, _AFTER_ARTICLE) if knows_thinking else (_QUOTED, _AFTER_WORD, _IN_LIST)
+    return _IN_CODE, _QUOTED, *([_AFTER_ARTICLE] if knows_thinking else [_AFTER_WORD, _IN_LIST])
+
+
+def before_quoted_end(version: int, knows_thinking: bool) -> str:
+    """What comes before a `</think>` that closes nothing. A model that knows the tag means it."""
+    return _OPENING_QUOTE if version > 3 and not knows_thinking else ""
 
 
 def read_arguments(text: str) -> dict[str, Any] | None:
@@ -105,6 +112,7 @@ class CallParser:
         """
         self._version = version
         self._mentions = mentions(version, knows_thinking)
+        self._quoted_end = before_quoted_end(version, knows_thinking)
         self._guessed = False
         """A tag that is not yet closed was taken for a mention, with no quotes to show it."""
         self._doubt: _Doubt | None = None
@@ -185,10 +193,11 @@ class CallParser:
         seen, at = self._tail + text, len(self._tail)
         self._settle(text)
         for tag in _TAG.finditer(seen):
-            if tag.end() <= at:
+            lead = seen[max(0, tag.start() - _LONGEST_LEAD) : tag.start()]
+            is_quoted = self._quoted_end and re.search(rf"{self._quoted_end}\Z", lead)
+            if tag.end() <= at or (tag[0] == THOUGHT and is_quoted):
                 continue
             if tag[0] == THINK and not self._thinking:
-                lead = seen[max(0, tag.start() - _LONGEST_LEAD) : tag.start()]
                 afters = (a for before, a in self._mentions if re.search(rf"{before}\Z", lead))
                 self._if_mention = next(afters, "")
             self._thinking = tag[0] == THINK
@@ -199,7 +208,8 @@ class CallParser:
     def _settle(self, following: str) -> None:
         if following and self._if_mention:
             self._thinking = not re.match(self._if_mention, following)
-            if not self._thinking and self._if_mention != _QUOTED[1] and self._version > 3:
+            in_quotes = self._if_mention in (_QUOTED[1], _IN_CODE[1]) and following[0] in "`\"'"
+            if not (self._thinking or in_quotes) and self._version > 3:
                 self._guessed = True
             self._if_mention = ""
 
