@@ -84,6 +84,36 @@ def test_long_prompts_that_are_pressed_get_no_short_ones_refused(tenants, stream
     assert all(each.longest_standstill(ring.now) < 5 for each in long)
 
 
+def test_pressed_prompts_keep_no_other_tenant_from_its_share_of_the_cache():
+    ring = Pipeline(1, step_s=0.002, row_s=0.001, cache_rows=61_000)
+    long = [ring.ask(30_000, 5, tenant="a") for _ in range(2)]
+    ring.run(3)
+    for request in long:
+        ring.head.work.sessions[request.session].pressed = True
+    short = []
+    for _ in range(10):
+        short.append(ring.ask(1000, 20, options=FIXED, tenant="b"))
+        ring.run(5)
+    ring.run_dry()
+    assert all(each.finished and each.times[0] - each.arrived < 10 for each in short)
+    assert all(each.finished and each.longest_standstill(ring.now) < SILENCE_S for each in long)
+
+
+def test_pressed_prompts_pause_no_stream_of_a_tenant_within_its_share():
+    ring = Pipeline(1, step_s=0.01, row_s=0.001, cache_rows=61_000)
+    ring.offer(20, 1, 20, 1000, 10, tenant="a")  # Most answers are short.
+    ring.run(5)
+    streams = [ring.ask(100, 700, tenant="b") for _ in range(4)]
+    ring.run(1)
+    long = [ring.ask(30_000, 10, tenant="a", resumed=True) for _ in range(2)]
+    ring.run(3)
+    for request in long:
+        ring.head.work.sessions[request.session].pressed = True
+    ring.run_dry()
+    assert all(each.finished and each.longest_gap < 10 for each in streams)
+    assert all(each.finished for each in long)
+
+
 def test_a_long_prompt_is_read_in_time_beside_its_own_crowd_and_another_tenant():
     ring = Pipeline(4, step_s=0.004, row_s=8e-4)
     for _ in range(100):
@@ -273,6 +303,18 @@ def test_a_prompt_stays_pressed_to_its_last_row(rows):
     assert long.finished
 
 
+def test_a_begun_answer_within_its_share_does_not_wait_for_a_pressed_prompt_s_room():
+    ring = Pipeline(1, step_s=0.005, row_s=0.0024, cache_rows=40_000)
+    long = ring.ask(30_000, 2, tenant="a")
+    ring.run(1)
+    ring.head.work.sessions[long.session].pressed = True
+    paused = ring.replay(12_000, 2, tenant="f")
+    ring.run(60)
+    assert paused.finished
+    ring.run_dry()
+    assert long.finished and long.longest_standstill(ring.now) < SILENCE_S
+
+
 def test_a_prompt_whose_room_a_begun_answer_waits_for_is_not_held_to_its_share():
     ring = Pipeline(1, step_s=0.005, row_s=0.0024, cache_rows=40_000)
     long = ring.ask(30_000, 2, tenant="a")
@@ -280,6 +322,6 @@ def test_a_prompt_whose_room_a_begun_answer_waits_for_is_not_held_to_its_share()
     ring.head.work.sessions[long.session].pressed = True
     for tenant in "bcde":
         ring.offer(1, 200, 150, 2, tenant=tenant)
-    paused = ring.replay(12_000, 2, tenant="f")
+    paused = ring.replay(12_000, 2, tenant="a")
     ring.run(210)
     assert long.finished and paused.finished

@@ -3,12 +3,13 @@
 - A prompt starts only if the `forecast` says that all running answers will fit beside it.
 - A tenant that keeps within its share of the cache need not wait for that. It may have a tenant
   beyond its share preempted. Shares are of the whole cache, with what a draining head keeps of it.
-- A session that is `pressed` is not preempted, so each one gets to its next token.
+- A session that is `pressed` is not preempted, so each one gets to its next token. But a prompt
+  keeps no room beyond its tenant's share from a tenant within its own.
 - The forecast is costly, so it is consulted only if the sessions' worst case would not fit.
 """
 
 import math
-from collections.abc import Collection, Container
+from collections.abc import Callable, Collection, Container
 from operator import attrgetter
 
 from ringserve.head.cache import KvCache
@@ -65,12 +66,23 @@ class Room:
         expected += self._tenants.in_cache.of(tenant).blocks * BLOCK_ROWS
         return bool(expected <= self._share_blocks(tenant) * BLOCK_ROWS)
 
-    def victim(self, spared: Container[Session] = ()) -> Session | None:
-        """The newest session of the tenant that holds most of the cache for its weight."""
+    def pausable(
+        self, spared: Container[Session], taker: Tenant | None
+    ) -> Callable[[Session], bool]:
+        is_owed = taker is not None and not self.is_beyond_share(taker)
 
         def may_pause(session: Session) -> bool:
-            return not (session.pressed or session in spared)
+            if session in spared or not session.pressed:
+                return session not in spared
+            return is_owed and not session.ending.count and self.is_beyond_share(session.tenant)
 
+        return may_pause
+
+    def victim(
+        self, spared: Container[Session] = (), taker: Tenant | None = None
+    ) -> Session | None:
+        """The newest session of the tenant that holds most of the cache for its weight."""
+        may_pause = self.pausable(spared, taker)
         holders = (tenant for tenant in self._tenants if any(map(may_pause, tenant.started)))
         richest = max(holders, key=self.weighted_blocks, default=None)
         sessions = filter(may_pause, richest.started) if richest else ()

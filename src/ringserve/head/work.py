@@ -20,6 +20,7 @@ A session with rows to send is in exactly one queue:
 
 from collections import Counter, deque
 from collections.abc import Callable, Container, Iterable
+from functools import partial
 from operator import attrgetter
 
 import numpy as np
@@ -535,7 +536,8 @@ class Work:
                 session = self._needs_block.popleft()
                 (self.catching_up if session.attachment else self.ready).append(session)
             elif not self._leaving:
-                victim = self.room.victim(self.turns) or self.room.victim()
+                taker = self._needs_block[0].tenant
+                victim = self.room.victim(self.turns, taker) or self.room.victim()
                 self._preempt(victim or self._needs_block[0])
             else:
                 return  # Blocks will come free when their rows are back.
@@ -556,11 +558,12 @@ class Work:
         lacking: Callable[[], int],
         must_give: Callable[[Tenant], bool],
         spared: Container[Session] = (),
+        taker: Tenant | None = None,
     ) -> int:
         """Preempt until no blocks will be `lacking`. Return how many could not be found."""
         coming = sum(len(session.blocks) for session in self._leaving)
         while (blocks := lacking() - coming) > 0:
-            victim = self.room.victim(spared)
+            victim = self.room.victim(spared, taker)
             if victim is None or not must_give(victim.tenant):
                 return blocks
             self._preempt(victim)
@@ -618,16 +621,18 @@ class Work:
             is_greedy = owner is not session.tenant and self.room.is_beyond_share(owner)
             return session.has_turn or is_greedy
 
-        if session.has_turn and not self._can_free(self.cache.lacking(session, prefix)):
+        lacking = partial(self.cache.lacking, session, prefix)
+        taker = session.tenant if self.room.is_within_share(session) else None
+        if session.has_turn and not self._can_free(lacking(), taker):
             return  # Whoever it paused would wait with it, and gain it nothing.
         session.room_is_coming = session.has_turn
         # Preempting frees blocks, and evicts none, so the prefix stays.
-        if blocks := self._free(lambda: self.cache.lacking(session, prefix), must_give, self.turns):
+        if blocks := self._free(lacking, must_give, self.turns, taker):
             self.asked_blocks = max(self.asked_blocks, blocks + SLACK_BLOCKS)
 
-    def _can_free(self, blocks: int) -> bool:
+    def _can_free(self, blocks: int, taker: Tenant | None) -> bool:
         holders = (each for tenant in self.tenants for each in tenant.started)
-        may_pause = (each for each in holders if not (each.pressed or each in self.turns))
+        may_pause = filter(self.room.pausable(self.turns, taker), holders)
         held = sum(len(each.blocks) for each in (*may_pause, *self._leaving))
         return held + len(self.cache.pool.withheld) >= blocks
 
