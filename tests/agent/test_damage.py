@@ -6,7 +6,7 @@ from functools import partial
 import numpy as np
 import pytest
 
-from ringserve.agent.instructions import RunStep
+from ringserve.agent.instructions import RunStep, ToLoader
 from ringserve.agent.pool import Pool
 from ringserve.answer import Options
 from ringserve.backends.reference import sequence_table
@@ -113,7 +113,7 @@ def test_the_rows_that_a_step_has_just_stored_are_checked(llama):
         flip(memory, at)
         return tokens
 
-    for plane in llama.blocks.planes:
+    for plane in reversed(llama.blocks.planes):
         for at in range(0, plane.shape[1], 1 + plane.shape[1] // 10):
             layers.run = partial(damaged, plane[2], at)
             with pytest.raises(DamagedError, match="cache"):
@@ -200,3 +200,28 @@ def test_a_header_says_whether_the_stage_before_gave_a_checksum(monkeypatch, sum
     agent.finish()
     assert [buffer.batch.summed for buffer in agent.sent] == [sums]
     assert list(order.for_stage(lambda: 1).summed) == [1] * sums
+
+
+@pytest.mark.parametrize("at", [40, 1000, -1], ids=["table", "rows", "attachment"])
+def test_a_sender_can_tell_that_its_own_memory_has_changed_a_batch(tmp_path, at):
+    first, second = stages(tmp_path)
+    first.take(0, 3, b"options")
+    assert first.pool.is_sound(0, 3, 7)
+    assert isinstance(second.run(3, 7), Done), "the check changes nothing"
+    flip(first.pool.frame(0, 3, 7), at)
+    assert not first.pool.is_sound(0, 3, 7)
+
+
+@pytest.mark.parametrize(("sound", "lost", "count"), [(1, 0, 0), (0, 0, 1), (0, 1, 0)])
+def test_an_agent_reports_the_damaged_batches_that_it_sent(monkeypatch, sound, lost, count):
+    monkeypatch.setattr(rig, "Ready", partial(Ready, sums=True))
+    agent = rig.Follower()
+    agent.arrive(1)
+    agent.finish()
+    agent.core.links.on_the_wire = lambda host, ticket: agent.sent[0]
+    if lost:  # Its stage may have died before the rows were whole.
+        agent.call("row_link_changed", "h1", False, False)
+    agent.core.check_sent("h3", 1, lambda buffer: sound)
+    agent.call("send_status")
+    words = [each for each in agent.out if isinstance(each, ToLoader)][-1].status.neighbours
+    assert {each.host: each.damaged for each in words} == {"h1": 0, "h3": count}

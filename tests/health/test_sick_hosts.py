@@ -106,6 +106,25 @@ def test_a_host_goes_if_its_stage_keeps_crashing(world, crashes, hosts):
     assert in_force(world)[1] == hosts
 
 
+@pytest.mark.parametrize(("damaged", "hosts"), [(0, "h1 h2 h7 h4"), (1, "h1 h7 h3 h4")])
+def test_a_stage_that_fails_on_rows_is_not_blamed_if_their_sender_damaged_them(
+    world, damaged, hosts
+):
+    for _ in range(8):
+        world["h2"].damaged += damaged
+        for state in "starting", "ready":
+            world["h3"].stage_state = state if in_force(world) == UNMOVED else "ready"
+            world.run(1)
+    assert in_force(world) == (1, hosts)
+
+
+def test_a_host_that_damages_a_batch_now_and_then_stays(world):
+    for _ in range(3):
+        world["h2"].damaged += 1
+        world.run(70)
+    assert in_force(world) == UNMOVED
+
+
 def stutter(world, hosts, seconds):
     for _ in range(seconds):
         for host in hosts.split():

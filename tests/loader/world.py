@@ -72,6 +72,8 @@ class Node:
     """Of each of its stages."""
     bytes_per_s: float = 1e9
     """Of the rows that it sends."""
+    damaged: int = 0
+    """Batches that it has sent."""
     takes_bytes_per_s: float = 1e9
     busy: bool = False
     """A gateway has requests on every ring, or a head has sessions."""
@@ -302,7 +304,7 @@ class World:
             state = "heard" if speed and quiet_s < 0.5 else "unheard"
             if self[host].ended and quiet_s < RESTART_S:
                 state = "awaited"
-            yield Neighbour(host, state, 1 / speed if speed else 0, 0.9)
+            yield Neighbour(host, state, 1 / speed if speed else 0, 0.9, damaged=node.damaged)
 
     def _stages_and_reports(self, node):
         stages, reports = [], []

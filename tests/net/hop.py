@@ -86,6 +86,9 @@ class Host:
     def accepts_rows(self, host, origin):
         return self.welcomes
 
+    def check_sent(self, host, ticket, is_sound):
+        pass
+
     def dial_failed(self, host, address, cause):
         self.failures.put(cause)
 

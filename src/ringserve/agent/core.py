@@ -12,7 +12,7 @@ Each ring is a `HostedRing`: a `Supervisor` for each of its stages here, and a `
 `Pipeline` for its placement. Generations share `DeviceSlot`s and `Links`.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from enum import Enum, auto
 from typing import assert_never
 
@@ -392,6 +392,17 @@ class AgentCore:
         if pipeline and not buffer.released and pipeline.in_epoch(buffer.batch):
             pipeline.lose("a batch's rows never came", now)
             self._flush(pipeline, now)
+
+    def check_sent(self, host: str, ticket: int, is_sound: Callable[[Buffer], bool]) -> None:
+        """A batch has left, and is still here. If it arrives damaged, only this tells whose fault
+        that is: the next stage sees the same whichever host's memory has changed it."""
+        buffer = self.links.on_the_wire(host, ticket)
+        if not (buffer and buffer.batch.summed and not buffer.void):
+            return
+        pipeline = self._pipeline(buffer.batch.ring)
+        if pipeline and pipeline.in_epoch(buffer.batch) and not is_sound(buffer):
+            self.out.append(do.Log(buffer.batch.ring, f"a batch for {host} was damaged here"))
+            self._watch.sent_damaged(host)
 
     def _release(self, buffer: Buffer) -> None:
         if hosted := self.rings.get(buffer.batch.ring.unplaced):

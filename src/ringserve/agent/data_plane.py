@@ -16,6 +16,7 @@ import msgspec
 
 from ringserve import clock
 from ringserve.agent.arrivals import Arrivals
+from ringserve.agent.buffer import Buffer
 from ringserve.agent.children import Children
 from ringserve.agent.core import AgentCore
 from ringserve.agent.link import LinkOrder
@@ -262,6 +263,11 @@ class DataPlane:
                 self._core.links.closed(host)
                 self._feed(partial(self._core.row_link_changed, host, True, False))
 
+    def _is_sound(self, buffer: Buffer) -> bool:
+        batch = buffer.batch
+        pool = self._pools[batch.ring.unplaced]
+        return pool.is_sound(buffer.index, batch.rows, batch.attachment_bytes)
+
     def _start_sender(self, link: Link, joined: joining.Sockets) -> Sender | SenderProcess:
         host = link.peer.name
         sockets, secret = joined
@@ -271,6 +277,7 @@ class DataPlane:
         def sent(ticket: int, byte_s: float) -> None:
             self._sent_at[host] = clock.now()
             self._core.links.measured(host, path.round_trip_s / 2, byte_s)
+            self._core.check_sent(host, ticket, self._is_sound)
             self._core.links.sent(host, ticket)
             self._drain()
 

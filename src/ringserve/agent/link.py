@@ -76,6 +76,10 @@ class Links:
         lane.queue.append(buffer)
         self._fill_window(host, lane)
 
+    def on_the_wire(self, host: str, ticket: int) -> Buffer | None:
+        windows = (lane.window for lane in self._up.get(host, {}).values())
+        return next((window[ticket] for window in windows if ticket in window), None)
+
     def sent(self, host: str, ticket: int) -> None:
         for lane in self._up.get(host, {}).values():
             if buffer := lane.window.pop(ticket, None):

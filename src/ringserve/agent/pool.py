@@ -16,6 +16,7 @@ from functools import partial
 from ringserve.protocol.ring import Lane
 from ringserve.stage.arena import BUFFERS, Arena, write_table
 from ringserve.stage.linux import memory_file
+from ringserve.stage.sums import Summed
 
 SLACK = 3
 """Memory is given back once it is this many times what was lately needed."""
@@ -50,6 +51,12 @@ class Pool:
 
     def write_table(self, index: int, rows: int, data: bytes) -> None:
         write_table(partial(self.frame, index, rows), rows, data)
+
+    def is_sound(self, index: int, rows: int, attachment_bytes: int) -> bool:
+        """Whether a batch is as the last stage to run it left it."""
+        table = memoryview(bytearray(self.arena.table(index, rows).tobytes()))
+        summed = Summed(table, self.arena.attachment(index, rows, attachment_bytes))
+        return summed.came_with(self.arena.rows(index, rows))
 
     def trim_one(self) -> bool:
         """Shrink one buffer that is larger than it has lately needed to be. False if none is."""

@@ -6,6 +6,7 @@ link leaves both of its ends suspect. Bad links with no host in common are a fau
 share, which no move would mend. There are three kinds of evidence:
 
 - **Rows stop.** A host is unheard by a neighbour, out of the loader's reach, or has a stuck stage.
+  Or its memory keeps damaging the rows that it sends, so that the next host's stage fails.
   A process that has ended gets `RESTART_S` to come back first.
 - **Rows keep stopping**, though never for long enough to count by itself: see `stalls`.
 - **Rows are slow** at a stage or on a link: see `slowness`.
@@ -28,6 +29,8 @@ UNCLEAR_S = 2.0
 SETTLE_S = 4.0
 """The last hosts to come back from a shared fault are not blamed for this long."""
 FAILED_STARTS = 3
+DAMAGE_S = 60.0
+"""A host is sick while it has damaged two batches within this time. One may be a stray particle."""
 
 SLOW_STAGE = 1.8
 SLOW_LINK = 2.5
@@ -79,6 +82,8 @@ class Judge:
         self._widest = (0.0, -math.inf)
         """The most hosts that were lately in trouble at once, and when."""
         self._stalls = Stalls()
+        self._damaged: dict[Link, tuple[int, list[float]]] = {}
+        """Each sender's count of damaged batches, and when it had the last two."""
         self._stage_costs = Slowness[int](SLOW_STAGE, SLOW_EXCESS_S, keeps_peaks=True)
         self._link_costs = Slowness[Link](SLOW_LINK, 0, keeps_peaks=False)
         self._sampled_at = -math.inf
@@ -128,8 +133,16 @@ class Judge:
         reasons = dict.fromkeys(sorted({*evidence.gone, *silent}), "no contact")
         stuck = dict(self._stuck_stages(evidence))
         reasons |= stuck if len(stuck) == 1 else {}
-        for host, stage in zip(ring.stage_hosts, evidence.stages, strict=False):
-            if stage and cannot_start(stage):
+        damaging = self._damaging(ring, words)
+        reasons |= {start: "its memory damages the rows that it sends" for start, _ in damaging}
+        before = (None, *ring.stage_hosts)
+        stages = [
+            (host, stage)
+            for sender, host, stage in zip(before, ring.stage_hosts, evidence.stages, strict=False)
+            if stage and (sender, host) not in damaging
+        ]
+        for host, stage in stages:
+            if cannot_start(stage):
                 reasons[host] = f"stage {stage.index} cannot start: {stage.error}"
         unexplained = {link for link in bad if reasons.keys().isdisjoint(link)}
         ends = _single_out(unexplained)
@@ -145,9 +158,20 @@ class Judge:
             if self._lasted("links", ends) >= (0 if clear else UNCLEAR_S):
                 where = _between(ends) if len(ends) == 2 else "between it and both its neighbours"
                 found.append(Suspicion(ends, f"full-size probes fail {where}", stops=True))
-        stages = zip(ring.stage_hosts, evidence.stages, strict=False)
-        down = {host for host, stage in stages if stage and stage.state in ("failed", "starting")}
+        down = {host for host, stage in stages if stage.state in ("failed", "starting")}
         return found, {*map(frozenset, bad), *(frozenset([host]) for host in (*reasons, *down))}
+
+    def _damaging(self, ring: Ring, words: Words) -> list[Link]:
+        self._damaged = {
+            link: each for link, each in self._damaged.items() if link in row_links(ring)
+        }
+        for start, end in sorted(row_links(ring)):
+            if word := words.get(start, {}).get(end):
+                count, times = self._damaged.get((start, end), (word.damaged, []))
+                times += [self._now] * min(2, word.damaged - count)
+                self._damaged[start, end] = word.damaged, times[-2:]
+        since = self._now - DAMAGE_S
+        return [link for link, (_, at) in self._damaged.items() if len(at) > 1 and at[0] > since]
 
     def _stuck_stages(self, evidence: Evidence) -> Iterator[tuple[str, str]]:
         for host, stage in zip(evidence.ring.stage_hosts, evidence.stages, strict=False):

@@ -46,6 +46,7 @@ class _Peer:
     rows_stuck: bool = False
     busy: float = 0
     usual: Usual = field(default_factory=Usual)
+    damaged: int = 0
 
 
 class Watch:
@@ -102,6 +103,11 @@ class Watch:
             peer.grace_s = RESTART_S
             self._say(peer, "awaited")
 
+    def sent_damaged(self, host: str) -> None:
+        if peer := self._peers.get(host):
+            peer.damaged += 1
+            self.has_news = True
+
     def tick(self, elapsed_s: float, working: bool, wire_s: Mapping[str, float]) -> Pulse | None:
         """`wire_s` is how long the rows sent to each host since the last tick took.
 
@@ -138,6 +144,7 @@ class Watch:
                 peer.stalled_s,
                 peer.usual.least,
                 peer.usual.age_s,
+                peer.damaged,
             )
             for host, peer in self._peers.items()
         )

@@ -48,3 +48,5 @@ class Neighbour(Struct, frozen=True, array_like=True):
     """The least that `byte_s` has been for any length of time, or 0 if that is unknown."""
     usual_age_s: float = 0
     """For how long that has been measured."""
+    damaged: int = 0
+    """Batches for there that this host's own memory had changed when they left. It only grows."""
