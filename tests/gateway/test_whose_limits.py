@@ -1,14 +1,17 @@
 """A request waits by the limits and the news of the rings that could answer it."""
 
+import pytest
 from msgspec.structs import replace
 
+from ringserve.answer import Finish
 from ringserve.api.request import parse
 from ringserve.gateway.requests import Arrival
 from ringserve.head.closing import ROLLED_BACK, WHY
 from ringserve.plan.schema import Limits
 from ringserve.protocol.control import Current
 from ringserve.protocol.sessions import Ended, Share
-from tests.gateway.rig import LIMITS, SERVING, Client, Rig, load, ring_id
+from tests.gateway.rig import DRAINING, LIMITS, SERVING, Client, Rig, load, ring_id
+from tests.safeguards.rig import retirement
 
 
 def test_a_canary_s_queue_s_refuses_no_request_of_the_main_generation():
@@ -65,6 +68,36 @@ def test_a_gateway_that_missed_a_rollback_is_unhealthy_while_old_answers_still_r
     rig.hear(Ended(rig.opens[0].ring, rig.opens[0].session, "overloaded", 1, ROLLED_BACK))
     rig.report(1, "a", closed=False)
     assert client.code == "overloaded" and not rig.core.healthy
+
+
+def test_a_gateway_that_missed_a_rollback_gives_410_to_a_request_for_that_generation():
+    rig = Rig(load(1, a=SERVING))
+    client = rig.ask(generation=1)
+    rig.hear(Ended(rig.opens[0].ring, rig.opens[0].session, "overloaded", 1, ROLLED_BACK))
+    assert client.code == "generation_retired"
+
+
+@pytest.mark.parametrize("is_replaced", [True, False])
+def test_a_request_waits_for_the_assignment_when_a_head_tells_of_a_retirement_first(is_replaced):
+    rig = Rig(load(1, a=SERVING))
+    client = rig.ask()
+    rig.hear(retirement(ring_id(1, "a")))
+    assert client.error is None
+    rig.assign(*[load(2, b=SERVING)] * is_replaced, retired=[1])
+    if is_replaced:
+        assert client.error is None and rig.opens[-1].ring.generation == 2
+    else:
+        assert client.code == "no_ring"
+
+
+@pytest.mark.xfail(strict=True, reason="it has told the loader that it is done with the ring")
+def test_a_gateway_with_no_stream_on_a_draining_ring_takes_its_resends():
+    rig = Rig(load(1, a=SERVING))
+    first = rig.ask("Hi")
+    rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
+    rig.report(1, "a", running=1)
+    rig.assign(load(1, a=DRAINING), load(2, b=SERVING))
+    assert rig.ask("Hi", key=str(first.heading.id)).error is None
 
 
 def test_a_gateway_that_missed_a_move_finishes_its_answers_and_is_unhealthy():

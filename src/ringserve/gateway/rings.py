@@ -256,6 +256,17 @@ class Rings:
         live = (each.load for each in self.generations.values() if not each.closed)
         return {load.plan.name: load for load in live}
 
+    @property
+    def is_behind(self) -> bool:
+        """Whether a head has shown a ring to be retired that the assignment still has."""
+        held = self.assignment
+        return held is None or any(
+            self.tombstones.covers_ring(each.load.generation, ring)
+            and not held.tombstones.covers_ring(each.load.generation, ring)
+            for each in held.loads
+            for ring in each.states
+        )
+
     def holds(self, generation: Generation) -> bool:
         return self.generations.get(generation.number) is generation
 

@@ -136,7 +136,10 @@ class Router:
             raise ApiError("generation_retired", message)
         if generation is None or generation.ended or (generation.closed and not request.begun):
             raise _retired(number)
-        if generation.rolled_back and not request.made:
+        is_rejected = generation.rolled_back or any(
+            ring.rejected and ring.id in request.avoid for ring in generation.rings
+        )
+        if is_rejected and not request.made:
             raise _retired(number)  # Only an answer that is under way here goes on.
         if not generation.is_named(request.arrival.ask.model):
             raise _no_such_model(request.arrival.ask.model, [generation.load.plan.name])
@@ -166,10 +169,10 @@ class Router:
                 pool = self._generation_pool(generation)
                 if pool.rings:
                     return pool
-        if self._rings.assignment is None:
-            return Pool([])
         if self._names is None:
             self._names = list(self._rings.models)
+        if not self._names and self._rings.is_behind:
+            return Pool([])  # The next assignment may name a successor.
         if not self._names:
             raise ApiError("no_ring", "no model is loaded", retry_after_s=5)
         if model is not None and model not in self._names:
