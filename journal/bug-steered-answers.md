@@ -24,4 +24,7 @@ promises every escape, but it wastes tokens. Naming the keys in the prompt is th
 a fraction, and was pushed to the zero. Typed clients refuse those answers, and the released manual promises them digits only.
 A model that does mean `1.0` loses nothing, since `1` is the same value.
 
+Allowing such a token only when it is the model's own choice was weighed, and not built. An answer could still be resumed. But the
+point of `21.5` and the key `type` are the model's own choices, so the worst of these results would stay.
+
 `test_every_valid_answer_can_be_written` shows the last two, and is expected to fail.
