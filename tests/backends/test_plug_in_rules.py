@@ -7,8 +7,6 @@ import pytest
 pytest.importorskip("tokenizers")
 pytest.importorskip("ml_dtypes")
 
-from ringserve.api import pinned
-from ringserve.api.errors import ApiError
 from ringserve.backends import reference, registry
 from ringserve.backends.interface import ModelError
 from ringserve.backends.llama.backend import Llama
@@ -56,13 +54,6 @@ def test_an_earlier_release_s_generation_keeps_its_grammars(backend, tmp_path):
     old, new = PlugIn().pin(tmp_path, {}), backend.pin(tmp_path, {})
     assert said(new) == json.dumps(LEAP) != said(old)
     assert same_model(old, new), "or it could not be amended"
-
-
-def test_a_gateway_that_cannot_check_an_earlier_answer_refuses_it(backend, tmp_path, monkeypatch):
-    monkeypatch.setattr(pinned, "find_spec", lambda _: None)
-    old = reference.Reference(tmp_path, pin=PlugIn().pin(tmp_path, {}))
-    with pytest.raises(ApiError, match="loaded again"):
-        choice(old, **formatted(format="time"))
 
 
 def test_a_gateway_refuses_rules_that_it_lacks(backend, tmp_path, monkeypatch):

@@ -6,7 +6,6 @@ an answer ends well only if today's rules agree with its own about all of it.
 """
 
 from functools import partial
-from importlib.util import find_spec
 
 from ringserve.api.errors import ApiError
 from ringserve.api.prompt import blaming
@@ -42,8 +41,6 @@ def _is_misread(pinned: Pinned, calling: Calling | None, text: str) -> bool:
 def _is_invalid(pinned: Pinned, text: str) -> bool:
     if pinned.grammar == pinned.old_grammar:
         return False
-    if not find_spec("llguidance"):
-        return True  # A plug-in's gateway may lack this extra, and then cannot vouch for the text.
     from ringserve.backends.llama.matcher import reach
 
     with blaming("response_format"):
