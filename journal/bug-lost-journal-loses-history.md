@@ -15,6 +15,5 @@ gateways of every release store without reading. They come back apart from the l
 **Cost.** Up to 768 KiB before compression in each assignment to a gateway, and a new assignment at each change that the
 history lists. The journal's format is 5, and a snapshot's 8.
 
-**Left.** What does not fit, everything if every gateway's disk is lost too, and a move that had only begun. Agents do remember
-such a move, but a stale memory of one that was called off looks the same, and would move stages after the operator was told
-that they stay. The loader begins its own moves again, and so does a command that is still waiting.
+**Left.** What does not fit, and everything if every gateway's disk is lost too. For a move that had only begun, see
+`bug-lost-journal-loses-a-begun-move.md`.

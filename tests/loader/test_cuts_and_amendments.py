@@ -7,7 +7,7 @@ from ringserve.protocol import operator as op
 from ringserve.protocol.control import GatewayStatus
 from tests.loader.test_drains import STALL_S, Answering
 from tests.loader.test_succession import EAST, begin, loaded
-from tests.loader.world import PIN, World, plan, why
+from tests.loader.world import PIN, Node, World, plan, why
 
 NO_OTHER_RING = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="with no other ring, a wait would be an outage"
@@ -70,6 +70,24 @@ def test_a_drain_waits_for_a_gateway_that_fell_silent_in_mid_answer(requests, st
     assert world.states()[1] == "retired"
 
 
+@pytest.mark.parametrize("another_joins", [False, True])
+def test_a_swap_waits_for_such_a_gateway_while_no_other_could_use_the_new_ring(another_joins):
+    world = World("h1", "g1")
+    world.load(plan("a", EAST))
+    gateway = world["g1"]
+    gateway.busy = True
+    begin(world, plan("b", EAST, strategy="swap"))
+    status = GatewayStatus(world.now, gateway.known.sequence, requests=1, healthy=rings_of(gateway))
+    world.core.node_said(world.now, gateway.link, status)
+    gateway.up = False
+    if another_joins:
+        world.nodes["g2"] = Node("gateway", "g2")
+    world.run(STALL_S / 2)
+    assert (world.states()[1] == "draining") != another_joins
+    world.run(STALL_S / 2 + 2)
+    assert world.states()[1] == "retired"
+
+
 def test_a_swap_beside_a_dead_ring_does_not_wait_for_the_gateway_that_died_with_it():
     world, rings = World("h1 h2", "g1 g2"), {"east": "h1", "west": "h2"}
     world.load(plan("a", rings))
@@ -109,7 +127,6 @@ def test_a_drain_waits_for_such_a_gateway_under_the_next_loader_too():
     assert world.states()[1] == "retired"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its last loader knew that")
 def test_a_new_loader_s_drain_does_not_wait_for_a_gateway_that_had_died_idle():
     world = World("h1", "g1 g2")
     world.load(plan("a", EAST))
@@ -119,3 +136,21 @@ def test_a_new_loader_s_drain_does_not_wait_for_a_gateway_that_had_died_idle():
     begin(world, plan("b", EAST))
     world.run(STALL_S / 2)
     assert world.states()[1] == "retired"
+
+
+@pytest.mark.parametrize(("silent_s", "waits"), [(5, True), (STALL_S + 5, False)])
+def test_a_new_loader_waits_for_a_gateway_that_came_back_and_lately_had_requests(silent_s, waits):
+    world = World("h1", "g1 g2")
+    world.load(plan("a", EAST))
+    gateway = world["g2"]
+    for up in False, True:
+        gateway.up = up
+        world.run(5)
+    status = GatewayStatus(world.now, gateway.known.sequence, requests=1, healthy=rings_of(gateway))
+    world.core.node_said(world.now, gateway.link, status)
+    gateway.up = False
+    world.run(silent_s)
+    world.restart()
+    begin(world, plan("b", EAST))
+    world.run(STALL_S / 2)
+    assert (world.states()[1] == "draining") == waits

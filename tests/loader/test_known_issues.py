@@ -7,11 +7,11 @@ import pytest
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import RingState
-from ringserve.protocol.operator import Amend, Drain, Failure, Forget, GetHistory, Undrain, Unload
+from ringserve.protocol.operator import Drain, Failure, Forget, GetHistory, Undrain, Unload
 from tests.faults.conftest import start  # noqa: F401
 from tests.faults.scenario import BRISK, completion
 from tests.loader.test_catching_up import open_to_requests
-from tests.loader.world import PIN, Node, World, plan
+from tests.loader.world import Node, World, plan
 
 EAST = ring("east", "h1 h2", 12)
 
@@ -113,16 +113,3 @@ def test_an_undrain_that_no_node_had_heard_outlives_the_journal():
     world.lose_journal()
     world.run(30)
     assert not any(ring.drained for ring in world.status().rings)
-
-
-@known("a host's memory of a begun move may be of one that was called off")
-def test_a_move_that_had_only_begun_outlives_the_journal():
-    world = World("h1 h2")
-    world.load(plan("a", {"east": "h1"}))
-    world["h2"].slow_starts.add("a")
-    world.ask(Amend(plan("a", {"east": "h2"}), PIN, wait=False))
-    world.run(1)
-    world.lose_journal()
-    world["h2"].slow_starts.clear()
-    world.run(30)
-    assert world.placed() == {(1, "east", "h2")}

@@ -139,7 +139,10 @@ def _assigned(live: LiveLoad, rings: list[LiveRing], resting: frozenset[str]) ->
     plan = replace(live.load.plan, rings=tuple(ring.ring for ring in rings))
     states = {ring.id.ring: ring.state for ring in rings}
     load = replace(live.load, plan=plan)
-    return AssignedLoad(load, states, live.ring_names, resting, took_over=live.took_over)
+    orders = tuple(ring.order for ring in rings if ring.order)
+    return AssignedLoad(
+        load, states, live.ring_names, resting, took_over=live.took_over, move_orders=orders
+    )
 
 
 def slot_host(ring: LiveRing, name: str, index: int) -> str | None:

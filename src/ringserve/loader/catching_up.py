@@ -19,7 +19,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from ringserve.errors import RingserveError
-from ringserve.loader import records
+from ringserve.loader import lost_moves, records
 from ringserve.loader.fleet import Fleet
 from ringserve.loader.journal import Journal
 from ringserve.loader.review import Review, listed
@@ -38,7 +38,13 @@ def unheard(state: State, fleet: Fleet) -> list[str]:
     ]
 
 
-def vouch(journal: Journal) -> None:
+def take_plan(journal: Journal) -> None:
+    """The operator has said what is to serve, and where."""
+    lost_moves.drop(journal)
+    _vouch(journal)
+
+
+def _vouch(journal: Journal) -> None:
     if journal.state.doubted:
         journal.write(records.Vouched())
 
@@ -91,6 +97,8 @@ def advance(review: Review) -> None:
         for name, generation in review.fleet.first_knew.items():
             if name not in state.first_knew:
                 journal.write(records.FirstKnew(name, generation))
+    if any(ring.lost_move for ring in state.rings()):
+        lost_moves.resume(review, unheard(state, review.fleet))
     moving = [
         (ring, ring.move)
         for ring in state.rings()
@@ -100,7 +108,7 @@ def advance(review: Review) -> None:
         return
     all_heard = not unheard(state, review.fleet)
     if all_heard or state.doubted.isdisjoint(state.live) or _has_a_witness(state, review.fleet):
-        vouch(journal)
+        _vouch(journal)
     for ring, move in () if all_heard else moving:
         # A move that the journal has missed may have used the next number.
         ahead = replace(ring.id, placement=int(journal.unix_time))

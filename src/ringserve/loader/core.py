@@ -19,6 +19,7 @@ import msgspec
 from ringserve.errors import RingserveError
 from ringserve.loader import (
     catching_up,
+    drains,
     loads,
     maintenance,
     memoirs,
@@ -169,6 +170,8 @@ class Loader:
                 self.fleet.hung_up_at[node.name] = now
                 if node.restarting:
                     self.fleet.restarting.add(node.name)
+            if node.role == "gateway" and node.requests:
+                self._review.left_busy[node.name] = now
             if node.role == "gateway" and now - node.heard_at > SILENT_S:
                 self.fleet.fell_silent[node.name] = node
             self.fleet.rivals.pop((node.role, node.hello.name), None)
@@ -311,8 +314,9 @@ class Loader:
         # A new machine may take over a name in DNS too, and so have the same address.
         moved = journal.state.roster(node.role).get(node.name) != join.address
         source = journal.state.sources.get(key, "")
-        if moved or source != node.source:
-            stranger = join.known is None and (moved or bool(source))
+        was_away = node.role == "gateway" and node.name in journal.state.gateways_away
+        if moved or was_away or source != node.source:
+            stranger = join.known is None and (moved or source not in ("", node.source))
             journal.write(records.NodeJoined(*key, join.address, stranger, node.source))
         runs.begin(journal, node.hello.incarnation, *key)
         return None
@@ -366,6 +370,7 @@ class Loader:
     def _act(self) -> None:
         review = self._review
         retirement.confirm(review)
+        drains.note_absences(review)
         moves.advance(review)
         self._outlooks = rollout.advance(review)
         retirement.end_drains(review)

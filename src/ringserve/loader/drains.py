@@ -9,10 +9,29 @@
 - A loader that hears no node at all may be the one that is cut off, so it counts no time.
 """
 
+import math
+
+from ringserve.loader import records
 from ringserve.loader.review import Review
 from ringserve.loader.state import LiveRing
 
 UNHEARD_S = 180.0
+
+
+def note_absences(review: Review) -> None:
+    """Tell later loaders which gateways have gone and are owed no tokens, so that none waits."""
+    state = review.state
+    fleet = review.fleet
+    if not fleet.joined():
+        return
+    for name in sorted(state.gateways.keys() - fleet.gateways.keys() - state.gateways_away):
+        heard = ("gateway", name) in fleet.heard
+        busy_at = review.left_busy.get(name, -math.inf if heard else review.started_at)
+        limits = (live.load.plan.limits for live in state.live.values())
+        if review.now - busy_at >= max((each.stall_s for each in limits), default=0):
+            source = state.sources.get(("gateway", name), "")
+            address = state.gateways[name]
+            review.journal.write(records.NodeJoined("gateway", name, address, False, source, True))
 
 
 def is_stuck(review: Review, ring: LiveRing) -> bool:

@@ -115,7 +115,7 @@ def _join(review: Review, request: operator.Save, newest: LiveLoad) -> None:
         )
     if newest.held and request.share is not None:
         _set_share(review, request, newest, request.share)
-    catching_up.vouch(review.journal)  # The operator has asked for these very weights.
+    catching_up.take_plan(review.journal)  # The operator has asked for these very weights.
     review.try_again(newest.generation)
 
 
@@ -258,7 +258,7 @@ def amend(review: Review, request: operator.Amend, begun: bool) -> Saved | Progr
             placements.check_new_hosts(review, ring, hosts)
         for ring, planned in kept:
             placements.check_no_other_move(ring, planned.stage_hosts)
-        catching_up.vouch(review.journal)
+        catching_up.take_plan(review.journal)
         changed |= _amend_rings_and_settings(review, request, live, plan)
         for ring, hosts in moving:
             placements.begin(review, request, ring, hosts)

@@ -8,7 +8,7 @@ being unknown.
 
 from msgspec.structs import replace
 
-from ringserve.loader import memoirs, records, runs
+from ringserve.loader import lost_moves, memoirs, records, runs
 from ringserve.loader.journal import Journal
 from ringserve.loader.state import LiveLoad, LiveRing
 from ringserve.plan.schema import Plan, Ring
@@ -114,6 +114,7 @@ def _merge_load(journal: Journal, assigned: AssignedLoad) -> None:
     for ring in load.plan.rings:
         # Safeguard: a placement comes back from the nodes
         _merge_placement(journal, live.rings[ring.name], load.ring_id(ring.name), ring)
+    lost_moves.recall(journal, assigned)
     # Safeguard: a load's completion comes back from the nodes
     if assigned.completion:
         _merge_completion(journal, live, assigned.completion)

@@ -8,7 +8,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from ringserve.protocol.control import Completion, Load, RestOrder, RingState
+from ringserve.protocol.control import Completion, Load, MoveOrder, RestOrder, RingState
 from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.operator import Event, LoadRow
 from ringserve.protocol.usage import Run
@@ -71,6 +71,8 @@ class Recalled(Struct, frozen=True, tag=True):
     events: tuple[Event, ...] = ()
     given_up: tuple[tuple[str, str, str], ...] = ()
     """Each host that the loader moved stages from, where they are now, and why."""
+    moves: tuple[MoveOrder, ...] = ()
+    """See `lost_moves`."""
 
 
 class RingsMoved(Struct, frozen=True, tag=True):
@@ -90,6 +92,8 @@ class MoveBegan(Struct, frozen=True, tag=True):
     automatic: bool
     by: str
     reason: str
+    ordered_at: float = 0
+    """When it first began, if the journal had lost it."""
 
 
 class MoveCalledOff(Struct, frozen=True, tag=True):
@@ -157,6 +161,8 @@ class NodeJoined(Struct, frozen=True, tag=True):
     """It remembered nothing, and is not where the name was before."""
     source: str = ""
     """The IP address that it dialled from."""
+    away: bool = False
+    """The gateway has gone since, and no ring owes it tokens. Its next join takes that back."""
 
 
 class NodeLeft(Struct, frozen=True, tag=True):

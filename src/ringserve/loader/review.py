@@ -51,6 +51,8 @@ class Review:
         self.numbered = False
         """Whether this loader has chosen a generation, after which it has no cause for doubt."""
         self.tried_at: dict[int, float] = {}
+        self.left_busy: dict[str, float] = {}
+        """When each gateway's link last ended while it had requests."""
         self.move_progress: dict[RingId, str] = {}
         """What each move waits for."""
         self.judges: dict[RingId, Judge] = {}
@@ -139,13 +141,14 @@ class Review:
     def _may_lack_tokens(self, ring: LiveRing) -> bool:
         """A head may have finished an answer into the link of a gateway that is cut off.
 
-        That gateway waits for `stall_s`. No ring is kept for it while that keeps all from serving.
+        That gateway waits for `stall_s`. No ring is kept for it while others would wait too.
         """
         stall_s = self.state.live[ring.id.generation].load.plan.limits.stall_s
-        if not any(map(self.fleet.healthy, self.state.answering())):
+        if self.fleet.gateways and not any(map(self.fleet.healthy, self.state.answering())):
             return False
         # Only the loader before this one knew whether these had requests.
-        unheard = any(("gateway", name) not in self.fleet.heard for name in self.state.gateways)
+        unknown = self.state.gateways.keys() - self.state.gateways_away
+        unheard = any(("gateway", name) not in self.fleet.heard for name in unknown)
         return (unheard and self.now - self.started_at < stall_s) or any(
             node.requests and ring.id in node.healthy and ring.id not in node.drained
             for name, node in self.fleet.fell_silent.items()

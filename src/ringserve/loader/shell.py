@@ -314,5 +314,5 @@ def _log(record: records.Record) -> None:
             log.warning("moved %s", event.detail, extra={"generation": event.generation})
         case records.NumbersRaised():
             log.warning("the journal had fallen behind the cluster, so its numbers jump")
-        case records.NodeJoined(role, name, address):
+        case records.NodeJoined(role, name, address, away=False):
             log.info("%s %s is at %s", role, name, address)

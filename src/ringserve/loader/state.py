@@ -11,7 +11,7 @@ from ringserve.errors import RingserveError
 from ringserve.loader import records
 from ringserve.loader.records import Entry, NodeRole
 from ringserve.plan.schema import Ring
-from ringserve.protocol.control import Completion, Load, RestOrder, RingState
+from ringserve.protocol.control import Completion, Load, MoveOrder, RestOrder, RingState
 from ringserve.protocol.fence import Move, RingId, Tombstones
 from ringserve.protocol.keys import RETENTION_S
 from ringserve.protocol.operator import Change, Event, LoadRow, LoadState
@@ -52,6 +52,17 @@ class LiveRing(Struct):
     """Why the last move was called off."""
     outgoing: "LiveRing | None" = None
     """The previous placement, while it finishes its answers."""
+    order: MoveOrder | None = None
+
+    @property
+    def lost_move(self) -> MoveOrder | None:
+        """An operator's move that the nodes remember, and this journal has not begun."""
+        under_way = self.move and not self.move.automatic
+        return self.order if self.order and self.order.hosts and not under_way else None
+
+    def note_order(self, hosts: tuple[str, ...], at: float, *who: str) -> None:
+        at = max(at, self.order.at + 0.001) if self.order else at
+        self.order = MoveOrder(self.id, hosts, at, *who)
 
     @property
     def next_id(self) -> RingId:
@@ -216,6 +227,8 @@ class State(Struct):
     agents: dict[str, str] = {}
     gateways: dict[str, str] = {}
     """The address of every node that has joined, and not left."""
+    gateways_away: frozenset[str] = frozenset()
+    """See `records.NodeJoined.away`."""
     sources: dict[tuple[NodeRole, str], str] = {}
     replaced: dict[str, str] = {}
     """Each host whose stages have moved away, and where they are now, until it serves again."""
@@ -323,6 +336,7 @@ class State(Struct):
             case records.JournalLost():
                 self.lost = True
                 self.first_knew = {}
+                self.gateways_away = frozenset()
                 self._note_loss(entry.at, promoted=record.promoted and not self.doubted)
                 for live in self.live.values():
                     self._doubt(live, entry.at)
@@ -356,8 +370,15 @@ class State(Struct):
                 self._drop_move(ring, but_for=record.hosts)
                 ring.move = record
                 ring.called_off = ""
+                if record.ordered_at:
+                    ring.order = None
+                if not record.automatic:
+                    at = record.ordered_at or entry.at
+                    ring.note_order(record.hosts, at, record.by, record.reason)
             case records.MoveCalledOff():
                 ring = self.live[record.generation].rings[record.ring]
+                if ring.move and not ring.move.automatic:
+                    ring.note_order((), entry.at)
                 self._drop_move(ring)
                 ring.called_off = record.why
             case records.HandedOver():
@@ -399,6 +420,8 @@ class State(Struct):
                 self.sources.pop((record.role, record.name), None)
                 if record.role == "agent":
                     self.leftovers.pop(record.name, None)
+                else:
+                    self.gateways_away -= {record.name}
             case records.RunsNoted():
                 self.runs |= {run.number: run for run in record.runs}
                 for number in record.dropped:
@@ -524,6 +547,10 @@ class State(Struct):
                 self._note_new_machine(record.name)
             if record.stranger:
                 self._note_stray(record.role, record.name)
+        if record.role == "gateway":
+            self.gateways_away -= {record.name}
+        if record.away:
+            self.gateways_away |= {record.name}
         self.roster(record.role)[record.name] = record.address
         self.sources[record.role, record.name] = record.source
 
@@ -551,6 +578,12 @@ class State(Struct):
         for host, replacement, why in past.given_up:
             self.replaced[host] = replacement
             self.given_up[host] = why
+        for order in past.moves:
+            ring = self.live[order.ring.generation].rings[order.ring.ring]
+            ring.order = order
+            if ring.move and not ring.move.automatic and ring.move.hosts != order.hosts:
+                self._drop_move(ring)
+                ring.called_off = "the nodes remember that it was called off"
         for load in past.plans:
             if load.rolls_back:  # A load that is still live has outlasted it.
                 ended = (each for each in self.recent.values() if not each.rejected_by)
@@ -592,6 +625,8 @@ class State(Struct):
         # A placement that this journal has missed may have had none of these hosts.
         stayed = set(ring.hosts) if placement == ring.id.placement + 1 else set()
         ring.id = replace(ring.id, placement=placement)
+        if ring.order:
+            ring.order = MoveOrder(ring.id, (), ring.order.at)
         ring.ring = ring.ring.placed_on(hosts)
         ring.hosts = ring.ring.hosts
         # Safeguard: a host that a move brought silences nothing

@@ -29,7 +29,7 @@ from ringserve.sql import Database, StoreError
 
 FORMAT = 5
 """Each format adds kinds of record. A loader reads all, and raises the format when it leads."""
-SNAPSHOT_FORMAT = 8
+SNAPSHOT_FORMAT = 9
 """Raise this with any change to `State`. A snapshot in another format is ignored."""
 
 TABLES = (
@@ -173,6 +173,7 @@ class Store:
 
     def claim(self, seen: Lead, name: str) -> int:
         """Begin the next term, if the lead is as it was seen, or is on offer."""
+        last = noted = 0
         with self._room(), self._database.transaction():
             won = self._database.change(
                 "UPDATE leader SET term = term + 1, holder = ?"

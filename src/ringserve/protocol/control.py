@@ -75,6 +75,19 @@ class Completion(Struct, frozen=True):
     ring_names: tuple[str, ...]
 
 
+class MoveOrder(Struct, frozen=True):
+    """How an operator's last move of a ring stands. Of two for a ring, the later one holds."""
+
+    ring: RingId
+    """The placement that it moves from."""
+    hosts: tuple[str, ...]
+    """The host of each stage in the next placement. Empty once the move has ended, either way."""
+    at: float
+    """Unix time."""
+    by: str = ""
+    reason: str = ""
+
+
 class AssignedLoad(Struct, frozen=True):
     load: Load
     """For an agent, `load.plan.rings` has only the rings that use its host."""
@@ -98,6 +111,8 @@ class AssignedLoad(Struct, frozen=True):
     """For an agent: the standby that holds a mirror of each ring's KV cache."""
     took_over: bool = False
     """It has had all new requests. Only to be remembered for a loader with an old journal."""
+    move_orders: tuple[MoveOrder, ...] = ()
+    """Likewise only to be remembered."""
 
 
 class Staging(Struct, frozen=True):
