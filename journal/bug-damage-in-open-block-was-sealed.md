@@ -18,5 +18,9 @@ stage compares that with the cache, after it has summed the blocks. My first dra
 **Tests.** `test_the_earlier_rows_of_the_block_that_a_step_continues_are_checked` and `test_the_rows_that_a_step_has_just_stored_are_checked`, on both
 engines, which lay keys out differently, and `test_a_row_that_changes_while_its_step_is_checked_gets_no_good_checksum`.
 
+**Still open.** Another tester found the same on the stand-in (`record`: `cache-flip-before-seal.py`), and that script still shows it. It stops a stage with no
+compute delay at random, and flips the block's running sum, which each step overwrites in place. 2 flips of 7 fell in the layers' run, or between its end and the checksum that now follows at once.
+Computing in a private copy would only move the value to memory that is no better covered. `test_a_value_that_changes_while_it_is_computed_changes_no_output` is expected to fail.
+
 **Cost.** For 12 layers of SmolLM2-135M on one core, the copy and comparison take 0.16 ms for one stream and 0.9 ms for 16, of steps of about 9 and 25 ms.
 Comparing what was stored takes 0.3 ms for one row, 0.4 for 16 and 2.6 for 256. The native engine has 1 MB more scratch memory for each of those layers.
