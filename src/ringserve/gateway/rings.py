@@ -205,6 +205,8 @@ class Rings:
 
     def __init__(self, remembered: Assignment | None = None) -> None:
         """What an earlier incarnation `remembered` can only retire rings, and inform the loader."""
+        self.is_behind = True
+        """No assignment has come since the start, or since a head told of a retirement."""
         self.assignment: Assignment | None = None
         # Safeguard: the loader hears what outlived a restart
         self.known = remembered
@@ -256,17 +258,6 @@ class Rings:
         live = (each.load for each in self.generations.values() if not each.closed)
         return {load.plan.name: load for load in live}
 
-    @property
-    def is_behind(self) -> bool:
-        """Whether a head has shown a ring to be retired that the assignment still has."""
-        held = self.assignment
-        return held is None or any(
-            self.tombstones.covers_ring(each.load.generation, ring)
-            and not held.tombstones.covers_ring(each.load.generation, ring)
-            for each in held.loads
-            for ring in each.states
-        )
-
     def holds(self, generation: Generation) -> bool:
         return self.generations.get(generation.number) is generation
 
@@ -285,6 +276,7 @@ class Rings:
         before = self.views
         generations = self.generations
         self.assignment = assignment
+        self.is_behind = False
         # Safeguard: tombstones are merged (gateway rings)
         # Safeguard: tombstones outlive a restart
         self.known = signing.following(self.known, assignment)
@@ -313,6 +305,7 @@ class Rings:
         if known is None:
             return []
         self.known = known
+        self.is_behind = True
         gone = [view for view in self.views.values() if known.tombstones.covers(view.id)]
         for view in gone:
             del self.views[view.id]
