@@ -7,3 +7,5 @@ A dump of the same term passes the term check. A commit now also demands the bea
 loader stands again, and its claim knows the dump for old.
 
 `test_a_dump_that_is_restored_under_a_leader_ends_its_term` shows it. It was not run with `pg_restore` itself.
+
+The cost of the fix was not measured.

@@ -10,3 +10,5 @@ Found by an independent tester, a model: part `t-record`, script `early-410-in-a
 drain would then hold up the load. And after a gateway's death, which is the usual cause of a resend, the ring is often empty anyway.
 
 **Test.** `test_a_gateway_with_no_stream_on_a_draining_ring_takes_its_resends` is expected to fail.
+
+**Cost.** None, as nothing changed.

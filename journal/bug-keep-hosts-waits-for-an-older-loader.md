@@ -4,3 +4,5 @@ A lead of an independent tester, a model (`operator`). Such a loader hangs up on
 a loader without limit. It now gives up after ten hang-ups on that question, and says to upgrade loaders first.
 
 `test_a_patient_client_gives_up_on_such_a_loader` shows it, with a stand-in for the link.
+
+The cost of the fix was not measured.

@@ -10,3 +10,5 @@ the load's deadline, no sign of life from its rings, and a healthy old ring, so 
 undoes a load. In the second, the generation's last whole plan is loaded under a new number, since a removed ring's name is used up.
 
 `tests/loader/test_late_failures.py` shows both. For a drain that ends before the deadline, see `bug-late-failure-after-the-drain.md`.
+
+The cost of the fix was not measured.

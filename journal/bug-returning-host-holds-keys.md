@@ -8,3 +8,5 @@ A host that returns after binding has begun without it now holds keys only for i
 
 `test_a_host_that_returns_later_holds_keys_only_while_it_brings_lost_ones` shows it. A key that only this host has, behind
 a page that added nothing, can be bound anew until its page comes, as it could while the host was away.
+
+The cost of the fix was not measured.
