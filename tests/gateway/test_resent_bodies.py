@@ -79,6 +79,41 @@ def test_an_older_gateway_counts_while_it_restarts_but_not_for_ever(monkeypatch)
     assert not older()
 
 
+def test_a_new_loader_learns_from_the_gateways_of_an_older_one_that_is_away(monkeypatch):
+    def status(*fields, **named):
+        if world["g2"].up and not upgraded:
+            return GatewayStatus(*fields, **named)
+        rig.wait(2)
+        made = GatewayStatus(*fields, **named)
+        kept = {name: getattr(made, name) for name in ("asked_at", "sequence", "drained")}
+        return replace(rig.sent[GatewayStatus][-1], **kept)
+
+    def hear(node, message, plainly=World._hear):
+        if node.name == "g1" and isinstance(message, Current):
+            rig.call("from_loader", replace(message, asked_at=rig.now, unix_time=0))
+        plainly(world, node, message)
+
+    def hashes_labels():
+        world.restart()
+        world.run(8)
+        return rig.core.answers.hashes_labels
+
+    world, rig, upgraded = World(gateways="g1 g2"), Rig(load(1, a=SERVING)), False
+    monkeypatch.setattr(world, "_hear", hear)
+    messages = SimpleNamespace(**vars(control) | {"GatewayStatus": status})
+    monkeypatch.setattr("tests.loader.world.control", messages)
+    assert not hashes_labels()
+    world["g2"].up = False
+    assert not hashes_labels() and not hashes_labels()
+    with monkeypatch.context() as later:
+        later.setattr("ringserve.loader.fleet.RESTART_S", 10)
+        assert hashes_labels()
+    world["g2"].up = True
+    assert not hashes_labels()
+    upgraded = True
+    assert hashes_labels()
+
+
 def earlier_id():
     rig = Rig(load(1, a=SERVING))
     rig.call("from_loader", Current(rig.now, older_gateways=True))

@@ -2,8 +2,10 @@
 
 import pytest
 
+from ringserve.protocol import operator as op
 from tests.health.test_sick_hosts import cut_off, loaded, spares
 from tests.loader.test_moves import in_force, lose
+from tests.loader.world import Node
 
 
 def returned():
@@ -35,3 +37,26 @@ def test_its_links_to_the_sound_hosts_of_a_broken_ring_must_still_work():
     world["h3"].unreachable.add("h4")
     world.run(40)
     assert spares(world) == () and in_force(world) == (1, "h1 h2 h7 h4")
+
+
+def test_a_spare_that_was_used_again_is_no_standby_once_an_operator_has_replaced_it():
+    world = returned()
+    world.nodes["h8"] = Node("agent", "h8", incarnation=8, port=8)
+    world.run(60)
+    world["h7"].up = False
+    world.run(20)
+    assert in_force(world) == (2, "h1 h2 h3 h4")
+    world.restart()
+    world.run(5)
+    assert isinstance(world.ask(op.Replace("h3", "h8")), op.Done)
+    world["h2"].up = False
+    world.run(200)
+    assert in_force(world) == (3, "h1 h2 h8 h4")
+
+
+def test_the_plan_s_own_standby_is_one_again_once_an_operator_has_moved_its_stages_back():
+    world = returned()
+    assert isinstance(world.ask(op.Replace("h7", "h3")), op.Done)
+    world["h2"].up = False
+    world.run(20)
+    assert in_force(world) == (3, "h1 h7 h3 h4")

@@ -375,6 +375,28 @@ def test_a_gateway_that_may_lack_the_last_keys_stands_in_only_until_the_next_loa
     assert ("g1" not in world.core.sole_keepers()) == promoted
 
 
+@pytest.mark.parametrize("load_first", [False, True])
+@pytest.mark.parametrize("gave_keys_back", [False, True])
+def test_a_promotion_does_not_end_the_wait_for_keys_of_an_earlier_loss(load_first, gave_keys_back):
+    def promote():
+        restore(world, world.disk, promoted=True)
+        world.run(10)
+
+    def load():
+        world.load(plan("b", {"east": "h1"}, drain_s=1))
+
+    world, backup = with_two_gateways()
+    world["g1"].up = False
+    restore(world, backup)
+    world.run(10)
+    for name in ("g2", "g1")[: 1 + gave_keys_back]:
+        world.core.keys_given_back(name)
+    world.run(1)
+    for step in (load, promote, promote) if load_first else (promote, promote, load):
+        step()
+    assert ("g1" in world.core.sole_keepers()) != gave_keys_back
+
+
 def test_a_stand_in_counts_after_a_promotion_when_the_canary_of_that_time_takes_over():
     world, _ = with_two_gateways()
     world.ask(Wait(world.save(plan("b", {"east": "h1"}), share=0.05).generation))

@@ -149,7 +149,8 @@ def sole_keepers(review: Review) -> list[str]:
     no_keys_before = max(oldest_kept, first.load.saved_at if first else 0)
     serving = [g for g, live in state.live.items() if live.within(RingState.SERVING)]
     newest = max(serving, default=0)
-    if state.promoted:  # A synchronous replica has lost no key, so later loads need not wait.
+    # A synchronous replica has lost no key, so later loads need not wait.
+    if state.promoted and not state.keys_owed:
         at_loss = {each.generation for each in state.kept() if each.missed_at == state.lost_at}
         newest = min(at_loss) if at_loss.intersection(serving) else 0
     fleet = review.fleet

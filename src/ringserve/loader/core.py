@@ -201,9 +201,7 @@ class Loader:
         else:
             self._news |= node.hear(message)
             if isinstance(message, control.GatewayStatus):
-                self.fleet.older_gateways.pop(node.name, None)
-                if not message.hashes_labels:
-                    self.fleet.older_gateways[node.name] = now
+                self.fleet.note_release(self.unix_time(now), node.name, message)
             if node.role == "agent" and node.has(0):
                 self.fleet.caught_up.add(node.hello.name)
 
@@ -388,11 +386,12 @@ class Loader:
         if due := [node for node in nodes if fresh or node.sent is None]:
             self._assign(due)
         recovering = moves.recovering(review)
-        older = self.fleet.has_older_gateways(review.now)
+        unix_time = self.unix_time(review.now)
+        older = self.fleet.older_gateways(unix_time)
         for node in nodes:
             if node.asked_at is not None:
                 rings = recovering if node.role == "gateway" else ()
-                current = control.Current(node.asked_at, rings, self.unix_time(review.now), older)
+                current = control.Current(node.asked_at, rings, unix_time, bool(older), older)
                 review.messages.append((node.link, current))
                 node.asked_at = None
 

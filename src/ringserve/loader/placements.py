@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from ringserve.errors import RingserveError
 from ringserve.loader import catching_up, moves, records
 from ringserve.loader.review import STOP_S, Review, listed, placement_s, trouble
+from ringserve.loader.standbys import name_standbys
 from ringserve.loader.state import LiveRing
 from ringserve.plan.schema import Plan
 from ringserve.protocol import operator
@@ -97,6 +98,15 @@ def begin(review: Review, change: Change, ring: LiveRing, hosts: tuple[str, ...]
         review.journal.write(move)
 
 
+def _end_spare(review: Review, ring: LiveRing, host: str) -> None:
+    """It may be about to be switched off. A standby that only stood in is wanted as one again."""
+    live = review.state.live[ring.id.generation]
+    is_spare = host in ring.ring.standby and host in review.state.returned
+    if is_spare and ring.id.ring in live.ring_names:
+        standby = tuple(each for each in ring.ring.standby if each != host)
+        name_standbys(review, live, {ring.id.ring: standby})
+
+
 def follow(review: Review, unmoved: list[LiveRing]) -> Progress | None:
     """Say what an operator's moves wait for, or raise the reason why one was called off."""
     for ring in unmoved:
@@ -143,6 +153,7 @@ def replace_host(
             check_new_hosts(review, ring, hosts)
         for ring, hosts in targets:
             begin(review, request, ring, hosts)
+            _end_spare(review, ring, old)
     if not request.wait:
         return Done()
     if progress := follow(review, unmoved):

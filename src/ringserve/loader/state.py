@@ -200,6 +200,8 @@ class State(Struct):
     lost_at: float = 0
     promoted: bool = False
     """The last loss was only a replica's promotion."""
+    keys_owed: bool = False
+    """When it came, some gateway had yet to give back the keys of a real loss before it."""
     word_given: frozenset[tuple[NodeRole, str]] = frozenset()
     first_knew: dict[str, int] = {}
     """See `records.FirstKnew`."""
@@ -232,6 +234,8 @@ class State(Struct):
     sources: dict[tuple[NodeRole, str], str] = {}
     replaced: dict[str, str] = {}
     """Each host whose stages have moved away, and where they are now, until it serves again."""
+    returned: frozenset[str] = frozenset()
+    """Hosts that were given up, and have served again since the last load."""
     given_up: dict[str, str] = {}
     """Each host in `replaced` whose stages the loader itself moved away, and why."""
     slowdowns: dict[tuple[str, int], records.Slowed] = {}
@@ -335,7 +339,8 @@ class State(Struct):
                 pass
             case records.JournalLost():
                 self.lost = True
-                self.first_knew = {}
+                if not self._awaits_keys(entry.at):
+                    self.first_knew = {}
                 self.gateways_away = frozenset()
                 self._note_loss(entry.at, promoted=record.promoted and not self.doubted)
                 for live in self.live.values():
@@ -359,6 +364,7 @@ class State(Struct):
                 self._save(record)
                 if is_new and not missed:
                     self._note_survivors()
+                    self.returned = frozenset()
                 if missed:
                     self._note_loss(entry.at)
                     self._doubt(self.live[record.load.generation], entry.at)
@@ -537,7 +543,8 @@ class State(Struct):
     def _note_in_use(self, hosts: tuple[str, ...]) -> None:
         for host in hosts:
             self.replaced.pop(host, None)
-            self.given_up.pop(host, None)
+            if self.given_up.pop(host, None) is not None:
+                self.returned |= {host}
 
     def _join(self, record: records.NodeJoined) -> None:
         before = self.roster(record.role).get(record.name)
@@ -564,9 +571,14 @@ class State(Struct):
             if ring.state != RingState.WAITING and (role == "gateway" or name in ring.all_hosts):
                 ring.strays |= {(role, name)}
 
+    def _awaits_keys(self, at: float) -> bool:
+        is_real = self.lost_at > max(0, at - RETENTION_S) and (self.keys_owed or not self.promoted)
+        return is_real and any(("gateway", name) not in self.word_given for name in self.gateways)
+
     def _note_loss(self, at: float, *, promoted: bool = False) -> None:
         if at - self.lost_at > RETENTION_S:
             self.first_knew = {}
+        self.keys_owed = self._awaits_keys(at)
         self.lost_at = at
         self.promoted = promoted
         self.word_given = frozenset()
