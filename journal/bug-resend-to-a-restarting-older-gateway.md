@@ -15,5 +15,5 @@ idea, to count it while the journal lists it, fails because a gateway that stops
 **Test.** `test_an_older_gateway_counts_while_it_restarts_but_not_for_ever` in
 `tests/gateway/test_resent_bodies.py`.
 
-**Cost.** For that time a resend with another label gets the first answer, as in older releases. A new loader knows
-only the gateways that it has heard.
+**Cost.** For that time a resend with another label gets the first answer, as in older releases. For a new loader,
+see [bug-new-loader-forgets-an-older-gateway.md](bug-new-loader-forgets-an-older-gateway.md).

@@ -114,6 +114,23 @@ def test_a_new_loader_learns_from_the_gateways_of_an_older_one_that_is_away(monk
     assert hashes_labels()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only processes remember it")
+def test_an_older_gateway_is_known_when_all_the_others_restart_with_the_loader(monkeypatch):
+    def status(*fields, **named):
+        return GatewayStatus(*fields, **named, hashes_labels=not world["g2"].up)
+
+    world, heard = World(gateways="g1 g2"), []
+    hear = world._hear
+    monkeypatch.setattr(world, "_hear", lambda *both: heard.append(both[1]) or hear(*both))
+    messages = SimpleNamespace(**vars(control) | {"GatewayStatus": status})
+    monkeypatch.setattr("tests.loader.world.control", messages)
+    world.run(8)
+    world["g2"].up = False
+    world.restart()
+    world.run(8)
+    assert [each for each in heard if isinstance(each, Current)][-1].older_gateways
+
+
 def earlier_id():
     rig = Rig(load(1, a=SERVING))
     rig.call("from_loader", Current(rig.now, older_gateways=True))
