@@ -1,5 +1,7 @@
 """Details that expire take no usage with them, and let none be counted twice."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
@@ -177,3 +179,70 @@ def test_details_that_a_silent_run_holds_back_are_not_read_in_search_of_old_ones
         return work
 
     assert steps(500) == steps(10)
+
+
+def in_each_order(books, *facts):
+    """Yield a copy of the ledger for each order in which it may book them, and for all at once."""
+    image, positions = books.db.image(), books.positions.copy()
+    for order in itertools.permutations(facts):
+        for is_at_once in False, True:
+            books.db = books.ledger._db = InMemory(image)
+            books.positions = positions.copy()
+            arrivals = [books.arrival(node, *parts, deliveries=word) for node, parts, word in order]
+            for batch in [arrivals] if is_at_once else [[each] for each in arrivals]:
+                books.ledger.book(batch)
+            books.checkpoint(1)
+            yield
+
+
+@pytest.mark.parametrize("its_gateway", ["says nothing", "was killed", "could not ask the store"])
+def test_an_interrupted_resend_does_not_pass_for_a_first_sending_that_expired(its_gateway):
+    books = Books(InMemory())
+    send(books, 1)
+    pass_minutes(books, 20)
+    cut, again = NOW + 3595, NOW + 3605
+    books.now = again
+    words = {
+        "says nothing": (),
+        "was killed": (replace(ended(1, "failed", began=cut, tokens=1), first_sent=NOW),),
+        "could not ask the store": (ended(1, "refused", began=cut, tokens=0),),
+    }
+    for _ in in_each_order(
+        books,
+        ("h6", [part("solo", 0, (1, 2, 0, 9, cut), (1, 3, 0, 10, again))], ()),
+        ("g", [], words[its_gateway]),
+        ("h1", [], (replace(ended(1, "completed", began=again), first_sent=NOW),)),
+    ):
+        assert bill(books) == bill(books, until=NOW + 3600) == [(10, 3, 1)]
+        assert "resent" in books.only_gap().cause
+
+
+@pytest.mark.parametrize("first", ["by id, after a token", "by key, before any word"])
+def test_a_resend_of_a_recent_request_is_billed_once_and_is_no_gap(first):
+    books = Books(InMemory())
+    pass_minutes(books, 20)
+    began = books.now
+    books.report("g", through=began + 4)
+    books.now += 20
+    is_by_id = "by id" in first
+    resend = ended(1, "completed", began=books.now)
+    with books.db.transaction():  # So that the first sending might have expired.
+        books.db.execute("UPDATE usage_ledger SET horizon = ?", (began - 290,))
+    for _ in in_each_order(
+        books,
+        ("h6", [part("solo", 0, (1, 1, 0, 9, began), (1, 2, 0, 10, books.now))], ()),
+        ("g", [], (ended(1, "failed", began=began, tokens=1),) * is_by_id),
+        ("h1", [], (replace(resend, first_sent=NOW if is_by_id else began + 0.1),)),
+    ):
+        assert (bill(books), books.gaps()) == ([(10, 3, 1)], "")
+
+
+def test_a_rebuilt_ledger_bills_a_resend_whose_first_gateway_never_reported(books):
+    books.checkpoint(100)
+    books.report("h6", part("solo", 0, (1, 1, 0, 9, books.now)))
+    books.checkpoint(10)
+    send(books, 2, first_sent=NOW)
+    books.now += 1
+    books.lose_ledger()
+    books.checkpoint(1)
+    assert (bill(books), books.gaps()) == ([(10, 3, 1)], "")

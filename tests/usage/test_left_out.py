@@ -101,6 +101,10 @@ def test_any_resends_and_rebuilds_keep_every_export_and_the_total(seed):
     books, first_sent, most, ran, exports = Books(InMemory()), {}, {}, 0, []
     for session in range(1, 25):
         number, rows = choose.randint(1, 4), choose.randint(1, 20)
+        if number in first_sent and choose.random() < 0.3:  # Its gateway is killed at once.
+            books.report("h6", part("solo", 0, (number, 100 + session, 0, rows, books.now)))
+            books.checkpoint(8)
+            ran += rows
         sent = ended(number, "completed", began=books.now, tokens=rows)
         books.report("h6", part("solo", 0, (number, session, 0, rows, books.now)))
         books.deliver(replace(sent, first_sent=first_sent.get(number, 0)))

@@ -73,10 +73,12 @@ class Attempt(Struct, array_like=True, gc=False):
 
 class Orphan(Struct, array_like=True, gc=False):
     began: float
-    """When the earliest known resend arrived."""
+    """Only an attempt that began before this time can be of the first sending."""
     since: float
     until: float = NEVER
     """The dates of its first fact, and of the first of an earlier sending."""
+    resent_at: float = 0
+    """The date at which a gateway first called it a resend."""
 
 
 class Request(Struct, array_like=True, gc=False):

@@ -101,7 +101,7 @@ class _News(msgspec.Struct, gc=False):
     resends: list[tuple[float, float, float]] = []
     """When each arrived, its date, and its `first_sent`."""
     has_first_sending: bool = False
-    """A sending that was no resend has passed on a token, or ended."""
+    """A sending that was no resend has passed on a token."""
 
 
 class _Dating(NamedTuple):
@@ -274,7 +274,7 @@ class Booking:
         if delivery.first_sent:
             news.resends.append((began, at, delivery.first_sent))
         else:
-            news.has_first_sending |= _is_settled(claim)
+            news.has_first_sending |= _has_tokens(claim)
         news.completion_id = delivery.completion_id
 
     def _about(self, key: Key, tenant: int, began: float, at: float) -> _News:
@@ -413,9 +413,11 @@ class Booking:
         if delays := self._delays.get(key):
             request.delay(delays)
         request.latest = max(request.latest, news.latest, news.running_at)
+        is_resent = news.resends or request.orphan
+        since = min(request.first, news.first) if is_resent else news.first
         # Safeguard: a request's earlier count is taken back
-        self._count(request, key[1], news.first, -1)
-        if news.resends or request.orphan:
+        self._count(request, key[1], since, -1)
+        if is_resent:
             self._follow_resends(key, request, news)
         if news.first < request.first:
             request.first = news.first
@@ -424,7 +426,7 @@ class Booking:
         for claim in news.claims:
             request.claim(claim)
         request.completion_id = request.completion_id or news.completion_id
-        self._count(request, key[1], news.first, 1)
+        self._count(request, key[1], since, 1)
         if len(request.attempts) > MAX_ATTEMPTS:
             self._db.execute_many(
                 "INSERT INTO usage_repeats VALUES (?, ?, ?, ?) ON CONFLICT "
@@ -435,18 +437,26 @@ class Booking:
     def _follow_resends(self, key: Key, request: Request, news: _News) -> None:
         """Call it before the request takes the news."""
         orphan = request.orphan
+        expired = self._expired_through + LONG_S
+        began = min((arrived for arrived, _, _ in news.resends), default=NEVER)
+        # Rows that are merely earlier may be of another resend, whose gateway has not said so.
+        began = min([began, *(first + SKEW_S for _, _, first in news.resends if first <= expired)])
         if orphan is None:
-            began, at, first_sent = min(news.resends)
-            may_be_gone = first_sent <= max(self._expired_through + LONG_S, self._forgot_at)
+            _, at, first_sent = min(news.resends)
+            may_be_gone = first_sent <= max(expired, self._forgot_at)
             known_since = min([request.first, *(each.began for each in request.attempts)])
             # Under a loader with a slower clock, a resend may seem to have come first.
-            is_counted = news.has_first_sending or any(map(_is_settled, request.claims))
+            is_counted = news.has_first_sending or any(map(_has_tokens, request.claims))
             if not may_be_gone or known_since < began or is_counted:
                 return
-            orphan = Orphan(began, at)
-        orphan.began = min([orphan.began, *(began for began, _, _ in news.resends)])
+            orphan = Orphan(began, at, resent_at=at)
+        orphan.began = min(orphan.began, began)
+        was_since = orphan.since
+        orphan.since = min(was_since, max(min(request.first, news.first), self._closed))
         if news.began < orphan.began or news.has_first_sending:
             orphan.until = min(orphan.until, news.first)
+            if self._closed <= orphan.since and orphan.until <= max(orphan.resent_at, was_since):
+                orphan.until = orphan.since
         request.orphan = orphan if orphan.since < orphan.until else None
         # A stretch that ended in a closed period stays as it is, and a later resend begins another.
         own = "WHERE request = ? AND generation = ? AND since >= ?"
@@ -455,6 +465,8 @@ class Booking:
         since, until = max(stretches, default=(orphan.since, NEVER))
         if until < self._closed:
             since = news.first
+        elif since == was_since:
+            since = orphan.since
         self._db.execute(f"DELETE FROM usage_orphans {own}", (*key, since))
         if since < orphan.until:
             row = *key, int(since // DAY_S), since, min(orphan.until, request.latest)
@@ -474,10 +486,9 @@ class Booking:
         request.count_into(totals, end, sign)
 
 
-def _is_settled(claim: Claim) -> bool:
-    """Until a token or an end, a gateway may have yet to learn that a sending is a resend."""
-    _, rank, _, _, completion_tokens = claim
-    return bool(rank or completion_tokens)
+def _has_tokens(claim: Claim) -> bool:
+    """Until a token has left, a gateway may have yet to learn that a sending is a resend."""
+    return claim[-1] > 0
 
 
 def _batches(ids: bytes) -> list[npt.NDArray[np.intp]]:
