@@ -1,0 +1,23 @@
+# An interrupted resend passed for a first sending that had expired
+
+An independent tester, which is a model, found it (`t-operator`, `second-resend-after-expiry-billed-twice.py`).
+
+**How it showed.** A request's details had expired. It was resent, that gateway was killed or paused, and it was resent to
+another. Its tokens and rows were billed a second time, in a complete report.
+
+**Cause.** Any rows from before the known resend counted as the first sending. So did a sending that ended with no token,
+though its gateway may never have learned that it was a resend.
+
+**Fix.** Where the first sending may have expired, only two things show it: a token passed on by a sending that was no
+resend, or work from the time at which the key was bound. Otherwise the request is left out from its earliest fact on, and is a gap.
+
+My first form was as strict in any rebuilt ledger. That would have left out resends that were rightly billed, whose first gateway had
+lost its disk. A sending that a rebuilt ledger lacks is not in its totals, so nothing is billed twice there.
+
+**Tests.** `test_an_interrupted_resend_does_not_pass_for_a_first_sending_that_expired` and the two after it, in every order of booking.
+
+**What remains.** A late resend that gets no token, whose gateway never calls it a resend, has its rows counted anew until
+another resend shows it. Only gateways know of keys. Its test is expected to fail.
+
+**Cost.** Once a generation's oldest details have expired, a resend by id whose first gateway's log is lost for good is a gap, and is
+not billed. Speed was not measured.
