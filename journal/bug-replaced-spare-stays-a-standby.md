@@ -1,6 +1,6 @@
 # A spare that an operator had replaced stayed a standby
 
-A lead from independent testers, models, who saw it twice. It was then shown on the loader's core, and not on a cluster.
+A lead from independent testers, models, who saw it twice. It was then shown on the loader's core, and on real processes.
 
 **How it showed.** A host is given up, becomes a spare and takes over again. An operator replaces it. At the next fault
 the loader moved stages onto it, though it may have been about to be switched off.

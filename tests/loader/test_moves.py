@@ -288,6 +288,7 @@ def test_a_later_load_does_not_walk_back_onto_a_replaced_host_in_silence():
     assert "not yet confirmed by h2" in world.ask(op.Replace("h2", "h7")).note
     words = "names host h2, which h7 has replaced, and which is still silent"
     assert words in why(world.save(plan("b", ONE)))
+    assert "run the command again" in why(world.save(plan("b", ONE)))
     assert words in why(world.ask(op.Amend(plan("a", ONE), PIN)))
     assert words in world.ask(op.CheckHosts(plan("b", ONE), PIN)).refusal
     world["h2"].up = True

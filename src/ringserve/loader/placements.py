@@ -40,7 +40,8 @@ def reconcile(review: Review, plan: Plan) -> tuple[Plan, tuple[str, ...]]:
                 # Safeguard: no load walks back onto a lost host
                 raise RingserveError(
                     f"ring {ring.name} names host {old}, which {new} has replaced, and which is "
-                    "still silent; edit the plan, or pass --keep-hosts to use today's hosts"
+                    "still silent; edit the plan, or pass --keep-hosts to use today's hosts "
+                    "(if you did, the move has only just ended: run the command again)"
                 )
         placed = ring.placed_on([substitutions.get(host, host) for host in ring.stage_hosts])
         namesakes = [each.ring for each in review.state.rings() if each.id.ring == ring.name]
