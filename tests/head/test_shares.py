@@ -136,3 +136,73 @@ def test_an_answer_advances_while_the_old_head_reads_the_replay_that_has_its_roo
     move.run(330)
     assert holder.times and paused.finished
     assert paused.times[0] - paused.arrived > 180 > paused.longest_standstill(move.new.now)
+
+
+def test_a_tenant_that_waits_in_two_generations_has_one_share_of_the_prefill():
+    ring = ModelRing(Shape(layers=(1, 1), batch_ms=2, row_us=1000))
+    ring.load(2)
+    ring.run(5)
+    clients = [("a", 1), ("a", 2), ("b", 2), ("b", 2)] * 3
+    asked = [[ring.ask(500, 2, tenant=tenant, generation=number)] for tenant, number in clients]
+    for _ in range(600):
+        ring.run(0.1)
+        for (tenant, number), requests in zip(clients, asked, strict=True):
+            if requests[-1].count == 2 or requests[-1].refused <= ring.now:
+                requests.append(ring.ask(500, 2, tenant=tenant, generation=number))
+    answered = {"a": 0, "b": 0}
+    for (tenant, _), requests in zip(clients, asked, strict=True):
+        answered[tenant] += sum(each.count == 2 for each in requests)
+    assert 0.45 < answered["b"] / sum(answered.values()) < 0.55
+
+
+def keep_asking(ring, seconds, rows, tenant, clients=3):
+    """Return the rows that were answered in each 15 s."""
+    asked = [ring.ask(rows, 2, tenant=tenant) for _ in range(clients)]
+    answered = [0] * (seconds // 15)
+    for tick in range(int(seconds / TICK_S)):
+        ring.run(TICK_S)
+        for client, request in enumerate(asked):
+            if request.finished or request.ended:
+                answered[int(tick * TICK_S / 15)] += rows * request.finished
+                asked[client] = ring.ask(rows, 2, tenant=tenant)
+    return answered
+
+
+def test_a_tenants_answer_and_prompts_that_fill_the_cache_leave_another_its_share():
+    ring = Pipeline(2, step_s=0.01, row_s=0.001, cache_rows=141_000, context_tokens=65_536)
+    ring.offer(20, 1, 20, 10, tenant="a")  # Most answers are short.
+    ring.run(3)
+    answer = ring.ask(20_000, 5000, tenant="a")
+    while not answer.times:
+        ring.run(0.1)
+    prompts = []
+    for _ in range(2):
+        prompts.append(ring.ask(60_000, 10, tenant="a"))
+        ring.run(10)
+    assert min(keep_asking(ring, 300, 1000, "b")) >= 4000
+    assert all(each.finished and each.longest_gap < 5 for each in prompts)
+    assert all(each.longest_standstill(ring.now) < 120 for each in (answer, *prompts))
+
+
+def test_of_two_prompts_that_were_paused_only_one_keeps_its_room_from_a_tenant_within_its_share():
+    ring = Pipeline(1, step_s=0.01, row_s=0.001, cache_rows=61_000)
+    long = [ring.ask(30_000, 5, tenant=tenant) for tenant in "ac"]
+    ring.run(3)
+    short = []
+    for _ in range(20):
+        short.append(ring.ask(1500, 2, tenant="b"))
+        ring.run(6)
+    ring.run_dry()
+    assert all(each.finished and each.times[0] - each.arrived < 10 for each in short)
+    assert all(each.finished and each.longest_standstill(ring.now) < 120 for each in long)
+
+
+def test_a_tenant_that_waited_for_room_has_not_saved_up_its_share_of_the_prefill():
+    ring = Pipeline(1, step_s=0.01, row_s=0.001, cache_rows=40_000)
+    ring.ask(1, 2000, options=FIXED, tenant="b")
+    held = ring.ask(18_000, 200, options=FIXED, tenant="a")
+    while not held.times:
+        ring.run(0.1)
+    waiting = ring.ask(24_000, 2, tenant="a", resumed=True)
+    assert min(keep_asking(ring, 120, 500, "b")) >= 4000
+    assert held.finished and waiting.finished

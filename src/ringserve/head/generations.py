@@ -4,6 +4,7 @@ The most urgent prompt's goes first. But a generation that has had more than its
 share goes last, or its long prompts would take the time of every tenant in the other.
 """
 
+from collections import Counter
 from collections.abc import Sequence
 
 from ringserve.head.epoch import Epoch
@@ -23,10 +24,15 @@ class Generations:
 
     def in_order(self, epochs: Sequence[Epoch]) -> list[Epoch]:
         urgency = {epoch.ring: epoch.work.waiting.most_urgent for epoch in epochs}
-        weights = {
-            epoch.ring: epoch.work.waiting.weights
+        tenants = {
+            epoch.ring: epoch.work.waiting.tenants
             for epoch in epochs
             if urgency[epoch.ring][0] < Priority.WARMING
+        }
+        places = Counter(tenant.name for each in tenants.values() for tenant in each)
+        weights = {
+            ring: sum(tenant.share.weight / places[tenant.name] for tenant in each)
+            for ring, each in tenants.items()
         }
         self._shares = {ring: weight / sum(weights.values()) for ring, weight in weights.items()}
         leads = {ring: self._leads.get(ring, 0) for ring in weights}

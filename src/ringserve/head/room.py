@@ -4,12 +4,14 @@
 - A tenant that keeps within its share of the cache need not wait for that. It may have a tenant
   beyond its share preempted. Shares are of the whole cache, with what a draining head keeps of it.
 - A session that is `pressed` is not preempted, so each one gets to its next token. But a prompt
-  keeps no room beyond its tenant's share from a tenant within its own.
+  keeps no room beyond its tenant's share from a tenant within its own, or from its tenant's
+  answers unless it is that tenant's oldest. Of the prompts that were paused before, the oldest
+  gives way to no other tenant, so each comes to be read.
 - The forecast is costly, so it is consulted only if the sessions' worst case would not fit.
 """
 
 import math
-from collections.abc import Callable, Collection, Container
+from collections.abc import Callable, Collection, Iterable
 from operator import attrgetter
 
 from ringserve.head.cache import KvCache
@@ -67,22 +69,26 @@ class Room:
         return bool(expected <= self._share_blocks(tenant) * BLOCK_ROWS)
 
     def pausable(
-        self, spared: Container[Session], taker: Tenant | None
+        self, spared: Collection[Session], taker: Tenant | None = None, own: Tenant | None = None
     ) -> Callable[[Session], bool]:
+        """Who may be preempted for a `taker` within its share, or for an answer of its `own`."""
         is_owed = taker is not None and not self.is_beyond_share(taker)
+        sure = oldest_prompt(spared)
+        first = oldest_prompt(own.started) if own else None
 
         def may_pause(session: Session) -> bool:
-            if session in spared or not session.pressed:
-                return session not in spared
-            return is_owed and not session.ending.count and self.is_beyond_share(session.tenant)
+            if not (session.pressed or session in spared):
+                return True
+            if session.ending.count or not self.is_beyond_share(session.tenant):
+                return False
+            if session.tenant is own:
+                return session is not first
+            return is_owed and session is not sure
 
         return may_pause
 
-    def victim(
-        self, spared: Container[Session] = (), taker: Tenant | None = None
-    ) -> Session | None:
+    def victim(self, may_pause: Callable[[Session], bool]) -> Session | None:
         """The newest session of the tenant that holds most of the cache for its weight."""
-        may_pause = self.pausable(spared, taker)
         holders = (tenant for tenant in self._tenants if any(map(may_pause, tenant.started)))
         richest = max(holders, key=self.weighted_blocks, default=None)
         sessions = filter(may_pause, richest.started) if richest else ()
@@ -114,6 +120,11 @@ class Room:
         assert self._most_rows == sum(session.most_rows for session in self._sessions)
 
 
+def oldest_prompt(sessions: Iterable[Session]) -> Session | None:
+    prompts = (session for session in sessions if not session.ending.count)
+    return min(prompts, key=attrgetter("opened_at"), default=None)
+
+
 class Shortage:
     """Keeps later prompts of one step from taking the room that an earlier one waits for."""
 
@@ -122,20 +133,24 @@ class Shortage:
         self._tenants: set[Tenant] = set()
         self._least = math.inf
         self._turn_waits = False
+        self._turn_takes_shares = False
 
     def note(self, session: Session) -> None:
         session.lacks_room = True
         self._tenants.add(session.tenant)
         self._turn_waits |= session.has_turn
+        self._turn_takes_shares |= session.takes_shares
         self._least = min(self._least, 0 if session.room_is_coming else self._would_hold(session))
 
     def lets_pass(self, session: Session) -> bool:
         """Another tenant's prompt may, if that tenant would then hold less.
 
         Only a short new prompt passes one that has its turn. Others could not be paused again soon.
+        But a tenant's share stays its own while that turn has no claim to it.
         """
         is_short = session.priority is Priority.PROMPT and session.unsent_rows <= MAX_BATCH_ROWS
-        if self._turn_waits and (session.pressed or not is_short):
+        is_held = self._turn_waits and (session.pressed or not is_short)
+        if is_held and (self._turn_takes_shares or not self._room.is_within_share(session)):
             return False
         if not self._tenants or session.has_turn:
             return True

@@ -67,6 +67,12 @@ class Tenant:
     """Its next replay is of an answer that has been silent for too long."""
     flooded: bool = False
     """Admission finds it overloaded, and keeps its queue shorter than what it asks for."""
+    queues: int = 1
+    """Its queue for prefill here, and those in other generations that are not empty."""
+
+    @property
+    def queue_weight(self) -> float:
+        return self.share.weight / self.queues
 
     @property
     def answers(self) -> int:
@@ -140,6 +146,8 @@ class Session:
         """By its share alone it might stay silent too long, so it goes first until its token."""
         self.has_turn = False
         """It is pressed, and has waited so long that running answers give up their blocks to it."""
+        self.takes_shares = False
+        """At its last try it had its turn, with a claim on tenants within their share too."""
         self.read_at = -math.inf
         """When some of its prefill last returned, by the same clock."""
         self.lacks_room = False

@@ -24,6 +24,8 @@ MOST_LOOKS = 1024
 REPLAY_ROW_S = 0.002
 """Each row that a replay lacks counts as this much less silence. So those of one loss go shortest
 first, which ends most silences soonest, and later ones cannot pass a long one for ever."""
+MOST_SAVED_ROWS = 1024
+"""What a tenant can make up for, after a time in which it could not use its share."""
 _VIRTUAL_TIME = attrgetter("virtual_time")
 
 
@@ -86,6 +88,10 @@ class Waiting:
         fronts = (_order(queue.sessions[0]) for queue in self._queues.values())
         return min(fronts, default=(math.inf, 0))
 
+    @property
+    def tenants(self) -> Iterable[Tenant]:
+        return self._queues.keys()
+
     def has_replays(self, tenant: Tenant) -> bool:
         return tenant in self.replaying
 
@@ -136,10 +142,18 @@ class Waiting:
         session.postpone(seconds)
         bisect.insort(sessions, session, key=_order)
 
+    def skip_to(self, session: Session) -> None:
+        """It runs in its turn. Tenants in front could not, and save up little for later."""
+        least = self._queues[session.tenant].virtual_time
+        passed = self._turns[: bisect.bisect_left(self._turns, least, key=_VIRTUAL_TIME)]
+        for queue in passed:
+            queue.virtual_time = max(queue.virtual_time, least - MOST_SAVED_ROWS / queue.weight)
+        self._turns[: len(passed)] = sorted(passed, key=_VIRTUAL_TIME)
+
     def served(self, session: Session, rows: int) -> None:
         queue = self._queues[session.tenant]
         self._turns.remove(queue)
-        queue.virtual_time += rows / session.tenant.share.weight
+        queue.virtual_time += rows / session.tenant.queue_weight
         self._virtual_time += rows / self.weights
         bisect.insort(self._turns, queue, key=_VIRTUAL_TIME)
         if session.unsent_rows:
@@ -188,18 +202,18 @@ class Waiting:
 
     def rows_beside(self, tenant: Tenant, rows: float) -> float:
         """How many of the waiting rows will have run when this tenant has had `rows`."""
-        turns = rows / tenant.share.weight
-        return sum(min(turns * each.share.weight, q.rows) for each, q in self._queues.items())
+        turns = rows / tenant.queue_weight
+        return sum(min(turns * each.queue_weight, q.rows) for each, q in self._queues.items())
 
     def rows_ahead_of_each(self) -> Iterator[tuple[Tenant, float]]:
         """`rows_ahead` for every tenant that has a queue, in one pass for thousands of them."""
         ends = sorted(
-            (q.rows / t.share.weight, q.rows, t.share.weight) for t, q in self._queues.items()
+            (q.rows / t.queue_weight, q.rows, t.queue_weight) for t, q in self._queues.items()
         )
         ended_rows = list(accumulate((rows for _, rows, _ in ends), initial=0))
         ended_weights = list(accumulate((weight for _, _, weight in ends), initial=0))
         for tenant in self._queues:
-            turns = self._own_rows_ahead(tenant, deferred=False) / tenant.share.weight
+            turns = self._own_rows_ahead(tenant, deferred=False) / tenant.queue_weight
             ended = bisect.bisect(ends, (turns,))
             yield tenant, ended_rows[ended] + turns * (ended_weights[-1] - ended_weights[ended])
 

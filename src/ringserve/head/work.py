@@ -31,7 +31,7 @@ from ringserve.head.capacity import Capacity
 from ringserve.head.handover import bitmap_of, difference, seats_and_blocks, union
 from ringserve.head.pool import Pool
 from ringserve.head.rests import resting_shares
-from ringserve.head.room import Room, Shortage
+from ringserve.head.room import Room, Shortage, oldest_prompt
 from ringserve.head.session import Priority, Session, Tenant
 from ringserve.head.tables import Span, joined, rows_of
 from ringserve.head.tenants import Tenants, merged
@@ -82,7 +82,8 @@ class Work:
         self.prompts_block = False
         """A begun answer's turn waits for the room of pressed prompts, so they go as it would."""
         self.served_pressed = False
-        """Some of their rows have left since the head last reported progress."""
+        """Since the head last reported progress, some of their rows have left, or one has waited
+        only for an answer that has just begun."""
         self.flooded = False
         """Admission finds some tenant overloaded."""
         self.refused_rows = 0
@@ -282,6 +283,9 @@ class Work:
     def _note_others(self, now: float) -> None:
         self._neighbours = {w: at for w, at in self._neighbours.items() if now < at + MET_S}
         on_devices = [claim for work in self._neighbours for claim in work.claims()]
+        queues = Counter(claim.tenant for claim in on_devices if claim.waiting_rows)
+        for tenant in self.tenants:
+            tenant.queues = 1 + queues[tenant.name]
         if not any(work.draining for work in self._neighbours):  # Its head is on another host.
             on_devices += self.predecessor_claims
         self.tenants.note_others(on_devices, self.predecessor_claims)
@@ -376,6 +380,7 @@ class Work:
                 session.late = True
                 self.waiting.postpone(session, max(0, session.late_deadline - session.deadline))
             elif session.started or self._start(session):
+                self.waiting.skip_to(session)
                 spans.append(self._take_waiting(session, rows, lane))
                 rows -= session.sent - spans[-1][1]
             else:
@@ -536,13 +541,14 @@ class Work:
                 session = self._needs_block.popleft()
                 (self.catching_up if session.attachment else self.ready).append(session)
             elif not self._leaving:
-                taker = self._needs_block[0].tenant
-                victim = self.room.victim(self.turns, taker) or self.room.victim()
+                room, taker = self.room, self._needs_block[0].tenant
+                victim = room.victim(room.pausable(self.turns, taker, own=taker))
+                victim = victim or room.victim(room.pausable(()))
                 self._preempt(victim or self._needs_block[0])
             else:
                 return  # Blocks will come free when their rows are back.
         if self.cache.held > self._most_kept:
-            self._free(lambda: self.cache.held - self._most_kept, lambda owner: True)
+            self._free(lambda: self.cache.held - self._most_kept, self.room.pausable(()))
 
     def spend_turns(self, served_s: float) -> None:
         """A turn counts only while its answer streams, and no pressed session slows it."""
@@ -553,18 +559,12 @@ class Work:
             )
             self.turns = {session: left_s for session, left_s in spent if left_s > 0}
 
-    def _free(
-        self,
-        lacking: Callable[[], int],
-        must_give: Callable[[Tenant], bool],
-        spared: Container[Session] = (),
-        taker: Tenant | None = None,
-    ) -> int:
+    def _free(self, lacking: Callable[[], int], may_pause: Callable[[Session], bool]) -> int:
         """Preempt until no blocks will be `lacking`. Return how many could not be found."""
         coming = sum(len(session.blocks) for session in self._leaving)
         while (blocks := lacking() - coming) > 0:
-            victim = self.room.victim(spared, taker)
-            if victim is None or not must_give(victim.tenant):
+            victim = self.room.victim(may_pause)
+            if victim is None:
                 return blocks
             self._preempt(victim)
             coming += len(victim.blocks)  # It still has them if its rows are in flight.
@@ -588,6 +588,7 @@ class Work:
         """Give a session its blocks and a seat, if there is room."""
         prefix = self._estimate(session)
         session.room_is_coming = False
+        session.takes_shares = session.has_turn
         if session in self.waiting:
             self.waiting.recount(session)
         if self._needs_block or not self._seats.free:
@@ -615,25 +616,51 @@ class Work:
         return True
 
     def _take_room(self, session: Session, prefix: list[int]) -> None:
-        """From anyone for a session's turn, and otherwise from tenants beyond their share."""
+        """From tenants beyond their share. A turn takes from anyone, unless it is behind another.
 
-        def must_give(owner: Tenant) -> bool:
-            is_greedy = owner is not session.tenant and self.room.is_beyond_share(owner)
-            return session.has_turn or is_greedy
-
+        Even then, an answer's turn takes from its own tenant. A prompt's spares answers that have
+        only begun, or the long prompt that it has waited for would be thrown away unused.
+        """
         lacking = partial(self.cache.lacking, session, prefix)
-        taker = session.tenant if self.room.is_within_share(session) else None
-        if session.has_turn and not self._can_free(lacking(), taker):
+        if lacking() <= 0:
+            return
+        room, tenant, is_answer = self.room, session.tenant, session.ending.count > 0
+        taker = tenant if room.is_within_share(session) else None
+        pausable = room.pausable(self.turns, taker, own=tenant if is_answer else None)
+        session.takes_shares = session.has_turn and bool(taker or not self._is_behind(session))
+        takes_own = session.has_turn and is_answer
+        spares_new = not (taker or is_answer)
+
+        def must_give(other: Session) -> bool:
+            is_due = takes_own if other.tenant is tenant else room.is_beyond_share(other.tenant)
+            return (session.takes_shares or is_due) and pausable(other)
+
+        def may_pause(other: Session) -> bool:
+            return must_give(other) and not (spares_new and self._has_only_begun(other))
+
+        if session.has_turn and not self._can_free(lacking(), may_pause):
+            self.served_pressed |= spares_new and self._can_free(lacking(), must_give)
             return  # Whoever it paused would wait with it, and gain it nothing.
         session.room_is_coming = session.has_turn
         # Preempting frees blocks, and evicts none, so the prefix stays.
-        if blocks := self._free(lacking, must_give, self.turns, taker):
+        if blocks := self._free(lacking, may_pause):
             self.asked_blocks = max(self.asked_blocks, blocks + SLACK_BLOCKS)
 
-    def _can_free(self, blocks: int, taker: Tenant | None) -> bool:
-        holders = (each for tenant in self.tenants for each in tenant.started)
-        may_pause = filter(self.room.pausable(self.turns, taker), holders)
-        held = sum(len(each.blocks) for each in (*may_pause, *self._leaving))
+    def _is_behind(self, session: Session) -> bool:
+        """Whether one of its tenant's is sure of its room, or for a prompt one as old."""
+        if any(each.pressed or each in self.turns for each in session.tenant.started):
+            return True
+        oldest = None if session.ending.count else oldest_prompt(self.turns)
+        return oldest is not None and oldest.opened_at <= session.opened_at
+
+    def _has_only_begun(self, session: Session) -> bool:
+        """Whether its answer has run for less time than it would take to compute again."""
+        again_s = len(session.tokens) / self.capacity.most_rows_per_s
+        return 0 < session.ending.count < again_s / self.capacity.inter_token_s
+
+    def _can_free(self, blocks: int, may_pause: Callable[[Session], bool]) -> bool:
+        holders = filter(may_pause, (each for tenant in self.tenants for each in tenant.started))
+        held = sum(len(each.blocks) for each in (*holders, *self._leaving))
         return held + len(self.cache.pool.withheld) >= blocks
 
     # Sharing the stages with another head
