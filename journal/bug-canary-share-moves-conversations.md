@@ -13,4 +13,8 @@ A share of 0 still takes all traffic off a canary, since an operator needs a way
 **Tests.** `test_a_smaller_share_leaves_a_canary_its_conversations_unless_it_is_none` and
 `test_a_canary_takes_no_conversation_of_a_retired_generation`.
 
+**What failed.** One request that named the canary then drew every other with its opening there, such as all of a few-shot prompt's. Another
+tester, a model, showed it (part `f-gateway`, `named-request-moves-traffic-to-canary.py`). Such a request now counts as a conversation of its own:
+`test_a_request_that_names_a_canary_draws_no_other_there`.
+
 **Cost.** A smaller share takes effect only as the canary's conversations end.

@@ -26,7 +26,7 @@ On a model that knows no thinking it now returns that call again, unless the tag
 and ends in `model_error`. On a thinking model the refusal stays: the generation may neither change its answer nor return a call from a block.
 Test: `test_a_first_generation_that_knows_no_thinking_keeps_a_call_after_a_lone_tag`.
 
-From version 4, a tag after an article is a mention on a thinking model too, since no sentence ends there, and [a closing tag takes that back](bug-draft-after-a-colon.md).
+From version 4, a tag after an article is a mention on a thinking model too, if no tool is strict, since no sentence ends there, and [a closing tag takes that back](bug-draft-after-a-colon.md).
 Test: `test_a_thinking_model_s_tag_after_an_article_swallows_no_call`.
 
 **Still open.** On a model that knows thinking, any other mention with no quote opens a block, as does one that begins a sentence on any. I first took any tag after a word and a space for a mention, but

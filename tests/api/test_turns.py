@@ -270,6 +270,8 @@ def test_a_generation_of_an_earlier_release_keeps_its_prompts(tmp_path):
         ('See "<think>".', ["<think>"]),
         ("See `<think>`.", []),
         ("See the <think> tag.", []),
+        ("See <a>, <think> too.", []),
+        ("See: <think> too.", []),
         ("Voilà (<think>).", []),
     ],
 )
@@ -302,7 +304,7 @@ DRAFT = f'{OPENING}{{"unit": "K"}}}}</tool_call>'
 
 
 @pytest.mark.parametrize("strict", [False, True])
-@pytest.mark.parametrize("opened", ["Why: <think>\n", "So <think>\n", "Sure, <think> Hm. "])
+@pytest.mark.parametrize("opened", ["Why: <think>\n", "So <think>\n", "Sure, <think>\n"])
 def test_a_block_that_begins_within_a_sentence_holds_drafts(tmp_path, opened, strict):
     said = f"{opened}{DRAFT}\nToo risky.</think>No."
     found = choice(scripted(tmp_path, ["<asked>", said], []), tools=tools(strict=strict))
@@ -311,16 +313,19 @@ def test_a_block_that_begins_within_a_sentence_holds_drafts(tmp_path, opened, st
         choice(of_version_1(tmp_path, 3), tools=tools())
 
 
-@pytest.mark.parametrize("strict", [False, True])
-def test_a_quoted_closing_tag_ends_no_block_of_a_model_that_knows_no_thinking(tmp_path, strict):
-    said = f"<think>\nI end with `</think>`. {DRAFT}</think>No."
-    found = choice(scripted(tmp_path, ["<asked>", said], []), tools=tools(strict=strict))
+@pytest.mark.parametrize("quote", [" `</think>`", "\n`</think>`", " `<think>...</think>`"])
+def test_a_quoted_closing_tag_ends_no_block_of_a_model_that_knows_no_thinking(tmp_path, quote):
+    said = f"<think>\nI end with{quote}. {DRAFT}</think>No."
+    found = choice(scripted(tmp_path, ["<asked>", said], []), tools=tools())
     assert (found["message"]["content"], found["finish_reason"]) == (said, "stop")
 
 
-@pytest.mark.parametrize("known", [[], ["<think>"]])
-def test_a_tag_that_begins_a_span_of_code_swallows_no_call(tmp_path, known):
-    said = f"See `<think> ...`.{OPENING}{{}}}}</tool_call>"
+@pytest.mark.parametrize(
+    ("lead", "known"),
+    [("See `<think> ...`.", []), ("See `<think> ...`.", ["<think>"]), ("See:\n- <think>\n", [])],
+)
+def test_a_tag_in_a_span_of_code_or_a_list_swallows_no_call(tmp_path, lead, known):
+    said = f"{lead}{OPENING}{{}}}}</tool_call>"
     found = choice(scripted(tmp_path, ["<asked>", said], known), tools=tools())
     assert found["finish_reason"] == "tool_calls"
 
@@ -350,16 +355,17 @@ def test_a_closing_tag_shows_that_a_mention_was_a_block(rest, calls, knows_think
     assert content == (said.rpartition(OPENING)[0].rstrip() if calls else said)
 
 
-@pytest.mark.parametrize("strict", [False, True])
-def test_a_thinking_model_s_tag_after_an_article_swallows_no_call(tmp_path, strict):
-    call = ['{"unit": "K"}}</tool_call>', '{"unit": "°C"}}</tool_call>']
-    lead = "See the <think> tag."
-    script = ["<asked>", lead, OPENING, call[0]], [OPENING, call[0]], [OPENING, call[1]]
-    found = choice(scripted(tmp_path, *script, ["<think>"]), tools=tools(strict=strict))
+@pytest.mark.parametrize(
+    "strict",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="too costly a mask"))],
+)
+@pytest.mark.parametrize("lead", ["See the <think> tag.", "A <think> tag is left."])
+def test_a_thinking_model_s_tag_after_an_article_swallows_no_call(tmp_path, lead, strict):
+    script = ["<asked>", lead, OPENING + "{}}</tool_call>"]
+    found = choice(scripted(tmp_path, script, ["<think>"]), tools=tools(strict=strict))
     assert (found["message"]["content"], found["finish_reason"]) == (lead, "tool_calls")
-    assert ("°C" in found["message"]["tool_calls"][0]["function"]["arguments"]) == strict
     with pytest.raises(ApiError, match="earlier release"):
-        choice(of_version_1(tmp_path, 3), tools=tools(strict=strict))
+        choice(of_version_1(tmp_path, 3), tools=tools())
 
 
 @pytest.mark.xfail(strict=True, reason="it reads like a block that the model forgot to close")

@@ -456,6 +456,12 @@ def test_a_smaller_share_leaves_a_canary_its_conversations_unless_it_is_none(sha
     assert route(rig, "a topic", "answer", "more").generation == generation
 
 
+def test_a_request_that_names_a_canary_draws_no_other_there():
+    rig = Rig(load(1, a=SERVING), load(2, share=1e-9, b=SERVING))
+    assert route(rig, "an example", "its answer", "one", generation=2).generation == 2
+    assert route(rig, "an example", "its answer", "another").generation == 1
+
+
 def test_a_canary_takes_no_conversation_of_a_retired_generation():
     rig = Rig(load(1, a=SERVING))
     route(rig, "a topic")

@@ -179,7 +179,7 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
         salt = digest(prompt.tokens.tobytes() + prompt.options.seed.to_bytes(8))
         with blaming("messages"):
             thinking = features.decode(prompt.tokens[-16:].tolist()).rstrip().endswith(THINK)
-        how = thinking, constraint.schema is not None, knows_thinking
+        how = thinking, constraint.schema is not None, knows_thinking, constraint.has_grammar
         calling = Calling(features.call_format, names, constraint.one_call, salt, *how)
     pinned = None
     with blaming("tools" if constraint.schema is None else "response_format"):

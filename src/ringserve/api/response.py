@@ -30,9 +30,11 @@ class Calling(Struct, frozen=True):
     or_json: bool = False
     """A grammar holds the answer to be calls alone, or JSON alone."""
     knows_thinking: bool = True
+    masked: bool = False
+    """Some grammar is in force."""
 
     def parser(self, version: int = NEWEST) -> CallParser:
-        how = self.one_call, self.thinking, self.or_json, self.knows_thinking
+        how = self.one_call, self.thinking, self.or_json, self.knows_thinking, self.masked
         return CallParser(self.format, self.names, *how, version=version)
 
 

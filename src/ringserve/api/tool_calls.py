@@ -38,31 +38,34 @@ _OPENING_LENGTH = 512
 _OPENING = re.compile(r'\{\s*"name"\s*:\s*"([^"\\]+)"\s*,\s*"(arguments|parameters)"\s*:\s*')
 _QUOTED = "[`\"']", "[`\"']"
 _IN_SENTENCE = "[^ \\t\\r\\n.!?>`\"'\u3002\uff01\uff1f] ?", "[^0-9A-Za-z<]"
-_AFTER_WORD = "[^ \\t\\r\\n.!?>`\"'\u3002\uff01\uff1f:,;*] ?", r"[^0-9A-Za-z<\[\r\n]"
-_IN_CODE = "[ (]`", r"[^<\[\r\n]"
-_IN_LIST = "[:,;*] ?", "[,.;:)*]"
-_AFTER_ARTICLE = "(The| the|An| an| a) ", "[ ,.]"
-_OPENING_QUOTE = "[ (][`\"']"
-_LONGEST_LEAD = len(" the ")
+_IN_LINE = _IN_SENTENCE[0], r"[^0-9A-Za-z<\[\r\n]"
+_IN_CODE = r"[ (\n]`", r"[^<\[\r\n]"
+_IN_LIST = r"\n[-*] ", r"[^0-9A-Za-z<\[]"
+_AFTER_ARTICLE = "(The| the|An?| an?) ", "[ ,.]"
+_OPEN_QUOTE = f"[ (\\n]([`\"']|`{THINK} ?(\\.\\.\\.|\u2026) ?)"
+_LONGEST_LEAD = len(f" `{THINK} ... ")
 _TAG = re.compile(f"{THINK}|{THOUGHT}")
 _NAMED = re.compile(r"\s*([^[\s]+)\s*(?:\[CALL_ID\][^[]*)?\[ARGS\]\s*")
 
 
-def mentions(version: int, knows_thinking: bool) -> tuple[tuple[str, str], ...]:
+def mentions(version: int, knows_thinking: bool, *, masked: bool) -> tuple[tuple[str, str], ...]:
     """What comes before and after a `<think>` that is only spoken of.
 
-    The first pair whose first pattern fits decides.
+    The first pair whose first pattern fits decides. `masked`: a grammar must tell them too. Then
+    no text ends in two of those, and there are two at most, or the lexer would near its limits.
     """
     if version < 3:
         return ()
     if version == 3:
         return (_QUOTED,) if knows_thinking else (_QUOTED, _IN_SENTENCE)
-    return _IN_CODE, _QUOTED, *([_AFTER_ARTICLE] if knows_thinking else [_AFTER_WORD, _IN_LIST])
+    if masked:
+        return (_QUOTED,) if knows_thinking else (_QUOTED, _IN_LINE)
+    return _IN_CODE, _QUOTED, *([_AFTER_ARTICLE] if knows_thinking else [_IN_LIST, _IN_LINE])
 
 
-def before_quoted_end(version: int, knows_thinking: bool) -> str:
+def _before_quoted_end(version: int, knows_thinking: bool) -> str:
     """What comes before a `</think>` that closes nothing. A model that knows the tag means it."""
-    return _OPENING_QUOTE if version > 3 and not knows_thinking else ""
+    return _OPEN_QUOTE if version > 3 and not knows_thinking else ""
 
 
 def read_arguments(text: str) -> dict[str, Any] | None:
@@ -102,6 +105,7 @@ class CallParser:
         thinking: bool = False,
         or_json: bool = False,
         knows_thinking: bool = True,
+        masked: bool = False,
         *,
         version: int = NEWEST,
     ) -> None:
@@ -111,14 +115,16 @@ class CallParser:
         3 never took a mention back.
         """
         self._version = version
-        self._mentions = mentions(version, knows_thinking)
-        self._quoted_end = before_quoted_end(version, knows_thinking)
+        self._mentions = mentions(version, knows_thinking, masked=masked)
         self._guessed = False
         """A tag that is not yet closed was taken for a mention, with no quotes to show it."""
         self._doubt: _Doubt | None = None
         self._if_mention = ""
         """Right after a tag that opened a block: the next characters that would take that back."""
         self._opener, self._closer = _FRAMES[call_format]
+        # With no opener, a grammar holds only a call that follows the very first closing tag.
+        is_free = self._opener or not masked
+        self._quoted_end = _before_quoted_end(version, knows_thinking) if is_free else ""
         self._name_first = call_format == "mistral_args"
         self._names = names
         self._one_call = one_call
@@ -203,7 +209,7 @@ class CallParser:
             self._thinking = tag[0] == THINK
             self._guessed &= self._thinking
             self._settle(seen[tag.end() : tag.end() + 1])
-        self._tail = seen[-len(THINK) - _LONGEST_LEAD :]
+        self._tail = seen[-len(THOUGHT) - _LONGEST_LEAD :]
 
     def _settle(self, following: str) -> None:
         if following and self._if_mention:

@@ -8,7 +8,7 @@ from msgspec.json import decode, encode
 from ringserve.api.constraints import Constraint, Function
 from ringserve.api.grammar.rules import Rules
 from ringserve.api.grammar.values import json_rule
-from ringserve.api.tool_calls import before_quoted_end, mentions
+from ringserve.api.tool_calls import mentions
 from ringserve.backends.features import NEWEST, THINK, THOUGHT, CallFormat
 from ringserve.backends.prompts import on_schema
 
@@ -67,7 +67,7 @@ def write(
         answer = json_rule(rules, constraint.schema, lenient=False, also=also)
         starts += [] if constraint.must_call else [answer]
     if constraint.functions and call_format:
-        for name, body in _terminals(before_quoted_end(version, knows_thinking)).items():
+        for name, body in _TERMINALS.items():
             rules.define(name, body)
         calls = [_call(rules, function, call_format) for function in constraint.functions]
         rules.define("call", "|".join(calls))
@@ -81,16 +81,6 @@ def write(
             starts.append(_after_first_thought(rules, opener, thinking))
     rules.define("start", "|".join(starts))
     return rules.text()
-
-
-def _terminals(before_quoted_end: str) -> dict[str, str]:
-    if not before_quoted_end:
-        return _TERMINALS
-    closed = f'(TEXT & ~(TEXT /{before_quoted_end}/)) "{THOUGHT}"'
-    return _TERMINALS | {
-        "THOUGHT": f"{closed} & ~({closed} /(?s:.+)/)",
-        "UNFINISHED": f"TEXT & ~({closed} TEXT)",
-    }
 
 
 def _no_call(functions: tuple[Function, ...]) -> dict[str, Any]:
@@ -108,10 +98,8 @@ def _text_or_calls(rules: Rules, opener: str, thinking: bool, knows_thinking: bo
         free = rules.terminal(f'{said} ("{THINK}" UNFINISHED)?{"|UNFINISHED" * thinking}')
     else:
         # What precedes a tag that opens a block, and what then follows it.
-        spoken = mentions(rules.version, knows_thinking)
+        spoken = mentions(rules.version, knows_thinking, masked=True)
         cases = [(f"(TEXT /{lead}/)", f"(TEXT & ~(/{after}/ TEXT))") for lead, after in spoken]
-        if rules.version > 3:  # Only the first two leads overlap.
-            cases[1] = f"({cases[1][0]} & ~{cases[0][0]})", cases[1][1]
         cases.append((f"(TEXT & ~({'|'.join(lead for lead, _ in cases)}))", "TEXT"))
         opens = "|".join(f'{lead} "{THINK}" {rest}' for lead, rest in cases)
         plain = rules.terminal(f"TEXT & ~(TEXT {opener} TEXT|{opens})")
