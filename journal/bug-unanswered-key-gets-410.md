@@ -14,3 +14,7 @@ the store stops in between, or that load ends then, the retry gets 410, as any r
 **Test.** `test_a_key_that_was_never_answered_is_free_after_a_reload`.
 
 **Cost.** One more commit for each request with its own key.
+
+**Still open.** Another tester, a model (part `t-record`, `refused-key-gets-410.py`), showed that remainder by pausing PostgreSQL's replica. The gateway cannot
+simply withdraw the binding: another may have answered under it meanwhile, and a second answer is worse than a refusal. No fix was tried.
+`test_a_key_that_was_bound_only_after_its_refusal_is_free_after_a_reload` is expected to fail.

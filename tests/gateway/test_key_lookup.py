@@ -46,3 +46,20 @@ def test_a_look_leaves_a_key_free_and_finds_one_that_is_bound(tmp_path):
     with closing(Keys(tmp_path)) as keys:
         answers = [keys.bind([each], time.time())[0] for each in (look, bind, look)]
     assert [(each.question, each.generation) for each in answers] == [(1, 0), (2, 8), (1, 8)]
+
+
+@pytest.mark.xfail(strict=True, reason="another gateway may have answered under that binding")
+def test_a_key_that_was_bound_only_after_its_refusal_is_free_after_a_reload(tmp_path):
+    rig = Rig(load(1, a=SERVING))
+    first = rig.ask("Hi", key="k")
+    rig.give(rig.opens[0], 0, finish=END)
+    rig.wait(LIMITS.queue_s + 1)
+    if first.code != "store_unavailable":
+        pytest.fail("it was not refused")
+    rig.assign(load(2, a=SERVING), retired=[1])
+    rig.keys_are_free = False
+    again = rig.ask("Hi", key="k")
+    with closing(Keys(tmp_path)) as keys:
+        for bind in list(rig.sent[Bind]):
+            rig.call("from_loader", keys.bind([bind], time.time())[0])
+    assert again.error is None
