@@ -23,3 +23,9 @@ spares answers that have only begun. Sparing each tenant's oldest prompt left tw
 
 **Cost.** A second long prompt waits for the first, so its first token can come later. Such a prompt is paused more often, mostly before blocks that it has read are needed.
 The head's CPU time was not measured.
+
+**Still open.** One prompt that nearly fills the cache cannot be read while another tenant uses its share. The prompt wins after one pause, and the other tenant can be refused meanwhile.
+325b3d3 refuses none in that case, but has no turns, so nothing bounds the prompt's wait. `test_a_prompt_that_nearly_fills_the_cache_leaves_another_tenant_its_share` shows it.
+
+**Random mixes.** In 110 simulated mixes of tenants, prompts and caches, every request ended and none stood still for over 73 s. Against c28f8e1, small tenants had half as many refusals,
+and their longest silence fell from 139 s to 57 s. The longest wait for a token among the long prompts rose from 124 s to 130 s, on average over the mixes.
