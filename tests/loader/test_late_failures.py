@@ -150,3 +150,40 @@ def test_no_load_is_undone_for_an_old_ring_that_is_drained_for_maintenance():
     world.ask(op.Undrain(("h1",)))
     world.run(5)
     assert serving(world) == {("b", "h2")}
+
+
+@pytest.mark.parametrize("old_has_gone", [False, True])
+def test_no_load_is_undone_for_a_cut_link_that_the_old_ring_needs_too(old_has_gone):
+    world, rings = Answering("h1 h2"), {"east": "h1 h2"}
+    world.load(plan("a", rings))
+    world["g1"].busy = world["h1"].busy = True
+    begin(world, plan("b", rings, place_s=10))
+    world["h1"].unreachable.add("h2")
+    world.run(2)
+    world["g1"].busy = world["h1"].busy = not old_has_gone
+    world.run(30)
+    world["h1"].unreachable.clear()
+    world.run(5)
+    assert serving(world) == {("b", "h1", "h2")}
+
+
+def test_an_amendment_that_ended_long_ago_is_no_reason_to_undo_a_later_one():
+    world = loaded("a", strategy="swap")
+    for rings in {"west": "h1"}, {"west": "h1", "north": "late"}:
+        world.ask(op.Amend(plan("a", rings, strategy="swap", place_s=5), PIN))
+        world.run(10)
+    for up, seconds in (False, 40), (True, 3):
+        world["h1"].up = up
+        world.run(seconds)
+    assert world.states() == {1: "serving"}
+
+
+def test_a_swap_by_amendment_is_undone_beside_a_ring_that_the_load_went_on_without():
+    world, reload = Answering("h1 h2 h3"), {"strategy": "swap", "dead_rings": 1}
+    world.run(1)
+    world["h3"].up = False
+    world.load(plan("a", {"east": "h1", "west": "h3"}, **reload))
+    world["h2"].crashing_models.add("a")
+    world.ask(op.Amend(plan("a", {"north": "h1 h2", "west": "h3"}, **reload), PIN))
+    world.run(60)
+    assert serving(world) == {("a", "h1")}

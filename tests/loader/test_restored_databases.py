@@ -1,6 +1,7 @@
 """A PostgreSQL database that is put back, and one that is slow to read."""
 
 import asyncio
+import os
 import shutil
 import time
 from contextlib import closing
@@ -193,6 +194,8 @@ def as_an_earlier_release_wrote_it(location):
         lead(location, None, Entry(sequence, time.time(), RunsNoted(())))
     with closing(Database(location, "journal")) as database, database.transaction():
         database.execute("DROP TABLE anchor")
+        if database.path:
+            (location / "journal.anchor").unlink()
 
 
 @pytest.mark.parametrize("copied", [False, True])
@@ -267,3 +270,46 @@ def test_a_copy_from_before_the_first_loader_is_known_for_old(url, tmp_path, pos
     lead(url, tmp_path, UNLOAD)
     postgres.restore()
     assert lead(url, tmp_path).lost
+
+
+@pytest.mark.parametrize("trace", ["a later anchor", "a ledger with its old time"])
+def test_a_folder_from_before_the_upgrade_is_known_for_a_copy_when_put_back_in_place(
+    tmp_path, trace
+):
+    store.create(tmp_path, "c")
+    as_an_earlier_release_wrote_it(tmp_path)
+    if trace == "a later anchor":
+        (tmp_path / "journal.anchor").write_text("9\n")
+    else:
+        (tmp_path / "ledger.sqlite").touch()
+        os.utime(tmp_path / "ledger.sqlite", (1, 1))
+    assert lead(tmp_path, None).lost
+
+
+def test_a_loader_whose_peer_has_gone_doubts_one_more_crash(postgres, url, tmp_path):  # noqa: F811
+    lead(url, None)
+    look(url, tmp_path, Witness(lambda: True))
+    for _ in range(2):
+        postgres.crash()
+        postgres.start()
+        assert len(lead(url, tmp_path).events) == 1
+
+
+@pytest.mark.parametrize("ran_on", [False, True])
+def test_a_standby_knows_a_backup_from_before_the_upgrade(url, tmp_path, ran_on):
+    witness = Witness(lambda: True)
+    lead(url, None)
+    look(url, tmp_path, witness)
+    change(url, "DROP TABLE server_run, server_intact")
+    assert lead(url, tmp_path, witness=witness if ran_on else None).lost
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the upgrade itself")
+def test_a_folder_from_before_the_upgrade_is_known_for_a_copy_that_left_no_trace(tmp_path):
+    store.create(tmp_path, "c")
+    as_an_earlier_release_wrote_it(tmp_path)
+    copy = (tmp_path / "journal.sqlite").read_bytes()
+    lead(tmp_path, None, UNLOAD)
+    (tmp_path / "journal.anchor").unlink()
+    (tmp_path / "journal.sqlite").write_bytes(copy)
+    assert lead(tmp_path, None).lost

@@ -12,10 +12,13 @@ from random import Random
 from msgspec.structs import replace
 
 from ringserve.errors import RingserveError
+from ringserve.health.links import links
 from ringserve.loader import loads, succession
+from ringserve.loader.fleet import Fleet
 from ringserve.loader.review import Review
 from ringserve.loader.state import LiveLoad
-from ringserve.protocol.control import BY_LOADER
+from ringserve.plan.schema import Ring
+from ringserve.protocol.control import BY_LOADER, RingState
 from ringserve.protocol.operator import GetLoad, Progress, Save
 
 
@@ -38,16 +41,27 @@ def owed(review: Review, failing: LiveLoad) -> int:
     return old.generation if old and not old.unloaded else 0
 
 
-def has_hosts(review: Review, generation: int) -> bool:
-    """Whether some ring of it could answer. If not, a lost host's return mends either load."""
+def could_answer(review: Review, generation: int) -> bool:
+    """Whether some ring of it is clear of the fault. If not, the fault's end mends either load."""
     state = review.state
     old = state.load(generation)
+    if old is None:
+        return False
+    broken = {r.id.ring for r in old.within(RingState.DRAINING) if not review.fleet.healthy(r)}
     return any(
-        ring.name not in state.resting_rings
+        ring.name not in state.resting_rings | broken
         and state.resting_hosts.isdisjoint(ring.hosts)
-        and not review.fleet.silent(ring.hosts)
-        for ring in (succession.in_service(state, old) if old else ())
+        and _is_linked(review.fleet, ring)
+        for ring in succession.in_service(state, old)
     )
+
+
+def _is_linked(fleet: Fleet, ring: Ring) -> bool:
+    if fleet.silent(ring.hosts):
+        return False
+    pairs = (pair for link in links(ring) for pair in (link, link[::-1]))
+    words = (fleet.agents[host].neighbours.get(other) for host, other in pairs)
+    return not any(word and word.state == "unheard" for word in words)
 
 
 def advance(review: Review) -> bool:

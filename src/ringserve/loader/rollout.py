@@ -26,7 +26,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from ringserve.loader import moves, preflight, records, restoration, staging, trials
+from ringserve.loader import moves, preflight, records, restoration, staging, succession, trials
 from ringserve.loader.retirement import unfenced_gateways, witnesses
 from ringserve.loader.review import (
     STOP_S,
@@ -196,7 +196,7 @@ class _Rollout:
         if (self.live.complete or self.live.was_whole) and self._is_left_with_nothing():
             return self.live.generation
         owed = self._way_back()
-        if not owed or not restoration.has_hosts(self.review, owed):
+        if not owed or not restoration.could_answer(self.review, owed):
             return 0
         # After a power cut, the old hosts may only have been the first to return.
         ready_s = self.review.waited(self.live.generation, "way back")
@@ -213,8 +213,8 @@ class _Rollout:
     def _is_left_with_nothing(self) -> bool:
         """An amendment's swap stops the rings that it removes before it tries the new ones."""
         live = self.live
-        added = [ring for ring in self.rings if not ring.served and not self.state.rests(ring)]
-        removed = (ring for name, ring in live.rings.items() if name not in self.names)
+        added = [ring for ring in self._needed() if not ring.served and not self.state.rests(ring)]
+        removed = (r for r in succession.before_amendment(live) if r.id.ring not in self.names)
         swapped = any(ring.served and ring.state >= RingState.DRAINING for ring in removed)
         if not (self.swap and added and swapped) or live.settled:
             return False

@@ -102,6 +102,8 @@ class Store:
         self._database = Database(location, "journal")
         self._seen = state_dir / "journal.seen" if state_dir and isinstance(location, str) else None
         """The entry of this loader's last change of weights or runs. A server's backup lacks it."""
+        self._peers = self._seen and self._seen.with_name("journal.peers")
+        """It exists if this loader had peers when it last saw the database. They may have led."""
         self._cluster_id = cluster_id
         self._anchor = location / "journal.anchor" if isinstance(location, Path) else None
         self._reserve = location / "journal.reserve" if isinstance(location, Path) else None
@@ -159,6 +161,16 @@ class Store:
         if self._witness.saw is None and not self._is_known():
             self._note_seen(0)
         self._witness.saw = term, beat
+        if self._peers and (has_peers := self._witness.has_peers()) != self._witness.noted_peers:
+            self._witness.noted_peers = has_peers
+            with suppress(OSError):
+                if has_peers:
+                    write_durably(self._peers, b"")
+                else:
+                    self._peers.unlink()
+
+    def _had_peers(self) -> bool:
+        return self._peers is not None and os.path.exists(self._peers)
 
     def _is_known(self) -> bool:
         return self._seen is None or os.path.exists(self._seen)
@@ -169,7 +181,14 @@ class Store:
             return self._database.execute("SELECT changed_at FROM anchor") != [(lineage,)]
 
     def _doubt(self, restart: witness.Restart, term: int, beat: int, *, promoted: bool) -> str:
-        return self._witness.doubt(restart, term, beat, known=self._is_known(), promoted=promoted)
+        return self._witness.doubt(
+            restart,
+            term,
+            beat,
+            known=self._is_known(),
+            had_peers=self._had_peers(),
+            promoted=promoted,
+        )
 
     def claim(self, seen: Lead, name: str) -> int:
         """Begin the next term, if the lead is as it was seen, or is on offer."""
@@ -208,17 +227,21 @@ class Store:
     def _restored_from(self, term: int, last: int) -> str:
         """What was put back, if anything. `ringserve backup` marks its copies."""
         database = self._database
+        put_back = term > 1 and not database.has_table("anchor") and self._is_among_later_files()
         moved = self._has_moved()
         if not database.has_table("backup"):
             if moved is None:
-                moved = int(self._shows_copying())
+                moved = int(put_back or self._shows_copying())
             if database.path:
                 return "a copy of its folder" if moved else ""
             if moved & OID_MASK:
                 return "a restored dump"
             if term > 1 and self._has_seen() > last:
                 return "a backup, or a promoted replica that lagged"
-            restart = witness.is_marked(database) and witness.restart(database)
+            marked = witness.is_marked(database)
+            if term > 1 and not marked and (self._witness.saw or self._had_peers()):
+                return "a backup from before an upgrade"
+            restart = marked and witness.restart(database)
             doubt = restart and self._doubt(restart, term - 1, self._beat, promoted=bool(moved))
             return doubt or (PROMOTED if moved else "")
         [(taken_at,)] = database.execute("SELECT MAX(taken_at) FROM backup")
@@ -244,6 +267,17 @@ class Store:
         database.execute("DELETE FROM anchor")
         database.execute("INSERT INTO anchor VALUES (?)", (changed_at,))
         return int(before[0][0] ^ changed_at) if before else None
+
+    def _is_among_later_files(self) -> bool:
+        """Whether a journal from before anchors was put back in place, beside its own lock file."""
+        if self._anchor is None:
+            return False
+        if self._anchor.exists() and self._anchor.stat().st_size:
+            return True
+        # Opening the journal may have written to it. Only a write keeps the two times together.
+        others = (self._anchor.with_name(f"{name}.sqlite") for name in ("keys", "ledger"))
+        found = (path.stat() for path in others if path.exists())
+        return any(each.st_ctime > each.st_mtime + 1 for each in found)
 
     def _shows_copying(self) -> bool:
         """For a journal with no anchor, as earlier releases wrote it."""

@@ -137,7 +137,7 @@ def today(state: State) -> tuple[LiveLoad, Plan] | None:
     return newest, replace(newest.load.plan, rings=tuple(rings.values()))
 
 
-def _before_amendment(load: LiveLoad) -> list[LiveRing]:
+def before_amendment(load: LiveLoad) -> list[LiveRing]:
     if load.completion:
         return [load.rings[name] for name in load.completion.ring_names if name in load.rings]
     served = (ring for ring in load.rings.values() if ring.served)
@@ -151,7 +151,7 @@ def in_service(state: State, load: LiveLoad) -> tuple[Ring, ...]:
     rings = [ring for ring in load.planned() if ring.served or ring.id.ring in names]
     rings += (r for r in load.within(RingState.SERVING) if r.id.ring not in load.ring_names)
     if load.restores == load.generation:  # An amendment failed, so its removals are undone.
-        rings = _before_amendment(load)
+        rings = before_amendment(load)
     # A retired ring has missed the moves since. One within this load is another ring's.
     own = {host for ring in rings for host in ring.hosts}
     missed = {old: new for old, new in state.replaced.items() if new not in own}

@@ -57,12 +57,16 @@ class Witness:
     """It outlasts connections and terms."""
 
     def __init__(self, has_peers: Callable[[], bool] = lambda: False) -> None:
-        self._has_peers = has_peers
+        self.has_peers = has_peers
+        self.noted_peers: bool | None = None
+        """What the loader's folder was last made to say of that."""
         self.saw: tuple[int, int] | None = None
         """The last term and beat, on a server that had not started again since its mark."""
 
-    def doubt(self, after: Restart, term: int, beat: int, *, known: bool, promoted: bool) -> str:
-        """What the store may be. `known` says that this loader's folder has met it before."""
+    def doubt(
+        self, after: Restart, term: int, beat: int, *, known: bool, had_peers: bool, promoted: bool
+    ) -> str:
+        """What the store may be. `known` and `had_peers` are what the loader's folder says."""
         if self.saw:
             # A commit that the replica never confirmed may have been seen on the primary.
             if self.saw > (term, beat + promoted):
@@ -71,6 +75,6 @@ class Witness:
                 return ""
         if not (known or self.saw):
             return "perhaps a backup: its server has restarted, and this loader is new to it"
-        if after.crashed and self._has_peers():
+        if after.crashed and (had_peers or self.has_peers()):
             return "perhaps a backup: its server has recovered, and another loader may have led"
         return ""
