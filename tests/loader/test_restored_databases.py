@@ -19,6 +19,7 @@ from ringserve.proof.local import wait_for
 from ringserve.protocol.fence import Tombstones
 from ringserve.sql import Database, StoreError
 from ringserve.sql_worker import Worker
+from ringserve.usage import tables
 from tests.postgres import postgres  # noqa: F401
 
 UNLOAD = Entry(5, 0, Retired(Tombstones(((1, 1),))))
@@ -313,3 +314,33 @@ def test_a_folder_from_before_the_upgrade_is_known_for_a_copy_that_left_no_trace
     (tmp_path / "journal.anchor").unlink()
     (tmp_path / "journal.sqlite").write_bytes(copy)
     assert lead(tmp_path, None).lost
+
+
+def test_a_standby_that_saw_the_beat_go_back_needs_no_restart_to_know(url, tmp_path):
+    witness = Witness(lambda: True)
+    lead(url, None, UNLOAD)
+    look(url, tmp_path, witness)
+    change(url, "DELETE FROM journal", "UPDATE leader SET beat = 0")
+    look(url, tmp_path, witness)
+    assert lead(url, tmp_path, witness=witness).lost
+
+
+def ledger_error_after_a_dump_met_its_tables(url):
+    with closing(Database(url, "ledger")) as database:
+        with tables.transaction(database):
+            database.execute("INSERT INTO usage_ledger TABLE usage_ledger")
+        try:
+            with database.transaction():
+                tables.upgrade(database)
+        except Exception as error:
+            return error
+    return None
+
+
+def test_a_ledger_that_a_dump_has_doubled_does_not_end_the_loader(url):
+    assert isinstance(ledger_error_after_a_dump_met_its_tables(url), StoreError)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it makes its dropped tables again")
+def test_the_ledger_outlives_a_dump_that_is_restored_under_its_leader(url):
+    assert ledger_error_after_a_dump_met_its_tables(url) is None

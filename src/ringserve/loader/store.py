@@ -151,7 +151,7 @@ class Store:
         # Safeguard: the journal's cluster
         if cluster_id != self._cluster_id:
             raise RingserveError(f"the journal in {where} belongs to another cluster")
-        if marked and not restart:
+        if marked and not restart and not self._witness.is_ahead(term, beat):
             self._note_sight(term, beat)
         unsure = bool(restart and self._doubt(restart, term, beat, promoted=self._is_promoted()))
         # Whoever has a SQLite file open holds its lock, so its last leader is gone.
@@ -236,7 +236,8 @@ class Store:
                 return "a copy of its folder" if moved else ""
             if moved & OID_MASK:
                 return "a restored dump"
-            if term > 1 and self._has_seen() > last:
+            went_back = self._witness.is_ahead(term - 1, self._beat + bool(moved))
+            if term > 1 and (went_back or self._has_seen() > last):
                 return "a backup, or a promoted replica that lagged"
             marked = witness.is_marked(database)
             if term > 1 and not marked and (self._witness.saw or self._had_peers()):

@@ -63,13 +63,16 @@ class Witness:
         self.saw: tuple[int, int] | None = None
         """The last term and beat, on a server that had not started again since its mark."""
 
+    def is_ahead(self, term: int, beat: int) -> bool:
+        return self.saw is not None and self.saw > (term, beat)
+
     def doubt(
         self, after: Restart, term: int, beat: int, *, known: bool, had_peers: bool, promoted: bool
     ) -> str:
         """What the store may be. `known` and `had_peers` are what the loader's folder says."""
         if self.saw:
             # A commit that the replica never confirmed may have been seen on the primary.
-            if self.saw > (term, beat + promoted):
+            if self.is_ahead(term, beat + promoted):
                 return "a backup, or a promoted replica that lagged"
             if beat - self.saw[1] <= WATCHED_BEATS:
                 return ""

@@ -138,7 +138,13 @@ def transaction(db: Database) -> Iterator[float]:
 def upgrade(db: Database) -> float:
     """Lock the ledger, bring it to the present format, and return its horizon."""
     lock = "" if db.path else " FOR UPDATE"
-    ((version, horizon),) = db.execute("SELECT version, horizon FROM usage_ledger" + lock)
+    rows = db.execute("SELECT version, horizon FROM usage_ledger" + lock)
+    if len(rows) != 1:
+        raise DamageError(
+            f"usage_ledger has {len(rows)} rows, as when a dump is restored under a running "
+            "loader; stop the loaders, and restore it again"
+        )
+    ((version, horizon),) = rows
     if version > VERSION:
         raise StoreError(f"the ledger has format {version}, which needs a newer ringserve")
     if version < VERSION:
