@@ -12,4 +12,4 @@ Blaming the sender only when the fault follows the stage would need a second sta
 
 **Tests.** `test_a_stage_that_fails_on_rows_is_not_blamed_if_their_sender_damaged_them`, and the last two of `tests/agent/test_damage.py`.
 
-**Cost.** One more hash of every batch that leaves a host, on the agent's event loop. An older agent reports nothing, and is judged as before.
+**Cost.** One more hash of every batch that leaves a host, on the agent's event loop. It [does not show](cost-of-the-fixes.md#800-streams-with-the-later-checks) at 800 streams. An older agent reports nothing, and is judged as before.

@@ -37,6 +37,22 @@ ring's limit, so this does not show whether that limit has moved. The requests h
 The ring still carries 800 sessions at over 3,000 tokens/s. It runs 1 to 2% fewer rows, its stages take about 45% more CPU time, and the
 whole cluster about 20% more. A machine that is short of cores will feel that.
 
+## 800 streams, with the later checks
+
+The same command, before (`c28f8e1`) and after (`ab50415`) senders began to [check their batches](bug-bad-memory-blames-the-next-host.md), and gateways to
+[ask what has left their sockets](bug-unsent-ends-billed.md). Other fixes lie between the two as well.
+
+| Seed | Commit | Tokens/s | Rows/s | Gap p99, ms | Agents' CPU a row, µs | Gateway's | All |
+|---|---|---|---|---|---|---|---|
+| 73100601 | `c28f8e1` | 3,274 | 16,405 | 214 | 188 | 9.4 | 352 |
+| | `ab50415` | 3,338 | 16,395 | 214 | 196 | 10.9 | 335 |
+| 73100602 | `c28f8e1` | 3,236 | 15,939 | 220 | 227 | 12.3 | 399 |
+| | `ab50415` | 3,237 | 16,462 | 218 | 195 | 10.2 | 329 |
+| 73100603 | `c28f8e1` | 3,083 | 15,988 | 222 | 221 | 10.8 | 384 |
+| | `ab50415` | 3,192 | 16,326 | 222 | 208 | 11.4 | 359 |
+
+Their cost is lost in the differences between runs. The stages took less CPU time afterwards, and I did not find out why.
+
 ## What went wrong
 
 A first attempt stopped every chat run at 190 s, before it had printed anything. A run lasts until its reload has ended, however short
