@@ -5,11 +5,13 @@ from contextlib import closing
 from itertools import pairwise
 from unittest.mock import patch
 
+import numpy as np
 from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, rule
 
 from ringserve.proof.simulator.books import InMemory
+from ringserve.protocol.usage import RANGE
 from ringserve.usage import booking
 from ringserve.usage.accounting import RANKED
 from ringserve.usage.exports import CHANGED
@@ -131,6 +133,20 @@ class PeriodsWithLostLogs(Periods):
     def __init__(self):
         super().__init__()
         self.is_lacking = self.wrote_off = False
+        self.through = Counter()
+        self.report, self.books.report = self.books.report, self.report_if_possible
+
+    def report_if_possible(self, node, *parts, **fields):
+        """A host that has left its rings gets no work, so no report waits for any of its log.
+
+        It may still log what it had done before. If it lost more, the digest would rightly object.
+        """
+        run = self.books.journal[self.books.runs[node]]
+        began = [each.began for each in fields.get("deliveries", ())]
+        began += (at for each in parts for at in np.frombuffer(each.ranges, RANGE)["began"])
+        if not began or max(self.through[run.number], *began) <= run.idle_since:
+            self.report(node, *parts, **fields)
+            self.through[run.number] = fields.get("through", self.through[run.number])
 
     @rule(node=NODES, host=st.sampled_from(["h1", "h3", "h4"]), accept=st.booleans())
     def report_after_a_cut(self, node, host, accept):
