@@ -134,6 +134,17 @@ def test_a_burst_waits():
     assert not requests[-1].on_time
 
 
+def test_no_more_of_a_burst_is_taken_than_can_be_read_in_four_times_queue_s():
+    ring = small()
+    ring.offer(8, 10, 100, 2)  # The head measures its speed.
+    ring.run(30)
+    requests = [ring.ask(100, 2) for _ in range(1000)]
+    ring.run_dry()
+    assert at_once(requests)
+    waits = [request.times[0] - request.arrived for request in requests if not request.ended]
+    assert 30 < max(waits) < 40
+
+
 def test_lasting_overload_is_refused_at_once_and_the_rest_is_on_time():
     ring = small()
     ring.offer(40, 20, 100, 2)

@@ -315,13 +315,25 @@ def test_a_begun_answer_within_its_share_does_not_wait_for_a_pressed_prompt_s_ro
     assert long.finished and long.longest_standstill(ring.now) < SILENCE_S
 
 
-def test_a_prompt_whose_room_a_begun_answer_waits_for_is_not_held_to_its_share():
+def prompt_and_paused_answer_in_a_flood(answer_of):
     ring = Pipeline(1, step_s=0.005, row_s=0.0024, cache_rows=40_000)
     long = ring.ask(30_000, 2, tenant="a")
     ring.run(1)
     ring.head.work.sessions[long.session].pressed = True
     for tenant in "bcde":
         ring.offer(1, 200, 150, 2, tenant=tenant)
-    paused = ring.replay(12_000, 2, tenant="a")
+    paused = ring.replay(12_000, 2, tenant=answer_of)
     ring.run(210)
+    return ring, long, paused
+
+
+def test_a_prompt_whose_room_a_begun_answer_waits_for_is_not_held_to_its_share():
+    _, long, paused = prompt_and_paused_answer_in_a_flood("a")
     assert long.finished and paused.finished
+
+
+def test_a_prompt_that_gave_its_room_to_another_tenant_s_answer_is_still_read_in_a_flood():
+    ring, long, paused = prompt_and_paused_answer_in_a_flood("f")
+    assert paused.finished
+    ring.run_dry()
+    assert long.finished and long.longest_standstill(ring.now) < SILENCE_S
