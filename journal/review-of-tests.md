@@ -137,3 +137,33 @@ With 400 prompts, in 30 runs each, `325b3d3` took 264 to 298 and `6a4e24a` took 
 0.9 ms for a delay of 0.3, probably for its checks of memory, which makes the other rows look cheaper until real steps are timed. In a run
 that refused none of 300, all were answered in 37.8 s, so no promise broke. The flood now has 500 prompts, which no right ring can take,
 and every assertion is as it was.
+
+It still does not bound how many prompts are taken, since on real processes that follows the ring's measured speed. The bound is on the model
+ring, whose time is an input: `test_no_more_of_a_burst_is_taken_than_can_be_read_in_four_times_queue_s`. That head has measured its speed, and
+takes 32 s of work. One that has run no request takes 49 s, and refuses 21 more prompts late, as in `325b3d3`.
+
+## A third review
+
+Another model, which wrote none of the changes, read what `c28f8e1..073770e` took out of the tests. `proof/` did not change. No test hid a bug.
+
+| Test or script | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `test_a_prompt_whose_room_a_begun_answer_waits_for_is_not_held_to_its_share` | Yes. Its deadline needed a tenant within its share to wait for the prompt | It fails without its rule, but the old workload had gone. **That is back as a test of its own.** The prompt ends 130 s later than it did, and stands still for 59 s |
+| A half-close, in `test_slow_clients.py` | No, but its hook had gone | Stricter: the bill has an upper bound |
+| A bare mention of thinking | No. Its sentence passes now, in another test | Yes. Another sentence is expected to fail, and so is the old one under a strict tool |
+| A gateway that cannot check an earlier answer | Yes. It demanded the bug | The branch has gone, and an install with no extras must import the matcher |
+| A leader that offers the lead once | Yes. It demanded the bug | Stricter: every turn's length is checked |
+| A base backup under a new loader | Yes. It deleted rows under a running server | Stricter: real backups, and restarts that must be believed |
+| A move that had only begun; a period that left a resend out | No. Both old forms pass | Stricter. The report by request is expected to fail |
+| A stage on a copy-on-write disk | Yes. It asked where the record lies | Stricter: a real btrfs fills. It is skipped without root and a loop device |
+| The second test of a lost digest | No | It was removed. It still fails exactly as the one that stays does, which restores an old journal where this one lost it |
+| `TestPeriodsWithLostLogs` | Yes. It called a gap needless when an idle host had run new rows, and lost their log | The assertions are the same, on fewer histories. An idle host has no stage to run rows, and `TestPeriods` keeps those histories |
+| `as_block_snapshot`, three safeguards, the mirror's seals, the list of shells, `up`'s stubs | No | They only follow the code |
+| Five marks of an expected failure that went from tests which stayed | No | Stricter: the same assertions must pass |
+| `upgrade-fails-plug-in-tool-chats.py`, a tester's | It hid a library that the manual's install now has | Yes. Only the install differs, and it is the real one. It fails on `c28f8e1`, and passes now |
+| `unsent-tokens-billed.py --pipelined`, a tester's | It took the one cancelled bill for the second request's, which now never begins | Yes, with the same bound. It fails on `c28f8e1`. Now 386 tokens arrive and 387 are billed |
+
+`test_the_ledger_outlives_a_dump_that_is_restored_under_its_leader`, which is expected to fail, is weak. It plants the second row, so it shows
+the effect, and would go on failing if the ledger stopped making its tables again.
+
+**Without their fixes.** On their parents' source, all nine new cases of `1669a25` and both of `8167e12` fail on an assertion.
