@@ -221,3 +221,19 @@ def test_a_prompt_that_nearly_fills_the_cache_leaves_another_tenant_its_share():
         ring.run(8)
     ring.run_dry()
     assert [each.ended for each in short if not each.finished] == []
+
+
+def test_a_prompt_that_a_turn_pauses_sends_no_more_rows_in_that_step():
+    limits = {"cache_rows": 67_300, "stall_s": 12, "queue_s": 2}
+    ring = Pipeline(2, step_s=0.02, row_s=0.001, **limits)
+    requests = [ring.ask(5, 400, tenant="a") for _ in range(5)]
+    for rows in 34_000, 30_000:
+        ring.run(1)
+        requests.append(ring.ask(rows, 5, tenant="a"))
+    ring.run(1)
+    requests.append(paused := ring.ask(2000, 300, tenant="a"))
+    while not (paused.tokens or paused.ended):
+        ring.run(0.02)
+    requests.append(ring.ask(1700, 1000, tenant="b"))
+    ring.run_dry()
+    assert all(each.finished for each in requests)

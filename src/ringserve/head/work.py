@@ -415,6 +415,8 @@ class Work:
         left = most
         had: Counter[Tenant] = Counter()
         for session in list(self.waiting.pressed):
+            if session not in self.waiting.pressed:
+                continue  # It has just been paused, for the room of one before it.
             tenant, rows = session.tenant, left
             if by_share and not session.ending.count:
                 due = int(most * LATE_SHARE * self.tenants.share_of(tenant))
