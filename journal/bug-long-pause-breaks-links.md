@@ -18,4 +18,7 @@ each would run out in half a minute.
 **Tests.** `test_a_pause_of_over_a_minute_costs_no_replay_either` failed without the fix.
 `test_a_link_that_would_outlast_a_pause_ends_if_the_other_machine_goes_silent` holds the other side.
 
+**Later.** A tester of the fix, a model, saw closed sockets for rows still sending to a host that was cut off, each with 400 KB. They now get the 60 s back when they are shut:
+`test_a_socket_that_is_shut_does_not_wait_out_a_pause`.
+
 **Cost.** Two system calls for each link every 2 s. It was not measured.

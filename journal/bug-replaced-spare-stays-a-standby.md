@@ -14,4 +14,8 @@ stages are moved back. An amendment is left alone, since its file says who the s
 **Tests.** `test_a_spare_that_was_used_again_is_no_standby_once_an_operator_has_replaced_it`, and the one after it, in
 `tests/health/test_returned_hosts.py`.
 
+**Later.** A tester of the fix, also a model, showed that a rollback made the loader forget such a host (`ring`: `replaced-spare-stays-a-standby.py`). It keeps today's standbys, so it now
+keeps that note too. A lost journal still forgets it, and by the code so does `load --keep-hosts`, which the loader cannot tell from a plan that names the host.
+`test_nor_does_it_stay_one_for_what_came_between` has the rollback, and the lost journal as an expected failure.
+
 **Cost.** A field in the snapshot. The host leaves the list even if the move then fails.

@@ -3,9 +3,10 @@
 import pytest
 
 from ringserve.protocol import operator as op
-from tests.health.test_sick_hosts import cut_off, loaded, spares
+from tests.health.test_sick_hosts import RING, cut_off, loaded, spares
 from tests.loader.test_moves import in_force, lose
-from tests.loader.world import Node
+from tests.loader.test_succession import roll_back
+from tests.loader.world import Node, plan
 
 
 def returned():
@@ -60,3 +61,27 @@ def test_the_plan_s_own_standby_is_one_again_once_an_operator_has_moved_its_stag
     world["h2"].up = False
     world.run(20)
     assert in_force(world) == (3, "h1 h7 h3 h4")
+
+
+FORGOTTEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the journal knew that no plan had named it"
+)
+
+
+@pytest.mark.parametrize("between", ["rollback", pytest.param("lost journal", marks=FORGOTTEN)])
+def test_nor_does_it_stay_one_for_what_came_between(between):
+    world = loaded()
+    world.nodes["h8"] = Node("agent", "h8", incarnation=8, port=8)
+    assert world.load(plan("b", RING, "h7")) == op.Settled(2)
+    lose(world, "h3", 20)
+    world["h3"].up = True
+    world.run(90)
+    lose(world, "h7", 20)
+    assert "h3" in world.ask(op.GetLoad("today")).load.plan.rings[0].standby
+    if between == "rollback":
+        roll_back(world)
+    else:
+        world.lose_journal()
+    world.run(30)
+    assert isinstance(world.ask(op.Replace("h3", "h8")), op.Done)
+    assert "h3" not in world.ask(op.GetLoad("today")).load.plan.rings[0].standby

@@ -13,6 +13,7 @@ import pytest
 from ringserve import credentials
 from ringserve.net import joining, tcp
 from ringserve.net.joining import SOCKETS
+from ringserve.net.wire import shut_down
 from ringserve.proof.local import wait_for
 from ringserve.protocol import link
 from ringserve.protocol.fence import RingId
@@ -254,3 +255,11 @@ def test_rows_cross_where_the_kernel_does_not_report_a_backlog(connect, monkeypa
     for _ in range(3):
         hop.send(200)
         assert (hop.rows(hop.next()) == ord("r")).all()
+
+
+def test_a_socket_that_is_shut_does_not_wait_out_a_pause():
+    with socket.socket() as sock:
+        tcp.set_patience(sock, for_pause=True)
+        shut_down([sock])
+        limit_ms = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT)
+    assert limit_ms == tcp.DEAD_PEER_S * 1000

@@ -364,7 +364,8 @@ class State(Struct):
                 self._save(record)
                 if is_new and not missed:
                     self._note_survivors()
-                    self.returned = frozenset()
+                    if not record.load.rolls_back:  # That keeps today's standbys.
+                        self.returned = frozenset()
                 if missed:
                     self._note_loss(entry.at)
                     self._doubt(self.live[record.load.generation], entry.at)

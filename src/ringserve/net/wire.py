@@ -34,6 +34,7 @@ from ringserve.net.records import (
     Outbox,
     Record,
 )
+from ringserve.net.tcp import set_patience
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.health import PAD_S, Intake
 from ringserve.protocol.ring import LEAD_S, Batch, Lane
@@ -67,6 +68,8 @@ def backlog_bytes(sock: socket.socket) -> int:
 
 def shut_down(sockets: Sequence[socket.socket]) -> None:
     for sock in sockets:
+        with suppress(OSError):  # Or the kernel would send to a dead host for a day.
+            set_patience(sock, for_pause=False)
         with suppress(OSError):
             sock.shutdown(socket.SHUT_RDWR)
 
