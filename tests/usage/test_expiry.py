@@ -246,3 +246,34 @@ def test_a_rebuilt_ledger_bills_a_resend_whose_first_gateway_never_reported(book
     books.lose_ledger()
     books.checkpoint(1)
     assert (bill(books), books.gaps()) == ([(10, 3, 1)], "")
+
+
+@pytest.mark.parametrize("sendings", [1, 2])
+def test_a_late_resend_through_an_older_head_is_not_billed_again(sendings):
+    books = Books(InMemory())
+    send(books, 1)
+    pass_minutes(books, 20)
+    copies = [ended(1, "completed", began=books.now + n) for n in range(sendings)]
+    rows = part("solo", 0, (1, 2, 0, 10, books.now))
+    books.now += 10
+    for _ in in_each_order(
+        books,
+        ("h6", [rows], copies[:1]),
+        ("g", [], [replace(copies[0], first_sent=NOW)]),
+        *(("h1", [], [each, replace(each, first_sent=NOW)]) for each in copies[1:]),
+    ):
+        assert bill(books) == [(10, 3, 1)]
+        assert "resent" in books.only_gap().cause
+
+
+def test_a_head_s_copy_of_an_earlier_sending_shows_that_a_resend_is_counted():
+    books = Books(InMemory())
+    pass_minutes(books, 20)
+    began = books.now
+    books.now += 20
+    for _ in in_each_order(
+        books,
+        ("h6", [part("solo", 0, (1, 1, 0, 10, began))], [ended(1, "completed", began=began)]),
+        ("g", [], [replace(ended(1, "completed", began=books.now), first_sent=NOW)]),
+    ):
+        assert (bill(books), books.gaps()) == ([(10, 3, 1)], "")

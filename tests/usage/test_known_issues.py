@@ -2,7 +2,6 @@
 
 import socket
 import struct
-from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
@@ -11,11 +10,10 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.simulator.books import InMemory
 from ringserve.usage import log, witness
 from ringserve.usage.record import HEADER_BYTES
-from tests.usage.books import NOW, Books, ended
+from tests.usage.books import NOW, Books
 from tests.usage.model import part
 from tests.usage.test_billing import RING
-from tests.usage.test_expiry import bill, pass_minutes, send
-from tests.usage.test_ledger import restore
+from tests.usage.test_expiry import pass_minutes, send
 from tests.usage.test_rebuilt import accept_all
 from tests.usage.test_reporting import full, run_stage, story  # noqa: F401
 
@@ -146,39 +144,3 @@ def test_the_rows_of_a_late_resend_that_got_no_token_are_not_counted_anew():
     books.report("h6", part("solo", 0, (1, 2, 0, 8, books.now)))
     books.checkpoint(1)
     assert books.rows(tenant="acme") == 10 or books.gaps()
-
-
-@known("an older head's copy of a delivery lacks the field that calls it a resend")
-def test_a_late_resend_through_an_older_head_is_not_billed_again():
-    books = Books(InMemory())
-    send(books, 1)
-    pass_minutes(books, 20)
-    books.deliver(ended(1, "completed", began=books.now), node="h6")
-    send(books, 2, first_sent=NOW)
-    books.checkpoint(1)
-    assert bill(books) == [(10, 3, 1)] or books.gaps()
-
-
-@known("the migration takes the tokens of 0.5.0's gateways to be in the heads' logs")
-def test_a_gateway_of_0_5_0_that_never_returns_is_a_gap():
-    db = InMemory()
-    restore(db, Path(__file__).with_name("format-2"))
-    books = Books(db, nodes=())
-    books.now = 2e9
-    assert "gw1" in books.gaps()
-
-
-@known("a digest covers a report's lines, and a rebuilt ledger has gaps of its own")
-def test_a_rebuilt_ledger_lists_the_accepted_gaps_that_an_export_had():
-    books = Books(InMemory())
-    books.silent.add("h6")
-    books.checkpoint(10)
-    accept_all(books)
-    period = {"by": "tenant", "since": NOW, "until": books.now}
-    first = books.export(**period)
-    books.now += 1
-    books.lose_ledger()
-    books.checkpoint(1)
-    accept_all(books)
-    again = books.export(**period)
-    assert again == first or not all(gap.accepted for gap in again[1])

@@ -79,6 +79,8 @@ class Orphan(Struct, array_like=True, gc=False):
     """The dates of its first fact, and of the first of an earlier sending."""
     resent_at: float = 0
     """The date at which a gateway first called it a resend."""
+    arrived: float = NEVER
+    """When the earliest known resend did."""
 
 
 class Request(Struct, array_like=True, gc=False):
@@ -96,6 +98,8 @@ class Request(Struct, array_like=True, gc=False):
     orphan: Orphan | None = None
     delays: tuple[tuple[float, float], ...] = ()
     """What is dated between two of these times counts at the second. The latest come first."""
+    copied_at: float = 0
+    """When a sending with tokens arrived, while only a head's copy says that it was no resend."""
 
     def attempt(self, session: int) -> Attempt | None:
         for attempt in self.attempts:

@@ -101,7 +101,9 @@ class _News(msgspec.Struct, gc=False):
     resends: list[tuple[float, float, float]] = []
     """When each arrived, its date, and its `first_sent`."""
     has_first_sending: bool = False
-    """A sending that was no resend has passed on a token."""
+    """By its gateway's own word, a sending that was no resend has passed on a token."""
+    copied_at: float = NEVER
+    """When the earliest such one arrived, by a head's copy. An older head calls none a resend."""
 
 
 class _Dating(NamedTuple):
@@ -111,6 +113,7 @@ class _Dating(NamedTuple):
     now: float
     logged_at: float
     is_prompt: bool
+    is_copy: bool
 
 
 class Booking:
@@ -205,7 +208,7 @@ class Booking:
             put_ring(self._db, ring_id, ring)
         self._deliveries += entry.deliveries
         is_prompt = author.booked_through > self._horizon
-        dating = _Dating(earliest, now, min(entry.at, now), is_prompt)
+        dating = _Dating(earliest, now, min(entry.at, now), is_prompt, arrival.role == "agent")
         self._datings += [dating] * len(entry.deliveries)
         for part in entry.parts:
             self._parts[part.ring].append((part, earliest, now))
@@ -258,7 +261,7 @@ class Booking:
             account.run = replace(account.run, ended_at=min(account.run.ended_at, at))
 
     def _take_delivery(self, delivery: Delivery, dating: _Dating) -> None:
-        earliest, now, logged_at, is_prompt = dating
+        earliest, now, logged_at, is_prompt, is_copy = dating
         began = delivery.began if 0 < delivery.began < now + AHEAD_S else now
         at = began if began > earliest else earliest
         tenant, named_at = self._tenants.get(delivery.tenant) or (tenant_id(delivery.tenant), NEVER)
@@ -273,8 +276,10 @@ class Booking:
             news.running_at = max(news.running_at, logged_at)
         if delivery.first_sent:
             news.resends.append((began, at, delivery.first_sent))
-        else:
+        elif not is_copy:
             news.has_first_sending |= _has_tokens(claim)
+        elif _has_tokens(claim):
+            news.copied_at = min(news.copied_at, began)
         news.completion_id = delivery.completion_id
 
     def _about(self, key: Key, tenant: int, began: float, at: float) -> _News:
@@ -417,6 +422,12 @@ class Booking:
         since = min(request.first, news.first) if is_resent else news.first
         # Safeguard: a request's earlier count is taken back
         self._count(request, key[1], since, -1)
+        if news.has_first_sending:
+            request.copied_at = 0
+        elif news.copied_at < (request.copied_at or NEVER) and (
+            request.copied_at or request.orphan or not any(map(_has_tokens, request.claims))
+        ):
+            request.copied_at = news.copied_at
         if is_resent:
             self._follow_resends(key, request, news)
         if news.first < request.first:
@@ -439,6 +450,11 @@ class Booking:
         orphan = request.orphan
         expired = self._expired_through + LONG_S
         began = min((arrived for arrived, _, _ in news.resends), default=NEVER)
+        arrived = min(began, orphan.arrived if orphan else NEVER)
+        has_tokens = any(map(_has_tokens, request.claims))
+        if request.copied_at:  # Only the copy of a sending before any known resend shows anything.
+            has_tokens = request.copied_at < arrived
+            request.copied_at *= has_tokens
         # Rows that are merely earlier may be of another resend, whose gateway has not said so.
         began = min([began, *(first + SKEW_S for _, _, first in news.resends if first <= expired)])
         if orphan is None:
@@ -446,14 +462,14 @@ class Booking:
             may_be_gone = first_sent <= max(expired, self._forgot_at)
             known_since = min([request.first, *(each.began for each in request.attempts)])
             # Under a loader with a slower clock, a resend may seem to have come first.
-            is_counted = news.has_first_sending or any(map(_has_tokens, request.claims))
+            is_counted = news.has_first_sending or has_tokens
             if not may_be_gone or known_since < began or is_counted:
                 return
             orphan = Orphan(began, at, resent_at=at)
-        orphan.began = min(orphan.began, began)
+        orphan.began, orphan.arrived = min(orphan.began, began), arrived
         was_since = orphan.since
         orphan.since = min(was_since, max(min(request.first, news.first), self._closed))
-        if news.began < orphan.began or news.has_first_sending:
+        if news.began < orphan.began or news.has_first_sending or news.copied_at < arrived:
             orphan.until = min(orphan.until, news.first)
             if self._closed <= orphan.since and orphan.until <= max(orphan.resent_at, was_since):
                 orphan.until = orphan.since
