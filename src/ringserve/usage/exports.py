@@ -7,8 +7,10 @@ Use it inside a `transaction`.
 
 import hashlib
 from collections.abc import Iterable, Mapping
+from itertools import combinations, islice
 
 import msgspec
+from msgspec.structs import replace
 
 from ringserve.protocol.usage import Answer, Gap, Line, Query, Run
 from ringserve.sql import Database
@@ -19,6 +21,9 @@ from ringserve.usage.tables import HOUR_S
 MAX_EXPORTS = 1000
 """Past this the oldest digests go, and those of whole hours, which are the bills, go last."""
 CHANGED = "this was once reported complete with other counts, which the ledger no longer has"
+RELISTED = "this was once reported with the same counts and other accepted gaps, which were lost"
+MAX_CHOICES = 5000
+"""Of gaps, that are tried in search of those that an export listed."""
 
 
 class Export:
@@ -28,21 +33,27 @@ class Export:
         asked = query.by, query.generation, query.tenant, query.request, query.since, until
         self._hash = hashlib.blake2b(msgspec.msgpack.encode(asked), digest_size=7)
         self._key = self._hash.hexdigest()
+        self._paged = self._hash.copy()
+        """As earlier releases made it, with the range after every page."""
+        self._range = b""
         self._until = until
         self._now = now
         self._gaps: list[Gap] = []
 
     def add(self, lines: Iterable[Line], answer: Answer) -> None:
-        for line in *lines, (answer.since, answer.until):
-            self._hash.update(msgspec.msgpack.encode(line))
+        data = b"".join(map(msgspec.msgpack.encode, lines))
+        self._range = msgspec.msgpack.encode((answer.since, answer.until))
+        self._hash.update(data)
+        self._paged.update(data + self._range)
         self._gaps += (gap for gap in answer.gaps if gap not in self._gaps)
 
     def conclude(self, db: Database, doubts: Iterable[Gap]) -> list[Gap]:
         """The report's gaps. `doubts` stand only where no digest shows that they are needless."""
-        plain = (int.from_bytes(self._hash.digest()) + 1) * 2
+        earlier = _digests(db, self._key)
+        plain = _digest(self._paged)
+        if not earlier & {plain, plain + 1}:
+            plain = _digest(self._hash, self._range)
         with_gaps = plain + 1
-        sql = "SELECT digest FROM usage_exports WHERE query = ?"
-        earlier = {digest for (digest,) in db.execute(sql, (self._key,))}
         if earlier == {plain}:
             return []  # Whatever was lost since, it took nothing from these lines.
         found = [*self._gaps, *doubts]
@@ -50,8 +61,35 @@ class Export:
             return found
         if earlier - {plain, with_gaps}:
             return [*found, make_gap(self._key, CHANGED, 0, self._until)]
-        _put(db, [(with_gaps if found else plain, self._key, self._until, self._now)])
+        if listed := _digests(db, gaps_key := f"{self._key}g"):
+            _put(db, [(with_gaps, self._key, self._until, self._now)])
+            return self._as_listed(found, listed)
+        rows = [(with_gaps, self._key), (self._digest_of(found), gaps_key)]
+        rows = rows if found else [(plain, self._key)]
+        _put(db, [(*row, self._until, self._now) for row in rows])
         return found
+
+    def _digest_of(self, found: Iterable[Gap]) -> int:
+        return _digest(self._hash, msgspec.msgpack.encode(tuple(found)))
+
+    def _as_listed(self, found: list[Gap], listed: set[int]) -> list[Gap]:
+        """The lines are as they were, so the gaps that came since have taken nothing from them."""
+        choices = (some for size in range(len(found)) for some in combinations(found, size + 1))
+        for some in found, *islice(choices, MAX_CHOICES):
+            if self._digest_of(some) in listed:
+                return list(some)
+        return [*found, replace(make_gap(self._key, RELISTED, 0, self._until), accepted=True)]
+
+
+def _digest(start: hashlib.blake2b, end: bytes = b"") -> int:
+    whole = start.copy()
+    whole.update(end)
+    return (int.from_bytes(whole.digest()) + 1) * 2
+
+
+def _digests(db: Database, key: str) -> set[int]:
+    sql = "SELECT digest FROM usage_exports WHERE query = ?"
+    return {digest for (digest,) in db.execute(sql, (key,))}
 
 
 def _put(db: Database, rows: Iterable[tuple[int, str, float, float]]) -> None:

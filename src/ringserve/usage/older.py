@@ -162,8 +162,9 @@ def _from_format_2(db: Database) -> list[Account]:
         since = min(since, closed_at, last_seen)
         is_gone = seen < last_seen - GONE_S
         ended_at = min(closed_at, max(seen, since) + GONE_S if is_gone else math.inf, NEVER)
-        # No more is awaited of a gateway, whose tokens heads logged too, or of an unused agent.
-        is_idle = role == "gateway" or (not has_stages and fields[11] <= through)
+        # No more is awaited of an unused agent, or of a killed gateway whose whole log is booked.
+        is_unused = not has_stages and fields[11] <= through
+        is_idle = any(fields[12:13]) if role == "gateway" else is_unused
         idle_since = max(since, through) if is_idle else NEVER
         run = Run(number, role, host, since, idle_since, ended_at=ended_at)
         accounts.append(account := Account(run, position, through, whole))
