@@ -18,6 +18,7 @@ OLD_SPARES = (
     f'mkdir -p "$0/usage/log" && for n in $(seq {MIN_SPARES}); '
     f'do fallocate -l {SPARE_BYTES} "$0/usage/$n.spare"; done'
 )
+BEFORE = {"upgraded": OLD_SPARES, "compressed": 'btrfs property set "$0" compression zstd'}
 SHARED = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
@@ -45,9 +46,9 @@ def fill(folder):
             subprocess.run(["sync", "--file-system", folder], check=True)
 
 
-@pytest.mark.parametrize("disk", ["new", "upgraded", pytest.param("snapshot", marks=SHARED)])
+@pytest.mark.parametrize("disk", [*BEFORE, "new", pytest.param("snapshot", marks=SHARED)])
 def test_a_stage_serves_on_when_its_btrfs_is_full(btrfs, machines, monkeypatch, disk):  # noqa: F811
-    before = OLD_SPARES if disk == "upgraded" else "true"
+    before = BEFORE.get(disk, "true")
     monkeypatch.setattr(conftest, "SMALL_DISK", f'{BTRFS} && {before} && exec "$@"')
     machines.small_disks = {"h2"}
     keys = machines.write_api_keys({"acme": KEY})

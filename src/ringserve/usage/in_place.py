@@ -13,12 +13,17 @@ from pathlib import Path
 GET_FLAGS, SET_FLAGS = 0x80086601, 0x40086602
 NO_COPY = 0x00800000
 """`FS_NOCOW_FL`. A file takes it from its folder when it is made."""
+COMPRESSION = 0x4 | 0x400
+"""`FS_COMPR_FL` and `FS_NOCOMP_FL`. btrfs refuses either beside it."""
 FLAGS = struct.Struct("I")
 
 
 def ask_for(folder: Path) -> None:
     with suppress(OSError):
-        _ioctl(folder, SET_FLAGS, _ioctl(folder, GET_FLAGS) | NO_COPY)
+        flags = _ioctl(folder, GET_FLAGS)
+        if flags & COMPRESSION:  # It also refuses to drop the one and take the other at once.
+            _ioctl(folder, SET_FLAGS, flags := flags & ~COMPRESSION)
+        _ioctl(folder, SET_FLAGS, flags | NO_COPY)
 
 
 def is_lacking(file: Path) -> bool:
