@@ -113,6 +113,8 @@ class Database:
         """Once connected: whether the URL names several servers."""
         self.waiting_since: float | None = None
         """When the statement under way began. Any thread may read it."""
+        self.tables_seen: set[str] = set()
+        """Those that `has_table` has ever found on a server."""
         self._alone = False
         """It was opened on a full disk, in a way that keeps other connections out."""
         self._connection: Any = None
@@ -178,7 +180,9 @@ class Database:
     def has_table(self, name: str) -> bool:
         if self.path:
             return bool(self.execute("SELECT 1 FROM sqlite_master WHERE name = ?", (name,)))
-        return bool(self.execute("SELECT 1 WHERE to_regclass(?) IS NOT NULL", (name,)))
+        if found := bool(self.execute("SELECT 1 WHERE to_regclass(?) IS NOT NULL", (name,))):
+            self.tables_seen.add(name)
+        return found
 
     def weakness(self) -> str:
         """Inside `transaction`: why a commit is less safe than the set-up suggests, if it is."""

@@ -4,7 +4,7 @@ import asyncio
 import os
 import shutil
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from unittest.mock import Mock
 
 import pytest
@@ -341,6 +341,17 @@ def test_a_ledger_that_a_dump_has_doubled_does_not_end_the_loader(url):
     assert isinstance(ledger_error_after_a_dump_met_its_tables(url), StoreError)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it makes its dropped tables again")
-def test_the_ledger_outlives_a_dump_that_is_restored_under_its_leader(url):
-    assert ledger_error_after_a_dump_met_its_tables(url) is None
+@pytest.mark.parametrize(
+    "journal", ["ALTER TABLE journal DROP CONSTRAINT journal_pkey", "DROP TABLE journal", None]
+)
+def test_the_ledger_makes_no_tables_while_a_dump_is_restored_under_its_leader(url, journal):
+    drops = [f"DROP TABLE usage_{name}" for name in tables.TABLES]
+    with closing(Database(url, "ledger")) as database:
+        for _ in range(2):
+            with tables.transaction(database):
+                pass
+        change(url, *drops, *filter(None, [journal]))
+        with suppress(StoreError), tables.transaction(database):
+            pass
+        with database.transaction():
+            assert database.has_table("usage_ledger") == (journal is None)

@@ -129,10 +129,18 @@ def transaction(db: Database) -> Iterator[float]:
     """A transaction that excludes any other loader's. Gives the horizon."""
     with _naming_damage(), db.transaction():
         if not db.has_table("usage_ledger"):
+            if not db.path and "usage_ledger" in db.tables_seen:
+                _await_restore(db)
             create(db)
         if db.path:
             db.execute(f"PRAGMA cache_size = -{CACHE_KIB}")
         yield upgrade(db)
+
+
+def _await_restore(db: Database) -> None:
+    """A dump drops the journal's key before these tables, and makes it after their rows."""
+    if not db.execute("SELECT 1 FROM pg_index WHERE indrelid = to_regclass('journal')"):
+        raise StoreError("the ledger's tables have gone; let the restore finish")
 
 
 def upgrade(db: Database) -> float:
