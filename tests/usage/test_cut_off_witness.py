@@ -15,6 +15,7 @@ from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.handshake import Hello, Identity
 from ringserve.protocol.link import dial_loader, serve
 from ringserve.protocol.usage import NEVER
+from ringserve.state_file import StateFile
 from ringserve.usage.touch import AWAY_S, Touch
 from tests.usage.test_reporting import story, until  # noqa: F401
 
@@ -134,3 +135,50 @@ def test_a_process_whose_name_another_has_taken_is_not_current():
     fleet.gateways["g"] = Node(0, "gateway", new, 0, sent=sent, sequence=5)
     assert fleet.is_current(new, 5)
     assert not (fleet.is_current(old, 5) or fleet.is_current(new, 6))
+
+
+def test_a_loader_whose_store_hangs_shows_that_none_leads_only_if_it_has_no_standby():
+    for loaders in "a", "ab":
+        touch = Touch()
+        touch.heard(100, loaders)
+        touch.heard(105, loaders, is_outdated=True, is_stalled=True)
+        assert bool(touch.check(110)) == (loaders == "ab")
+
+
+def test_a_store_that_hung_before_it_was_lost_leaves_no_gap(story, monkeypatch):
+    async def tell(world):
+        async with world.gateway() as reporter:
+            async with world.loader():
+                assert await world.usage() == (0, "")
+                left_at = reporter._now()
+                with monkeypatch.context() as patch:
+                    patch.setattr(type(world.journal), "runs_known_at", left_at)
+                    world.journal.fleet.is_current = lambda peer, sequence: False
+                    await until(lambda: reporter._now() > left_at + AWAY_S + 1)
+                world.journal.fleet.is_current = lambda peer, sequence: True
+            world.lose_ledger()
+            world.journal.state = State(runs=world.journal.state.runs, lost=True)
+            async with world.loader():
+                assert await world.usage() == (0, "")
+
+    story(tell)
+
+
+def test_a_lost_journal_is_a_gap_if_its_only_witness_could_not_store_its_assignment(story):
+    async def tell(world):
+        state = StateFile(world.folder / "no such folder", "c")
+        async with world.gateway() as reporter, world.running(state.run(lambda *_: None)):
+            reporter.may_forget = state.is_behind
+            async with world.loader():
+                assert await world.usage() == (0, "")
+                state.keep(Assignment(1, 5, 0, (), Tombstones(), {}))
+                left_at = reporter._now()
+                await until(lambda: reporter._now() > left_at + AWAY_S + 1)
+            world.lose_ledger()
+            world.journal.state = State(runs=world.journal.state.runs, lost=True)
+            async with world.loader():
+                assert "journal was lost" in (await world.usage())[1]
+            (world.folder / "no such folder").mkdir()
+            await until(lambda: not state.is_behind())
+
+    story(tell)

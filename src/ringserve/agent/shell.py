@@ -77,6 +77,7 @@ async def run(
     state = StateFile(state_dir, identity.cluster.id)
     core = AgentCore(identity.name, identity.incarnation, state.read())
     reporter = Reporter(identity, state_dir)
+    reporter.may_forget = state.is_behind
     keys = KeyKeeper(KeyLog(state_dir))
     async with asyncio.TaskGroup() as tasks:
         shell = Shell(

@@ -219,6 +219,8 @@ class Collect(Struct, frozen=True, tag=True):
     """An earlier loader's clock was ahead of it."""
     is_outdated: bool = False
     """The node has not confirmed its latest assignment, so it may not know every run."""
+    is_stalled: bool = False
+    """The loader has admitted no run since the node was current, as when its store hangs."""
 
 
 class Trouble(Struct, frozen=True, tag=True):

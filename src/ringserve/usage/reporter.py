@@ -49,6 +49,8 @@ class Reporter:
     def __init__(self, identity: Identity, state_dir: Path, disk: Disk = REAL_DISK) -> None:
         self.running: Callable[[], list[Delivery]] = list
         """Gives what a gateway has passed on so far, for each request that is under way."""
+        self.may_forget: Callable[[], bool] = bool
+        """Whether the node has yet to store its assignment. Its log then vouches for no memory."""
         self._identity = identity
         self._scribe = Scribe(state_dir, identity.role, identity.name, identity.incarnation, disk)
         self.streams = Streams(path_of(disk.memory, identity.incarnation))
@@ -85,7 +87,8 @@ class Reporter:
 
     def _refused(self, address: str) -> None:
         self._check_touch()
-        self._touch.vacant(self._now(), address)
+        if not self.may_forget():
+            self._touch.vacant(self._now(), address)
 
     def assigned(self, assignment: Assignment) -> None:
         """Take an agent's assignment, before any row of it runs."""
@@ -220,7 +223,12 @@ class Reporter:
                 self._check_touch()
                 self._ahead_s = message.now - clock.now()
                 loaders = self._identity.cluster.settings.loaders
-                away = self._touch.heard(message.now, loaders, is_outdated=message.is_outdated)
+                away = self._touch.heard(
+                    message.now,
+                    loaders,
+                    is_outdated=message.is_outdated or self.may_forget(),
+                    is_stalled=message.is_stalled and not self.may_forget(),
+                )
                 self._note_away(away)
                 self._scribe.clock_went_back = message.went_back
                 if message.through > self._asked:

@@ -35,7 +35,7 @@ from ringserve.usage.booking import Arrival
 from ringserve.usage.exports import Export
 from ringserve.usage.ledger import Ledger
 from ringserve.usage.search import Collected, Search
-from ringserve.usage.tables import DamageError
+from ringserve.usage.tables import LONG_S, DamageError
 
 GATHER_S = 0.25
 """Reports wait this long to share a commit, unless a backlog waits or all of them have come."""
@@ -77,6 +77,10 @@ class _Node:
     busy_until: float = 0
     """Until then, a query waits for the node's reports to be booked."""
     trouble: wire.Trouble | None = None
+    reviewed_at: float = 0
+    """The loader's `runs_known_at` at the last `Collect`."""
+    missed: float = math.inf
+    """Since it was last current, how many of those found that the loader had acted."""
 
     @property
     def name(self) -> tuple[str, str]:
@@ -100,6 +104,8 @@ class LedgerService:
         self._expire_at = self._began_at + EXPIRE_AFTER_S
         self._nodes: dict[int, _Node] = {}
         """By run."""
+        self._caught_up_at: dict[tuple[str, str], float] = {}
+        """When each node, under any of its runs, last had no backlog."""
         self._waiting: list[tuple[Arrival, asyncio.Future[wire.Booked]]] = []
         self._exports: WeakKeyDictionary[Link, Export] = WeakKeyDictionary()
         """Of the reports that have further pages."""
@@ -152,7 +158,11 @@ class LedgerService:
         now = self._now()
         went_back = any(now < gap.until for gap in self._rewinds)
         is_current = self._loader.fleet.is_current(node.link.peer, self._loader.state.sequence)
-        node.link.send(wire.Collect(node.asked, now, went_back, not is_current))
+        has_acted = self._loader.runs_known_at > node.reviewed_at
+        node.reviewed_at = max(node.reviewed_at, self._loader.runs_known_at)
+        node.missed = 0 if is_current else node.missed + has_acted
+        is_stalled = not has_acted and node.missed <= 1
+        node.link.send(wire.Collect(node.asked, now, went_back, not is_current, is_stalled))
 
     async def run(self) -> None:
         beating = asyncio.create_task(self._show_life())
@@ -192,6 +202,7 @@ class LedgerService:
                     break
 
     def _hang_up(self) -> None:
+        self._caught_up_at.clear()
         for node in self._nodes.values():
             node.link.abort()
         for _, booked in self._waiting:
@@ -246,7 +257,9 @@ class LedgerService:
             self._waiting.append((Arrival(*node.name, self._now(), message), future))
             self._work.set()
             node.has_caught_up |= not message.more
-            if not node.has_caught_up:
+            # What a quick restart brings is too young for any of its details to expire.
+            is_young = clock.now() < self._caught_up_at.get(node.name, -math.inf) + LONG_S
+            if not (node.has_caught_up or is_young):
                 self._expire_at = clock.now() + EXPIRE_AFTER_S
             behind = message.collected < node.asked
             if message.more or behind or len(self._waiting) >= len(self._nodes):
@@ -254,6 +267,8 @@ class LedgerService:
             booked = await future
             if booked.positions[message.run] >= message.end:
                 node.collected = max(node.collected, min(message.collected, node.asked))
+                if not message.more:
+                    self._caught_up_at[node.name] = clock.now()
         node.link.send(booked)
         node.busy_until = clock.now() + COLLECT_S
 

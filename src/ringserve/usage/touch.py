@@ -22,10 +22,17 @@ class Touch:
         self._away_since = 0.0
 
     def heard(
-        self, now: float, loaders: Iterable[str], *, is_outdated: bool = False
+        self,
+        now: float,
+        loaders: Iterable[str],
+        *,
+        is_outdated: bool = False,
+        is_stalled: bool = False,
     ) -> tuple[float, float] | None:
         """From the leader, whose clock may be another than the last one's. `check` first."""
         if is_outdated and self._heard_at:
+            if is_stalled and len(self._vacant_at) == 1:  # A standby may have taken over from it.
+                self._vacant_at = dict.fromkeys(self._vacant_at, now)
             return None
         since, self._away_since = self._away_since, 0
         self._heard_at = now
