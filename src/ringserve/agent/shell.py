@@ -109,6 +109,7 @@ def _fail_hard(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None
     error = context.get("exception")
     log.error("%s", context["message"], exc_info=error)
     if "handle" in context or "callback" in context["message"]:
+        logging.shutdown()  # The line is only queued so far.
         os._exit(1)
 
 
