@@ -19,6 +19,8 @@ On 12,000 random texts the result did not depend on how they were divided, and o
 I also put every such rule into the strict tools' grammar, and the lexer ran out of fuel. So under a grammar only the rule of the line
 break is new. On SmolLM2's vocabulary the grammar that I had tried needed over 300,000 of the 1,000,000 allowed, and today's needs less.
 
+[A later fix](bug-quoted-block-loses-a-strict-call.md) changed the rules for line breaks and quoted closing tags again.
+
 **Cost.** Such calls do not stream. The rules are now of version 4, so every node must be upgraded before the next load. A generation of
 version 3 keeps its grammars, has its answers with tools checked at their end, and ends one in `model_error` if the two versions read it differently.
 

@@ -16,7 +16,7 @@ A file that was just made, and is still empty, waits for that close whatever the
 **Not taken.** The tester suggested waiting after any write. But `truncate(2)` and `link(2)` are followed by no close, so a revocation
 made with them would never count.
 
-**Cost.** If `truncate(2)` empties the file just while a reader has it open, that counts only at the next save. The log says so.
+**Cost.** If `truncate(2)` empties the file just while a reader has it open, that counted only at the next save. [A later fix](bug-emptied-keys-file-never-revokes.md) bounds that.
 
 **What cannot be fixed.** A second program that opens the file for writing, as `touch` does, ends the wait. Its events are those of a
 reader that stays while the writer closes, and then the empty file must revoke. That case of the second test is expected to fail.

@@ -15,6 +15,7 @@ from ringserve.writers import Writers
 REREAD_S = 0.5
 LOOK_S = 0.1
 WRITER_S = 5.0
+LIKELY_WRITER_S = 60.0
 SETTLED_LOOKS = 7
 """A file that has looked the same so often is no longer being saved. That is under a second."""
 
@@ -84,7 +85,7 @@ class Watch:
 
     def look(self, found: object, take: Callable[[], None]) -> None:
         """Call every `LOOK_S`. If `take` raises `RingserveError`, it is tried again later."""
-        self.writers.follow()
+        self.writers.look()
         self._looks = self._looks + 1 if found == self._seen else 1
         self._seen = found
         if found != self._in_use and self._looks % SETTLED_LOOKS == 0:
@@ -99,10 +100,12 @@ class Watch:
         """Raise if the file is open for writing.
 
         A writer may never close it, so only an empty file is waited for beyond `WRITER_S`.
+        One that is only likely may not exist, and must not put off a revocation for ever.
         """
         with suppress(OSError):
-            is_recent = self._looks * LOOK_S < WRITER_S
-            if self.writers.any() and (is_recent or not self._path.stat().st_size):
+            waited_s = self._looks * LOOK_S
+            is_open = self.writers.any(or_likely=waited_s < LIKELY_WRITER_S)
+            if is_open and (waited_s < WRITER_S or not self._path.stat().st_size):
                 raise RingserveError(f"{self._path} is still open for writing")
 
 

@@ -10,17 +10,19 @@ import os
 import signal
 import struct
 import weakref
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
 _MODIFY, _CLOSE_WRITE, _CLOSE_NOWRITE, _OPEN, _CREATE = 0x2, 0x8, 0x10, 0x20, 0x100
+_ATTRIB = 0x4
 _REPLACED = 0x40 | 0x80 | 0x200
 """The name was moved from or to, or deleted."""
 _OVERFLOW, _IGNORED, _EXCL_UNLINK = 0x4000, 0x8000, 0x4000000
-_WANTED = _MODIFY | _CLOSE_WRITE | _CLOSE_NOWRITE | _OPEN | _CREATE | _REPLACED
+_WANTED = _MODIFY | _ATTRIB | _CLOSE_WRITE | _CLOSE_NOWRITE | _OPEN | _CREATE | _REPLACED
 _EVENT = struct.Struct("iIII")
+_FRESH_LOOKS = 3
 
 _libc = ctypes.CDLL(None)
 
@@ -35,18 +37,23 @@ class Writers:
         """The file's watch, and its folder's with its name. Only the folder shows a new file from
         its start, and only the file one that is mounted by itself."""
         self._opens: Counter[int] = Counter()
+        self._earlier_opens: deque[Counter[int]] = deque([Counter()], _FRESH_LOOKS)
         self._changed: set[int] = set()
         """The watches that have seen a write, and no writer's close since."""
         self._made: set[int] = set()
         """The same, of a file's creation. Its maker's `open` may be merged with a reader's."""
         self._held: set[int] = set()
-        """Those whose write came through an open file. Only a writer's close ends that, since
-        readers that open at one instant are merged, and so their closes can use up the count."""
+        """Those whose write came with an `open`, so that a writer is likely whatever the count.
+        Readers that open at one instant are merged, and so their closes can use that up."""
         self._suspected: set[int] = set()
         self.follow()
 
+    def look(self) -> None:
+        """Call this often and evenly. The kernel keeps only so many events, and times none."""
+        self.follow()
+        self._earlier_opens.append(self._opens.copy())
+
     def follow(self) -> None:
-        """Call this often, since the kernel keeps only so many events."""
         for watch, mask, name in self._read():
             if mask & _OVERFLOW:
                 self._opens.clear()
@@ -73,13 +80,14 @@ class Writers:
         """
         self.follow()
         # On older kernels a truncation comes ahead of its `open`. Once could be a passing reader.
-        suspected = {watch for watch in self._changed if self._opens[watch]}
+        suspected = {watch for watch in self._changed if self._is_just_opened(watch)}
         self._held |= suspected & self._suspected
         self._suspected = suspected
         with suppress(OSError):
             os.close(os.open(Path(os.path.realpath(self._path)).parent, os.O_RDONLY))
 
-    def any(self) -> bool:
+    def any(self, *, or_likely: bool) -> bool:
+        """`or_likely`: also if none is counted, but the events are those of a hidden one."""
         self.before_reading()
         try:
             with self._path.open("rb") as file:
@@ -90,8 +98,12 @@ class Writers:
         except OSError:
             self.follow()
             is_open = any(self._opens[watch] for watch in self._changed)
-            return is_open or bool(self._held) or self._is_just_made()
+            return is_open or (or_likely and (bool(self._held) or self._is_just_made()))
         return False
+
+    def _is_just_opened(self, watch: int) -> bool:
+        """A reader that has long had it open says nothing of who writes now."""
+        return self._opens[watch] > min(opens[watch] for opens in self._earlier_opens)
 
     def _is_just_made(self) -> bool:
         """A link makes a name too, with no close to come, but it changes the file's `ctime`."""
@@ -107,8 +119,10 @@ class Writers:
             self._changed.add(watch)
             if mask & _CREATE:
                 self._made.add(watch)
-            elif self._opens[watch] or watch in self._made:
+            elif self._is_just_opened(watch) or watch in self._made:
                 self._held.add(watch)
+        elif mask & _ATTRIB:
+            self._held |= self._made & {watch}  # Its `ctime` no longer tells it from a link.
         elif mask & _CLOSE_NOWRITE:
             self._opens[watch] = max(0, self._opens[watch] - 1)
         else:

@@ -494,3 +494,37 @@ def test_a_bound_that_no_float_holds_is_not_rounded_outwards(sign):
     matcher = compiled({"type": "number", "minimum": low, "maximum": high})
     assert takes(matcher, str(low + 50))
     assert not takes(matcher, str(low - 1)) and not takes(matcher, str(high + 1))
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        {"properties": {"abc": {}}, "propertyNames": {"enum": ["b"]}},
+        {"properties": {"abc": {"type": "string", "pattern": "^x$", "minLength": 2}}},
+        {"properties": {"abc": {"type": "string", "enum": ["x"], "format": "date"}}},
+        {"propertyNames": {"enum": ["b"]}},
+        {"patternProperties": {"^abc": {}}, "propertyNames": {"enum": ["b"]}},
+    ],
+)
+@pytest.mark.parametrize("more", [{}, {"additionalProperties": False}])
+def test_an_optional_part_that_nothing_fits_leads_into_no_dead_end(schema, more):
+    properties = schema.get("properties", {}) | {"b": {"const": 1}}
+    start = compiled(schema | {"type": "object", "properties": properties} | more)
+    assert takes(start, '{"b":1}')
+    assert not meets_a_dead_end(start, '{"abc":') and not meets_a_dead_end(start, '{"b":1,')
+
+
+def meets_a_dead_end(start, text):
+    matcher = start.deep_copy()
+    for byte in text.encode() + b" " * 30:
+        if not matcher.try_consume_tokens([byte]):
+            break
+        matcher.compute_bitmask()
+    return matcher.is_error()
+
+
+@pytest.mark.xfail(strict=True, reason="the search for such parts is bounded")
+def test_a_part_that_nothing_fits_is_found_after_hundreds_that_need_a_check():
+    sound = {f"k{n}": TEXT | {"pattern": "^x+$", "maxLength": n + 1} for n in range(400)}
+    properties = sound | {"abc": TEXT | {"pattern": "^x$", "minLength": 2}}
+    assert not meets_a_dead_end(compiled({"properties": properties}), '{"abc":')

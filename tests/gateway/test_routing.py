@@ -462,6 +462,21 @@ def test_a_request_that_names_a_canary_draws_no_other_there():
     assert route(rig, "an example", "its answer", "another").generation == 1
 
 
+def test_a_resend_to_a_canary_draws_no_other_request_there():
+    rig = Rig(load(1, a=SERVING), load(2, share=1e-9, b=SERVING))
+    route(rig, "an example", "its answer", "one", generation=2)
+    [client] = rig.clients.values()
+    assert route(rig, "an example", "its answer", "one", key=str(client.heading.id)).generation == 2
+    assert route(rig, "an example", "its answer", "another").generation == 1
+
+
+def test_a_request_that_names_the_main_generation_takes_no_conversation_off_a_canary():
+    rig = Rig(load(1, a=SERVING), load(2, share=1.0, b=SERVING))
+    assert route(rig, "a topic").generation == 2
+    assert route(rig, "a topic", "answer", "more", generation=1).generation == 1
+    assert route(rig, "a topic", "answer", "more").generation == 2
+
+
 def test_a_canary_takes_no_conversation_of_a_retired_generation():
     rig = Rig(load(1, a=SERVING))
     route(rig, "a topic")

@@ -572,7 +572,7 @@ def test_the_count_that_outlives_a_kill_has_only_what_has_left(tmp_path, more):
 @pytest.mark.parametrize(
     "more",
     [
-        1024,
+        512,
         pytest.param(
             1, marks=pytest.mark.xfail(strict=True, reason="a piece that has begun counts whole")
         ),

@@ -10,7 +10,7 @@ import pytest
 
 from ringserve.api.errors import ApiError
 from ringserve.errors import RingserveError
-from ringserve.files import LOOK_S, SETTLED_LOOKS, WRITER_S, keep_reading
+from ringserve.files import LIKELY_WRITER_S, LOOK_S, SETTLED_LOOKS, WRITER_S, keep_reading
 from ringserve.gateway.tenants import ApiKeys, Budget
 from ringserve.proof.local import HANG_S
 from ringserve.protocol.sessions import Share
@@ -193,6 +193,45 @@ def test_readers_whose_opens_are_merged_hide_no_writer(
     look(keys)
     with pytest.raises(ApiError):
         keys.tenant(b"Bearer old")
+
+
+READER_STAYS = pytest.mark.xfail(strict=True, reason="an open does not say whether it is to write")
+
+
+@pytest.mark.parametrize(
+    ("open_s", "closes", "within_s"),
+    [
+        (0.5, True, 1),
+        (0, True, LIKELY_WRITER_S + 1),
+        pytest.param(0.5, False, 1, marks=READER_STAYS),
+    ],
+)
+def test_a_file_that_is_emptied_beside_a_reader_revokes(
+    tmp_path, monkeypatch, open_s, closes, within_s
+):
+    monkeypatch.setattr("fcntl.fcntl", Mock(side_effect=PermissionError))
+    keys, path = keys_from(tmp_path, b'a = "old"'), tmp_path / "keys.toml"
+    with path.open() as reader:
+        look(keys, round(open_s / LOOK_S))
+        os.truncate(path, 0)
+        look(keys, 3)
+        if closes:
+            reader.close()
+        look(keys, round(within_s / LOOK_S))
+        with pytest.raises(ApiError):
+            keys.tenant(b"Bearer old")
+
+
+def test_a_new_file_s_writer_is_waited_for_though_it_sets_the_mode(tmp_path, monkeypatch):
+    monkeypatch.setattr("fcntl.fcntl", Mock(side_effect=PermissionError))
+    keys, path = keys_from(tmp_path, b'a = "old"'), tmp_path / "keys.toml"
+    path.unlink()
+    with path.open("w"):
+        path.read_bytes()
+        while (found := path.stat()).st_ctime_ns == found.st_mtime_ns:
+            path.chmod(0o644)
+        look(keys, 3 * SETTLED_LOOKS)
+        assert keys.tenant(b"Bearer old") == "a"
 
 
 SECOND_WRITER = pytest.mark.xfail(strict=True, raises=ApiError, reason="a close names no opener")

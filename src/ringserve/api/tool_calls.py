@@ -11,7 +11,9 @@
   whole answer, also across a failover.
 - Thinking is content, wherever it begins and whatever it holds: a call in it is only a draft.
   A tag that is only mentioned begins none. Unless it is quoted, that is a guess. So calls after it
-  wait for the answer's end, and are drafts after all if a closing tag comes first.
+  wait for the answer's end, and are drafts after all if a closing tag comes first. That a quoted
+  closing tag ends a block is such a guess too.
+- A grammar cannot wait. Under one, blocks open and close just where it has them.
 - Under a `response_format`, only what begins as the grammar's calls do is a call. The rest is JSON.
 - Arguments are passed on as the model writes them, so only `all_whole` says that they are JSON.
 - What turns out to be no call is content. No text is lost but the calls' own framing.
@@ -40,7 +42,6 @@ _QUOTED = "[`\"']", "[`\"']"
 _IN_SENTENCE = "[^ \\t\\r\\n.!?>`\"'\u3002\uff01\uff1f] ?", "[^0-9A-Za-z<]"
 _IN_LINE = _IN_SENTENCE[0], r"[^0-9A-Za-z<\[\r\n]"
 _IN_CODE = r"[ (\n]`", r"[^<\[\r\n]"
-_IN_LIST = r"\n[-*] ", r"[^0-9A-Za-z<\[]"
 _AFTER_ARTICLE = "(The| the|An?| an?) ", "[ ,.]"
 _OPEN_QUOTE = f"[ (\\n]([`\"']|`{THINK} ?(\\.\\.\\.|\u2026) ?)"
 _LONGEST_LEAD = len(f" `{THINK} ... ")
@@ -60,11 +61,11 @@ def mentions(version: int, knows_thinking: bool, *, masked: bool) -> tuple[tuple
         return (_QUOTED,) if knows_thinking else (_QUOTED, _IN_SENTENCE)
     if masked:
         return (_QUOTED,) if knows_thinking else (_QUOTED, _IN_LINE)
-    return _IN_CODE, _QUOTED, *([_AFTER_ARTICLE] if knows_thinking else [_IN_LIST, _IN_LINE])
+    return _IN_CODE, _QUOTED, _AFTER_ARTICLE if knows_thinking else _IN_SENTENCE
 
 
-def _before_quoted_end(version: int, knows_thinking: bool) -> str:
-    """What comes before a `</think>` that closes nothing. A model that knows the tag means it."""
+def before_quoted_end(version: int, knows_thinking: bool) -> str:
+    """What comes before a `</think>` that is only quoted. A model that knows the tag means it."""
     return _OPEN_QUOTE if version > 3 and not knows_thinking else ""
 
 
@@ -117,14 +118,15 @@ class CallParser:
         self._version = version
         self._mentions = mentions(version, knows_thinking, masked=masked)
         self._guessed = False
-        """A tag that is not yet closed was taken for a mention, with no quotes to show it."""
+        """This may be inside a block after all."""
         self._doubt: _Doubt | None = None
         self._if_mention = ""
         """Right after a tag that opened a block: the next characters that would take that back."""
         self._opener, self._closer = _FRAMES[call_format]
         # With no opener, a grammar holds only a call that follows the very first closing tag.
         is_free = self._opener or not masked
-        self._quoted_end = _before_quoted_end(version, knows_thinking) if is_free else ""
+        self._quoted_end = before_quoted_end(version, knows_thinking) if is_free else ""
+        self._can_wait = bool(self._opener) and not masked
         self._name_first = call_format == "mistral_args"
         self._names = names
         self._one_call = one_call
@@ -137,6 +139,8 @@ class CallParser:
         self._thinking = thinking
         self._tail = ""
         """The end of the content, where a tag may have begun."""
+        self._block_at = 0
+        """Where the last block's text began, counted from the start of the tail."""
         self._held = ""
         """Text that is content unless it turns out to frame a call."""
         self._object: list[str] = []
@@ -199,17 +203,23 @@ class CallParser:
         seen, at = self._tail + text, len(self._tail)
         self._settle(text)
         for tag in _TAG.finditer(seen):
-            lead = seen[max(0, tag.start() - _LONGEST_LEAD) : tag.start()]
-            is_quoted = self._quoted_end and re.search(rf"{self._quoted_end}\Z", lead)
-            if tag.end() <= at or (tag[0] == THOUGHT and is_quoted):
+            if tag.end() <= at:
+                continue
+            first = max(0, tag.start() - _LONGEST_LEAD, self._block_at if self._thinking else 0)
+            lead = seen[first : tag.start()]
+            if tag[0] == THOUGHT and self._quoted_end and re.search(rf"{self._quoted_end}\Z", lead):
+                if self._thinking and self._can_wait:
+                    self._thinking, self._guessed = False, True
                 continue
             if tag[0] == THINK and not self._thinking:
+                self._block_at = tag.end()
                 afters = (a for before, a in self._mentions if re.search(rf"{before}\Z", lead))
                 self._if_mention = next(afters, "")
             self._thinking = tag[0] == THINK
             self._guessed &= self._thinking
             self._settle(seen[tag.end() : tag.end() + 1])
         self._tail = seen[-len(THOUGHT) - _LONGEST_LEAD :]
+        self._block_at -= len(seen) - len(self._tail)
 
     def _settle(self, following: str) -> None:
         if following and self._if_mention:

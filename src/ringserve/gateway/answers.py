@@ -104,13 +104,10 @@ class Answers:
             input_hash = earlier.input_hash if earlier.input_hash in hashes else input_hash
         else:
             nonce = key_nonce(arrival.tenant, key) if key else self._random.randbytes(ID_BYTES)
-        named = self._rings.generations.get(arrival.generation or 0)
-        # A request that names a canary must not draw others with its opening there.
-        apart = f"\0{named.number}" if named and named.is_canary else ""
         request = self.requests[arrival.client] = Request(
             arrival,
             now - arrival.waited_s,
-            recognise(arrival.tenant + apart, arrival.ask),
+            recognise(arrival.tenant, arrival.ask),
             nonce,
             input_hash,
             hashes,

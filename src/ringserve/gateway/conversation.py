@@ -23,6 +23,12 @@ class Conversation(Struct, frozen=True, gc=False):
     """A hash of the start of that."""
     earlier_rows: int
     """A guess at the length of the earlier turns. It is 0 in a first turn."""
+    is_apart: bool = False
+
+    def apart(self, generation: int) -> "Conversation":
+        """The same, with a home of its own for those turns that are tied to this generation."""
+        key = self.key if self.is_apart else xxh3_64_intdigest(self.key.to_bytes(8), generation)
+        return Conversation(key, self.prefix, self.earlier_rows, is_apart=True)
 
 
 def recognise(tenant: str, ask: Ask) -> Conversation:

@@ -8,6 +8,8 @@ import struct
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from msgspec.json import encode
+
 from ringserve.api.ids import CompletionId
 from ringserve.api.response import Events, Heading, whole
 from ringserve.gateway.bills import Bills
@@ -146,11 +148,12 @@ class Reply:
         created = int(self.arrival.unix_time)
         body = whole(self.heading, created, text.text, text.tokens, text.finish, text.notes)
         self.connection.begin_response(JSON + _names(self.heading.id), len(body))
-        # The text comes first in the body, so a cut body holds about this share of its tokens.
-        text_bytes = max(1, len(text.text.encode()))
+        # The text comes early in the body, so a cut body holds about this share of its tokens.
+        key = b'"content":' if self.heading.id.chat else b'"text":'
+        start, text_bytes = body.index(key) + len(key), len(encode(text.text))
         for end in range(BODY_PIECE_BYTES, len(body) + BODY_PIECE_BYTES, BODY_PIECE_BYTES):
-            tokens = min(text.tokens, text.tokens * end // text_bytes)
-            finish = text.finish if end >= len(body) else 0
+            tokens = min(text.tokens, text.tokens * max(0, end - start) // text_bytes)
+            tokens, finish = (text.tokens, text.finish) if end >= len(body) else (tokens, 0)
             self._waiting.add(_Piece(body[end - BODY_PIECE_BYTES : end], tokens, finish))
 
     def _write(self, data: bytes, tokens: int, finish: int) -> None:

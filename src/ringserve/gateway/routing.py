@@ -114,10 +114,19 @@ class Router:
 
     def _fixed_ring(self, now: float, request: Request, number: int) -> RingView | None:
         generation = self._fixed_generation(request, number)
+        if generation and not request.draft and self._crosses_canary(request, generation):
+            # It was not drawn, so it must take no other request with its opening along.
+            request.conversation = request.conversation.apart(number)
         ring = self._within(now, request, generation) if generation else None
         if ring and not request.draft and not self._drains.takes_resend(now, request, ring):
             raise _retired(number)
         return ring
+
+    def _crosses_canary(self, request: Request, generation: Generation) -> bool:
+        """Whether a turn on that generation would move its conversation to or from a canary."""
+        known = self.homes.find(request.conversation.key)
+        home = self._rings.generations.get(known[0].generation) if known else None
+        return home is not generation and (generation.is_canary or bool(home and home.is_canary))
 
     def _fixed_generation(self, request: Request, number: int) -> Generation | None:
         generation = self._rings.generations.get(number)

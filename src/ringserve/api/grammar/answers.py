@@ -8,7 +8,7 @@ from msgspec.json import decode, encode
 from ringserve.api.constraints import Constraint, Function
 from ringserve.api.grammar.rules import Rules
 from ringserve.api.grammar.values import json_rule
-from ringserve.api.tool_calls import mentions
+from ringserve.api.tool_calls import before_quoted_end, mentions
 from ringserve.backends.features import NEWEST, THINK, THOUGHT, CallFormat
 from ringserve.backends.prompts import on_schema
 
@@ -67,11 +67,12 @@ def write(
         answer = json_rule(rules, constraint.schema, lenient=False, also=also)
         starts += [] if constraint.must_call else [answer]
     if constraint.functions and call_format:
-        for name, body in _TERMINALS.items():
+        opener, rest, more = _CALLS[call_format]
+        quote = before_quoted_end(version, knows_thinking) if opener else ""
+        for name, body in _terminals(quote).items():
             rules.define(name, body)
         calls = [_call(rules, function, call_format) for function in constraint.functions]
         rules.define("call", "|".join(calls))
-        opener, rest, more = _CALLS[call_format]
         rules.define("calls", rest.format(more="" if constraint.one_call else more))
         if constraint.from_first_token:
             starts.append(f"{opener} calls")
@@ -81,6 +82,17 @@ def write(
             starts.append(_after_first_thought(rules, opener, thinking))
     rules.define("start", "|".join(starts))
     return rules.text()
+
+
+def _terminals(quote: str) -> dict[str, str]:
+    """A closing tag that follows `quote` closes nothing."""
+    if not quote:
+        return _TERMINALS
+    closed = f'(TEXT & ~(TEXT /{quote}/)) "{THOUGHT}"'
+    return _TERMINALS | {
+        "THOUGHT": f"{closed} & ~({closed} /(?s:.+)/)",
+        "UNFINISHED": f"TEXT & ~({closed} TEXT)",
+    }
 
 
 def _no_call(functions: tuple[Function, ...]) -> dict[str, Any]:

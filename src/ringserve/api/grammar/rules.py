@@ -1,10 +1,16 @@
 """The rules of one grammar, as they are collected."""
 
+import re
+
 from ringserve.backends.features import NEWEST
 from ringserve.backends.interface import PromptError
 
 MAX_STEPS = 400_000
 """Bounds the work for one grammar, since a small schema can have very many combinations."""
+MAX_CHECKED = 1_000_000
+"""How many characters of rules one grammar has checked for emptiness. That is about a second."""
+CHECK_CHARACTERS = 3000
+"""A check costs as much as so many more."""
 SPACE = r"[ \n\t\r]{0,24}"
 """What may stand between two parts of JSON. With no bound, a model can write spaces for ever."""
 
@@ -27,7 +33,10 @@ class Rules:
         """An earlier one gets what its generations always had, flaws and all: see `api.pinned`."""
         self.first_version = version == 1
         self._lines: list[str] = []
+        self._terminals: dict[str, str] = {}
+        self._empty: dict[str, bool] = {}
         self._names: dict[tuple[str, str], str] = {}
+        self._checked = 0
         self._count = 0
         self._steps = 0
         self.patterns: dict[str, str] = {}
@@ -55,7 +64,25 @@ class Rules:
         return self._named("r", body)
 
     def terminal(self, body: str) -> str:
-        return self._named("T", body)
+        name = self._named("T", body)
+        self._terminals[name] = body
+        return name
+
+    def is_empty(self, text: str) -> bool:
+        """Whether it is known that nothing fits these demands on a text. Version 3 never looked."""
+        from ringserve.backends.llama.matcher import is_empty
+
+        if self.version > 3 and text not in self._empty and self._checked < MAX_CHECKED:
+            lines, needed = {"start": "WHOLE", "WHOLE": f'"." ({text})'}, [text]
+            while needed:
+                for name in re.findall(r"T\d+", needed.pop()):
+                    if name in self._terminals and name not in lines:
+                        lines[name] = self._terminals[name]
+                        needed.append(lines[name])
+            grammar = "\n".join(map(":".join, lines.items()))
+            self._checked += CHECK_CHARACTERS + len(grammar)
+            self._empty[text] = is_empty(grammar)
+        return self._empty.get(text, False)
 
     def mark(self, character: str, *, before: bool, after: bool) -> str:
         """A bracket or separator, with the white space on those sides of it."""

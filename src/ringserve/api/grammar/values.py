@@ -121,7 +121,8 @@ class _Values:
         for pattern in formats + shape.all("pattern"):
             with self._reader.if_possible():
                 demands.append(self._pattern(pattern))
-        return "&".join(demands) or any_text(rules)
+        text = "&".join(demands) or any_text(rules)
+        return None if len(demands) > 1 and rules.is_empty(text) else text
 
     def _pattern(self, pattern: str) -> str:
         return patterns.translate(self._rules, pattern)
@@ -167,7 +168,8 @@ class _Values:
         named = []
         for name in names:
             key = texts(rules, [name]) + (f"&({any_key})" if key_shape.key else "")
-            named.append(any_key and self._member(key, reader.member(shape, name)))
+            fits = any_key and not (key_shape.key and rules.is_empty(key))
+            named.append(self._member(key, reader.member(shape, name)) if fits else None)
         if not all(named[: len(required)]):
             return None
         unnamed = []
@@ -179,7 +181,8 @@ class _Values:
                 demands = [f"({any_key})"]
                 demands += ("~" * (each not in matching) + self._pattern(each) for each in listed)
                 demands += [f"~({texts(rules, names)})"] if names else []
-                unnamed.append(self._member("&".join(demands), value))
+                if not ((listed or key_shape.key) and rules.is_empty("&".join(demands))):
+                    unnamed.append(self._member("&".join(demands), value))
         members = Members(
             list(filter(None, named[: len(required)])),
             list(filter(None, named[len(required) :])),

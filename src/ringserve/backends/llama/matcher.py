@@ -34,6 +34,11 @@ def problem_of(grammar: str) -> str:
     return _problem(matcher) if matcher.is_error() else ""
 
 
+def is_empty(grammar: str) -> bool:
+    """Whether no byte can begin a match. If that takes too much work to tell, it is false."""
+    return problem_of(grammar).startswith("NoExtension")
+
+
 def reach(grammar: str, text: str) -> int:
     """How many of the text's bytes can begin a match, and one more if all of it is a match."""
     matcher = compiled(LLTokenizer("byte"), grammar)
