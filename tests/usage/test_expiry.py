@@ -195,21 +195,24 @@ def in_each_order(books, *facts):
             yield
 
 
-@pytest.mark.parametrize("its_gateway", ["says nothing", "was killed", "could not ask the store"])
+@pytest.mark.parametrize("its_gateway", ["told only the head", "was killed", "told an older head"])
 def test_an_interrupted_resend_does_not_pass_for_a_first_sending_that_expired(its_gateway):
     books = Books(InMemory())
     send(books, 1)
     pass_minutes(books, 20)
     cut, again = NOW + 3595, NOW + 3605
     books.now = again
+    label = replace(ended(1, "unknown", began=cut, tokens=0), first_sent=NOW)
+    copy = label if its_gateway == "told only the head" else replace(label, first_sent=0)
     words = {
-        "says nothing": (),
+        "told only the head": (),
         "was killed": (replace(ended(1, "failed", began=cut, tokens=1), first_sent=NOW),),
-        "could not ask the store": (ended(1, "refused", began=cut, tokens=0),),
+        "told an older head": (label,),
     }
     for _ in in_each_order(
         books,
         ("h6", [part("solo", 0, (1, 2, 0, 9, cut), (1, 3, 0, 10, again))], ()),
+        ("h2", [], (copy,)),
         ("g", [], words[its_gateway]),
         ("h1", [], (replace(ended(1, "completed", began=again), first_sent=NOW),)),
     ):
@@ -217,7 +220,10 @@ def test_an_interrupted_resend_does_not_pass_for_a_first_sending_that_expired(it
         assert "resent" in books.only_gap().cause
 
 
-@pytest.mark.parametrize("first", ["by id, after a token", "by key, before any word"])
+@pytest.mark.parametrize(
+    "first",
+    ["by id, after a token", "by id, cancelled", "by id, with no word", "by key, before any word"],
+)
 def test_a_resend_of_a_recent_request_is_billed_once_and_is_no_gap(first):
     books = Books(InMemory())
     pass_minutes(books, 20)
@@ -225,13 +231,17 @@ def test_a_resend_of_a_recent_request_is_billed_once_and_is_no_gap(first):
     books.report("g", through=began + 4)
     books.now += 20
     is_by_id = "by id" in first
+    words = {
+        "by id, after a token": (ended(1, "failed", began=began, tokens=1),),
+        "by id, cancelled": (ended(1, "cancelled", began=began, tokens=0),),
+    }
     resend = ended(1, "completed", began=books.now)
     with books.db.transaction():  # So that the first sending might have expired.
         books.db.execute("UPDATE usage_ledger SET horizon = ?", (began - 290,))
     for _ in in_each_order(
         books,
         ("h6", [part("solo", 0, (1, 1, 0, 9, began), (1, 2, 0, 10, books.now))], ()),
-        ("g", [], (ended(1, "failed", began=began, tokens=1),) * is_by_id),
+        ("g", [], words.get(first, ())),
         ("h1", [], (replace(resend, first_sent=NOW if is_by_id else began + 0.1),)),
     ):
         assert (bill(books), books.gaps()) == ([(10, 3, 1)], "")

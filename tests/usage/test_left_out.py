@@ -103,6 +103,8 @@ def test_any_resends_and_rebuilds_keep_every_export_and_the_total(seed):
         number, rows = choose.randint(1, 4), choose.randint(1, 20)
         if number in first_sent and choose.random() < 0.3:  # Its gateway is killed at once.
             books.report("h6", part("solo", 0, (number, 100 + session, 0, rows, books.now)))
+            label = ended(number, "unknown", began=books.now, tokens=0)
+            books.deliver(replace(label, first_sent=first_sent[number]), node="h6")
             books.checkpoint(8)
             ran += rows
         sent = ended(number, "completed", began=books.now, tokens=rows)

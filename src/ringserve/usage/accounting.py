@@ -98,8 +98,8 @@ class Request(Struct, array_like=True, gc=False):
     orphan: Orphan | None = None
     delays: tuple[tuple[float, float], ...] = ()
     """What is dated between two of these times counts at the second. The latest come first."""
-    copied_at: float = 0
-    """When a sending with tokens arrived, while only a head's copy says that it was no resend."""
+    presumed_at: float = 0
+    """When its earliest work began, until a gateway says if that was a resend or a first sending."""
 
     def attempt(self, session: int) -> Attempt | None:
         for attempt in self.attempts:

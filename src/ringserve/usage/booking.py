@@ -102,8 +102,6 @@ class _News(msgspec.Struct, gc=False):
     """When each arrived, its date, and its `first_sent`."""
     has_first_sending: bool = False
     """By its gateway's own word, a sending that was no resend has passed on a token."""
-    copied_at: float = NEVER
-    """When the earliest such one arrived, by a head's copy. An older head calls none a resend."""
 
 
 class _Dating(NamedTuple):
@@ -276,10 +274,8 @@ class Booking:
             news.running_at = max(news.running_at, logged_at)
         if delivery.first_sent:
             news.resends.append((began, at, delivery.first_sent))
-        elif not is_copy:
+        elif not is_copy:  # An older head's copy calls nothing a resend.
             news.has_first_sending |= _has_tokens(claim)
-        elif _has_tokens(claim):
-            news.copied_at = min(news.copied_at, began)
         news.completion_id = delivery.completion_id
 
     def _about(self, key: Key, tenant: int, began: float, at: float) -> _News:
@@ -423,11 +419,11 @@ class Booking:
         # Safeguard: a request's earlier count is taken back
         self._count(request, key[1], since, -1)
         if news.has_first_sending:
-            request.copied_at = 0
-        elif news.copied_at < (request.copied_at or NEVER) and (
-            request.copied_at or request.orphan or not any(map(_has_tokens, request.claims))
+            request.presumed_at = 0
+        elif self._horizon < news.began < (request.presumed_at or NEVER) and (
+            request.presumed_at or request.orphan or not any(map(_has_tokens, request.claims))
         ):
-            request.copied_at = news.copied_at
+            request.presumed_at = news.began
         if is_resent:
             self._follow_resends(key, request, news)
         if news.first < request.first:
@@ -451,25 +447,28 @@ class Booking:
         expired = self._expired_through + LONG_S
         began = min((arrived for arrived, _, _ in news.resends), default=NEVER)
         arrived = min(began, orphan.arrived if orphan else NEVER)
-        has_tokens = any(map(_has_tokens, request.claims))
-        if request.copied_at:  # Only the copy of a sending before any known resend shows anything.
-            has_tokens = request.copied_at < arrived
-            request.copied_at *= has_tokens
-        # Rows that are merely earlier may be of another resend, whose gateway has not said so.
+        is_presumed = 0 < request.presumed_at < arrived
+        has_tokens = not request.presumed_at and any(map(_has_tokens, request.claims))
+        request.presumed_at *= is_presumed
+        # Work that is merely earlier is only presumed to be the first sending's: a word may follow.
         began = min([began, *(first + SKEW_S for _, _, first in news.resends if first <= expired)])
         if orphan is None:
             _, at, first_sent = min(news.resends)
             may_be_gone = first_sent <= max(expired, self._forgot_at)
             known_since = min([request.first, *(each.began for each in request.attempts)])
             # Under a loader with a slower clock, a resend may seem to have come first.
-            is_counted = news.has_first_sending or has_tokens
+            is_counted = news.has_first_sending or has_tokens or is_presumed
             if not may_be_gone or known_since < began or is_counted:
                 return
             orphan = Orphan(began, at, resent_at=at)
         orphan.began, orphan.arrived = min(orphan.began, began), arrived
         was_since = orphan.since
         orphan.since = min(was_since, max(min(request.first, news.first), self._closed))
-        if news.began < orphan.began or news.has_first_sending or news.copied_at < arrived:
+        if (
+            news.began < orphan.began
+            or news.has_first_sending
+            or self._horizon < news.began < arrived
+        ):
             orphan.until = min(orphan.until, news.first)
             if self._closed <= orphan.since and orphan.until <= max(orphan.resent_at, was_since):
                 orphan.until = orphan.since
