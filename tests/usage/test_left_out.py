@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from ringserve.proof.simulator.books import InMemory
 from ringserve.usage import left_out
 from ringserve.usage.exports import CHANGED
+from ringserve.usage.tables import RESTORED, add_gap
 from tests.postgres import postgres  # noqa: F401
 from tests.usage.books import NOW, Books, ended
 from tests.usage.model import part
@@ -121,3 +122,27 @@ def test_any_resends_and_rebuilds_keep_every_export_and_the_total(seed):
             assert [(period, books.export(**period)) for period, _ in exports] == exports
             total = sum(most.values())
             assert (bill(books), repeated(books)) == ([(total, total, len(most))], ran - total)
+
+
+@pytest.mark.parametrize("was_billed", [True, False])
+def test_a_restored_backup_does_not_have_a_resend_billed_in_a_second_period(was_billed):
+    books = Books(InMemory())
+    books.deliver(ended(1, "cancelled", tokens=1))
+    pass_minutes(books, 20)
+    send(books, 2, first_sent=NOW)
+    exports = [close_hour(books)]
+    backup = books.db.image()
+    rebuild(books)
+    if was_billed:
+        exports.append(close_hour(books))
+    books.db = books.ledger._db = InMemory(backup)
+    with books.db.transaction():
+        add_gap(books.db, "", RESTORED, None, books.now - 1, books.now)
+    books.share()
+    books.resend()
+    books.checkpoint(1)
+    exports += close_hour(books), close_hour(books)
+    rebuild(books)
+    exports.append(close_hour(books))
+    assert [books.export(**period)[0] for period, _ in exports] == [e[0] for _, e in exports]
+    assert sum(line["rows"] for _, (lines, _) in exports[1:] for line in lines) == 10

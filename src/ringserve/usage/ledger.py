@@ -101,7 +101,7 @@ class Ledger:
             marks = {number: run for number, run in marks.items() if number not in resends}
             digests, old_digests = exports.share(db, marks)
             digests += self._compare_marks(mark, now)
-            notes, old_notes = left_out.share(db, resends, now)
+            notes, old_notes = left_out.share(db, resends, now, mark.revised_at if mark else 0)
             accounts = read_accounts(db)
             # Only a migration leaves such a one unsettled, until the journal has it.
             settling = [each for each in accounts.values() if each.is_settled]

@@ -55,11 +55,23 @@ def _own(db: Database) -> dict[int, Run]:
     return notes
 
 
-def share(db: Database, journaled: Mapping[int, Run], now: float) -> tuple[list[Run], list[int]]:
-    """Merge the journal's notes. Return those that it should note, and those it may drop."""
-    own = _own(db)
+def share(
+    db: Database, journaled: Mapping[int, Run], now: float, closed: float
+) -> tuple[list[Run], list[int]]:
+    """Merge the journal's notes. Return those that it should note, and those it may drop.
+
+    `closed` is how far any ledger has closed periods.
+    """
     sql = "SELECT number, request, generation, since, until, resumed_at FROM usage_left_out"
     held = {row[0]: _note(*row) for row in db.execute(sql)}
+    last = {(n.name, n.since): n for n in sorted(journaled.values(), key=lambda n: n.ended_at)}
+    own = {}
+    for note in _own(db).values():
+        # A backup leaves out a resend that a later ledger has billed. That date stands.
+        earlier = last.get((note.name, note.since), note)
+        is_billed = earlier.ended_at < min(closed, note.ended_at) and earlier.number not in held
+        kept = earlier if is_billed else note
+        own[kept.number] = kept
     found = {}
     for number in journaled.keys() - own.keys():
         note = journaled[number]
