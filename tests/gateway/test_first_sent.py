@@ -4,7 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.answer import Finish
+from ringserve.gateway.bills import Bills
+from ringserve.gateway.instructions import Passed, ToHead
 from ringserve.protocol.control import Bind, Bound, RingState
+from ringserve.protocol.sessions import Open
 from ringserve.protocol.usage import Delivery
 from tests.gateway.rig import Rig, load
 
@@ -48,3 +51,25 @@ def test_a_resend_by_key_was_first_sent_when_the_key_was_bound(bound_at, new, fi
     rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
     bind()
     assert [each.first_sent for each in rig.sent[Delivery]] == [first_sent]
+
+
+def test_a_resend_is_booked_as_one_before_its_head_can_run_a_row():
+    rig = serving()
+    client = rig.ask("hello")
+    rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
+    drain, events = rig.drain, []
+    bills = Bills(events.append, lambda client, tokens: None)
+
+    def watch():
+        for order in rig.core.out:
+            if isinstance(order, Passed):
+                bills.made(order)
+            elif isinstance(order, ToHead) and isinstance(order.message, Open):
+                events.append("open")
+        drain()
+
+    rig.drain = watch
+    rig.ask("another")
+    rig.ask("hello", key=str(client.heading.id))
+    assert [each == "open" for each in events] == [True, False, True]
+    assert events[1].is_early and events[1].delivery.first_sent == SAVED_AT

@@ -287,3 +287,13 @@ def test_a_head_s_copy_of_an_earlier_sending_shows_that_a_resend_is_counted():
         ("g", [], [replace(ended(1, "completed", began=books.now), first_sent=NOW)]),
     ):
         assert (bill(books), books.gaps()) == ([(10, 3, 1)], "")
+
+
+def test_the_rows_of_a_late_resend_that_got_no_token_are_not_counted_anew():
+    books = Books(InMemory())
+    send(books, 1)
+    pass_minutes(books, 20)
+    label = replace(ended(1, "unknown", began=books.now, tokens=0), first_sent=NOW)
+    rows = part("solo", 0, (1, 2, 0, 8, books.now))
+    for _ in in_each_order(books, ("h6", [rows], ()), ("h1", [], (label,))):
+        assert bill(books) == [(10, 3, 1)] and "resent" in books.gaps()

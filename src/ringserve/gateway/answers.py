@@ -513,6 +513,8 @@ class Answers:
             least, most = (request.arrived_at + ahead for ahead in self.loader_clock)
             request.began = min(max(request.arrival.unix_time, least), most)
         request.attempts += 1
+        if request.origin and not draft.flowing:
+            self._note_resend(request, draft)
         request.session = self._random.randrange(1, 1 << 63)
         self._sessions[request.session] = request
         ring.sessions[request.session] = request
@@ -541,6 +543,12 @@ class Answers:
         )
         self._out.append(ToHead(ring.head, message))
         self.pacing.count(ring.head, message)
+
+    def _note_resend(self, request: Request, draft: Draft) -> None:
+        """Before any row runs, since nobody else could tell the ledger if this gateway died."""
+        if (delivery := request.delivery(draft, "unknown")).first_sent:
+            draft.listed = True
+            self._out.append(Passed(request.arrival.client, delivery, False, draft.last_ring.head))
 
     def _start_over(self, request: Request) -> None:
         """Drop the request's draft, of which nothing has left."""

@@ -39,6 +39,8 @@ class Bills:
         self._made[word.client] = word
         if word.is_last and word.delivery.result != "completed":
             self._end(word, word.delivery.result)
+        elif word.is_early:
+            self._note(word, "unknown")
 
     def writing(self, client: int, tokens: int, connection: Connection) -> None:
         if client not in self._written:

@@ -94,7 +94,13 @@ class Passed(Struct, frozen=True):
     delivery: Delivery
     is_last: bool
     head: str
-    """The host that keeps a copy of the last word."""
+    """The host that keeps a copy of the last word, and of a resend's first."""
+
+    @property
+    def is_early(self) -> bool:
+        """It calls a sending a resend, ahead of its first row."""
+        word = self.delivery
+        return bool(word.first_sent) and not (self.is_last or word.completion_tokens)
 
 
 Instruction = (

@@ -281,7 +281,7 @@ class Shell:
 
     def _book(self, word: Passed) -> None:
         self._reporter.passed(word.client, word.delivery, is_last=word.is_last)
-        if word.is_last and (link := self._heads.get(word.head)):
+        if (word.is_last or word.is_early) and (link := self._heads.get(word.head)):
             link.send(Delivered(word.delivery))
 
     async def _talk_to_loader(self, link: Link) -> None:

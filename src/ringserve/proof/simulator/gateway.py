@@ -221,7 +221,7 @@ class Gateway(Process):
                     self._dial(host, address)
                 case do.Passed():
                     self._site.usage.on_passed(self, order)
-                    if order.is_last and order.head in self._heads:
+                    if (order.is_last or order.is_early) and order.head in self._heads:
                         self._heads[order.head].send(Delivered(order.delivery))
                 case do.Tokenize():
                     self.after(0.001, partial(self._tokenize, order))
