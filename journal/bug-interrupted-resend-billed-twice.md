@@ -16,8 +16,7 @@ lost its disk. A sending that a rebuilt ledger lacks is not in its totals, so no
 
 **Tests.** `test_an_interrupted_resend_does_not_pass_for_a_first_sending_that_expired` and the two after it, in every order of booking.
 
-**What remains.** A late resend that gets no token, whose gateway never calls it a resend, has its rows counted anew until
-another resend shows it. Only gateways know of keys. Its test is expected to fail.
+**Later.** This rule left prompt resends by id unbilled, and [another](bug-prompt-resend-by-id-never-billed.md) replaced it. The cost below has gone.
 
 **Cost.** Once a generation's oldest details have expired, a resend by id whose first gateway's log is lost for good is a gap, and is
 not billed. Speed was not measured.

@@ -134,3 +134,13 @@ def test_a_rebuilt_ledger_gives_the_requests_of_a_period_that_left_a_resend_out(
     books.lose_ledger()
     books.checkpoint(1)
     assert books.export(**period)[0] == lines
+
+
+@known("an older gateway that is killed before a token has told nobody that it was a resend")
+def test_the_rows_of_a_late_resend_through_an_older_gateway_are_not_counted_anew():
+    books = Books(InMemory())
+    send(books, 1)
+    pass_minutes(books, 20)
+    books.report("h6", part("solo", 0, (1, 2, 0, 8, books.now)))
+    books.checkpoint(1)
+    assert books.rows(tenant="acme") == 10 or books.gaps()

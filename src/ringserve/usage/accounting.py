@@ -99,7 +99,7 @@ class Request(Struct, array_like=True, gc=False):
     delays: tuple[tuple[float, float], ...] = ()
     """What is dated between two of these times counts at the second. The latest come first."""
     presumed_at: float = 0
-    """When its earliest work began, until a gateway says if that was a resend or a first sending."""
+    """When its earliest work began, until a gateway calls that a resend or a first sending."""
 
     def attempt(self, session: int) -> Attempt | None:
         for attempt in self.attempts:

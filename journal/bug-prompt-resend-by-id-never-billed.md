@@ -1,0 +1,21 @@
+# A prompt resend by id was never billed, once other details had expired
+
+An independent tester, which is a model, found it (`bills`, `resend-by-id-never-billed.py`). It was a regression of
+[an earlier fix](bug-interrupted-resend-billed-twice.md).
+
+**How it showed.** A client left a stream before its first token, or its gateway died for good, and it resent by id at once. Nothing
+was billed, and the report had a gap.
+
+**Cause.** An id has no date, so its first sending may always have expired. Earlier work with no token was not trusted, since it might be
+of another resend whose gateway had died without saying so.
+
+**Fix.** A gateway knows of a resend before it opens a session, and now says so then, in its own record and to the head. So work from
+before every known resend is presumed to be the first sending's. If a word that calls it a resend comes later, the count is taken back.
+That also ends a known issue: the rows of a late resend that got no token counted twice.
+
+**Tests.** `test_a_resend_of_a_recent_request_is_billed_once_and_is_no_gap` and `test_a_resend_is_booked_as_one_before_its_head_can_run_a_row`.
+Two cases of the earlier fix's test had gateways that ran a resend and never said so, which this release's cannot. They were replaced by
+gateways that told only the head, or an older head.
+
+**Cost.** One more message and log entry for each resend. A resend that every head refuses is now booked too, so a late one is a gap.
+A gateway that has not been upgraded says nothing early, so its interrupted late resend can still count again. Speed was not measured.
