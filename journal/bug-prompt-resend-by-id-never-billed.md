@@ -15,7 +15,8 @@ That also ends a known issue: the rows of a late resend that got no token counte
 
 **Tests.** `test_a_resend_of_a_recent_request_is_billed_once_and_is_no_gap` and `test_a_resend_is_booked_as_one_before_its_head_can_run_a_row`.
 Two cases of the earlier fix's test had gateways that ran a resend and never said so, which this release's cannot. They were replaced by
-gateways that told only the head, or an older head.
+gateways that told only the head, or an older head. The two old cases still show what an older gateway does, and are now expected to fail:
+the earlier rule made a gap of them, and this one bills the next resend again. I chose that over losing bills in plain use.
 
 **Cost.** One more message and log entry for each resend. A resend that every head refuses is now booked too, so a late one is a gap.
 A gateway that has not been upgraded says nothing early, so its interrupted late resend can still count again. Speed was not measured.

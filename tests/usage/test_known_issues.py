@@ -10,10 +10,10 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.simulator.books import InMemory
 from ringserve.usage import log, witness
 from ringserve.usage.record import HEADER_BYTES
-from tests.usage.books import NOW, Books
+from tests.usage.books import NOW, Books, ended
 from tests.usage.model import part
 from tests.usage.test_billing import RING
-from tests.usage.test_expiry import pass_minutes, send
+from tests.usage.test_expiry import bill, pass_minutes, send
 from tests.usage.test_rebuilt import accept_all
 from tests.usage.test_reporting import full, run_stage, story  # noqa: F401
 
@@ -144,3 +144,18 @@ def test_the_rows_of_a_late_resend_through_an_older_gateway_are_not_counted_anew
     books.report("h6", part("solo", 0, (1, 2, 0, 8, books.now)))
     books.checkpoint(1)
     assert books.rows(tenant="acme") == 10 or books.gaps()
+
+
+@known("an older gateway's interrupted resend looks like a first sending that got no token")
+@pytest.mark.parametrize("its_gateway", ["says nothing", "could not ask the store"])
+def test_an_older_gateway_s_interrupted_resend_does_not_pass_for_a_first_sending(its_gateway):
+    books = Books(InMemory())
+    send(books, 1)
+    pass_minutes(books, 20)
+    books.report("h6", part("solo", 0, (1, 2, 0, 9, books.now)))
+    if its_gateway == "could not ask the store":
+        books.deliver(ended(1, "refused", began=books.now, tokens=0))
+    books.now += 10
+    send(books, 3, first_sent=NOW)
+    books.checkpoint(1)
+    assert bill(books) == [(10, 3, 1)]
