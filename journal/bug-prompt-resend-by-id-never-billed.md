@@ -9,14 +9,17 @@ was billed, and the report had a gap.
 **Cause.** An id has no date, so its first sending may always have expired. Earlier work with no token was not trusted, since it might be
 of another resend whose gateway had died without saying so.
 
-**Fix.** A gateway knows of a resend before it opens a session, and now says so then, in its own record and to the head. So work from
+**Fix.** A gateway knows of a resend by id before it opens a session, and now says so then, in its own record and to the head. So work from
 before every known resend is presumed to be the first sending's. If a word that calls it a resend comes later, the count is taken back.
 That also ends a known issue: the rows of a late resend that got no token counted twice.
 
 **Tests.** `test_a_resend_of_a_recent_request_is_billed_once_and_is_no_gap` and `test_a_resend_is_booked_as_one_before_its_head_can_run_a_row`.
-Two cases of the earlier fix's test had gateways that ran a resend and never said so, which this release's cannot. They were replaced by
+Two cases of the earlier fix's test had gateways that ran a resend and never said so, which this release's cannot for an id. They were replaced by
 gateways that told only the head, or an older head. The two old cases still show what an older gateway does, and are now expected to fail:
 the earlier rule made a gap of them, and this one bills the next resend again. I chose that over losing bills in plain use.
 
 **Cost.** One more message and log entry for each resend. A resend that every head refuses is now booked too, so a late one is a gap.
 A gateway that has not been upgraded says nothing early, so its interrupted late resend can still count again. Speed was not measured.
+
+**Still open.** So can a resend by own key on any gateway, since the store is asked only at the first token. A reviewer, a model, showed that on the
+gateway's core and the ledger, not on processes. The earlier rule made a gap of it.

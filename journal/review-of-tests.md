@@ -144,7 +144,8 @@ takes 32 s of work. One that has run no request takes 49 s, and refuses 21 more 
 
 ## A third review
 
-Another model, which wrote none of the changes, read what `c28f8e1..073770e` took out of the tests. `proof/` did not change. No test hid a bug.
+Another model, which wrote none of the changes, read what `c28f8e1..346f4f6` took out of the tests. In `proof/`, one line follows the gateway.
+One replacement hid a bug.
 
 | Test or script | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
@@ -158,12 +159,12 @@ Another model, which wrote none of the changes, read what `c28f8e1..073770e` too
 | A stage on a copy-on-write disk | Yes. It asked where the record lies | Stricter: a real btrfs fills. It is skipped without root and a loop device |
 | The second test of a lost digest | No | It was removed. It still fails exactly as the one that stays does, which restores an old journal where this one lost it |
 | `TestPeriodsWithLostLogs` | Yes. It called a gap needless when an idle host had run new rows, and lost their log | The assertions are the same, on fewer histories. An idle host has no stage to run rows, and `TestPeriods` keeps those histories |
+| Two cases of an interrupted resend, and the random resends in `test_left_out.py` | **No.** They were taken for an older gateway's, but a resend by own key is not called one before its first token either | **No: they hid a double bill** that `7aa25e4` brought back. The two cases are expected to fail now, and so is a new test of the gateway. The README says so |
+| Three limits of bills that were mended | No. The old forms pass | As strict, or stricter |
+| A dump under a leader's ledger | Yes. It planted the second row, so no fix could pass it | Stricter: it drops the tables, which must not be made again |
 | `as_block_snapshot`, three safeguards, the mirror's seals, the list of shells, `up`'s stubs | No | They only follow the code |
 | Five marks of an expected failure that went from tests which stayed | No | Stricter: the same assertions must pass |
 | `upgrade-fails-plug-in-tool-chats.py`, a tester's | It hid a library that the manual's install now has | Yes. Only the install differs, and it is the real one. It fails on `c28f8e1`, and passes now |
 | `unsent-tokens-billed.py --pipelined`, a tester's | It took the one cancelled bill for the second request's, which now never begins | Yes, with the same bound. It fails on `c28f8e1`. Now 386 tokens arrive and 387 are billed |
-
-`test_the_ledger_outlives_a_dump_that_is_restored_under_its_leader`, which is expected to fail, is weak. It plants the second row, so it shows
-the effect, and would go on failing if the ledger stopped making its tables again.
 
 **Without their fixes.** On their parents' source, all nine new cases of `1669a25` and both of `8167e12` fail on an assertion.

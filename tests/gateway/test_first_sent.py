@@ -73,3 +73,27 @@ def test_a_resend_is_booked_as_one_before_its_head_can_run_a_row():
     rig.ask("hello", key=str(client.heading.id))
     assert [each == "open" for each in events] == [True, False, True]
     assert events[1].is_early and events[1].delivery.first_sent == SAVED_AT
+
+
+ASKS_LATE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it asks the store only at the first token"
+)
+
+
+@pytest.mark.parametrize("by", ["id", pytest.param("own key", marks=ASKS_LATE)])
+def test_a_resend_is_booked_as_one_before_its_first_token(by):
+    rig = serving()
+    client = rig.ask("hello")
+    rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
+    drain, words = rig.drain, []
+
+    def watch():
+        words.extend(each for each in rig.core.out if isinstance(each, Passed))
+        drain()
+
+    rig.drain = watch
+    rig.ask("hello", key=str(client.heading.id) if by == "id" else "k")
+    for each in rig.sent.pop(Bind, ()):
+        bound = Bound(each.question, each.input_hash, 1, at=NOW - 60, new=False, load_id=1001)
+        rig.call("from_loader", bound)
+    assert len(rig.opens) == 2 and any(each.is_early for each in words)

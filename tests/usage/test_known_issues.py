@@ -136,8 +136,8 @@ def test_a_rebuilt_ledger_gives_the_requests_of_a_period_that_left_a_resend_out(
     assert books.export(**period)[0] == lines
 
 
-@known("an older gateway that is killed before a token has told nobody that it was a resend")
-def test_the_rows_of_a_late_resend_through_an_older_gateway_are_not_counted_anew():
+@known("before a token, nobody is told of a resend by key, nor of any by an older gateway")
+def test_the_rows_of_a_late_resend_that_nobody_called_one_are_not_counted_anew():
     books = Books(InMemory())
     send(books, 1)
     pass_minutes(books, 20)
@@ -146,9 +146,9 @@ def test_the_rows_of_a_late_resend_through_an_older_gateway_are_not_counted_anew
     assert books.rows(tenant="acme") == 10 or books.gaps()
 
 
-@known("an older gateway's interrupted resend looks like a first sending that got no token")
+@known("such a resend looks like a first sending that got no token")
 @pytest.mark.parametrize("its_gateway", ["says nothing", "could not ask the store"])
-def test_an_older_gateway_s_interrupted_resend_does_not_pass_for_a_first_sending(its_gateway):
+def test_an_interrupted_resend_that_nobody_called_one_is_no_first_sending(its_gateway):
     books = Books(InMemory())
     send(books, 1)
     pass_minutes(books, 20)
