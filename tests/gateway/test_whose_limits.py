@@ -90,6 +90,15 @@ def test_a_request_waits_for_the_assignment_when_a_head_tells_of_a_retirement_fi
         assert client.code == "no_ring"
 
 
+def test_with_no_loader_such_a_request_waits_only_as_one_that_no_ring_has_taken():
+    rig = Rig(load(1, a=SERVING))
+    client = rig.ask()
+    rig.hear(retirement(ring_id(1, "a")))
+    rig.reports.clear()
+    rig.wait(LIMITS.queue_s + 1)
+    assert client.error and client.code == "no_ring"
+
+
 @pytest.mark.xfail(strict=True, reason="it has told the loader that it is done with the ring")
 def test_a_gateway_with_no_stream_on_a_draining_ring_takes_its_resends():
     rig = Rig(load(1, a=SERVING))

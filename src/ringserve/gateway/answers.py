@@ -462,9 +462,17 @@ class Answers:
                     self._open(now, request, ring, prompt)
             elif not (ring or request.draft or request.held):
                 self._hold(request)
+            elif not ring and self._is_orphaned(request):
+                self._start_over(request)
+                request.held = True  # It was accepted, so the backlog may not refuse it.
         except ApiError as error:
             # The traceback would keep the request alive in a cycle.
             self.fail(request, error.with_traceback(None))
+
+    def _is_orphaned(self, request: Request) -> bool:
+        """Whether heads have told that its draft's rings are all retired, and it may do without."""
+        draft = request.draft if request.fixed is None else None
+        return bool(self._rings.is_behind and draft and not draft.generation.rings)
 
     def _hold(self, request: Request) -> None:
         self._backlog.join(request)
