@@ -126,6 +126,7 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 One entry for each: who found it, its cause, its fix and its test. The [README](../README.md#known-issues) lists those still open.
 
 - [Accepting a clock's gap later looked like a restored backup](bug-accepted-clock-gap-faked-a-restore.md)
+- [An agent that crashed in a callback logged nothing](bug-agent-crash-not-logged.md)
 - [An amendment did not stop a move that it contradicted](bug-amendment-ignores-a-move.md)
 - [`--amend --keep-hosts` moved a canary](bug-amendment-moves-canary.md)
 - [An amendment from another folder could not move off a dead host](bug-amendment-needs-dead-host.md)
@@ -136,25 +137,37 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [An archiver of PostgreSQL's log stopped loads and keyed requests](bug-archiver-taken-for-a-replica.md)
 - [An argument that was not UTF-8 gave a traceback](bug-argument-not-utf-8.md)
 - [YaRN's attn_factor was applied, though the reference ignores it](bug-attn-factor.md)
+- [A base backup confirmed commits in a quorum](bug-backup-in-a-quorum.md)
 - [`backup` copied a damaged file, and could not finish on a slow link](bug-backup-of-damage.md)
 - [A backup copied ledger rows that no report could read](bug-backup-of-unreadable-rows.md)
+- [A host that damaged its rows had the next host moved](bug-bad-memory-blames-the-next-host.md)
+- [A base backup under another loader passed for a crash](bug-base-backup-on-a-new-machine.md)
 - [A restored base backup lacked usage and said complete](bug-base-backup-with-no-later-load.md)
 - [A plug-in's big-endian weights changed their values in a stage](bug-big-endian-weights.md)
 - [A brief drain made a failed load the standing one for good](bug-brief-drain-made-a-failed-load-standing.md)
 - [A canary was placed on a drained ring](bug-canary-on-drained-ring.md)
+- [Conversations under way crossed between a canary and the main generation](bug-canary-share-moves-conversations.md)
 - [`load --hold` changed a share past its guard, with no history](bug-canary-share-unguarded.md)
 - [A canary took conversations that were under way](bug-canary-takes-old-conversations.md)
+- [After an upgrade, `check --hosts` predicted no goodput](bug-check-ignores-costs-after-an-upgrade.md)
 - [Ordinary schemas timed out once each had a process of its own](bug-cold-schemas.md)
+- [A full btrfs still killed stages in a compressed folder](bug-compressed-btrfs-killed-a-stage.md)
 - [One generation number named two sets of weights after every disk was put back](bug-copied-disks-reuse-generation.md)
+- [Four kinds of copy passed for the store itself](bug-copies-that-passed-for-the-store.md)
 - [A costly pattern failed in one attempt and passed in another](bug-costly-pattern-depends-on-attempt.md)
 - [A reload of a crowded ring refused every new request](bug-crowded-reload-refuses-everyone.md)
+- [A cut body was billed for more than the piece that had begun](bug-cut-body-billed-ahead.md)
 - [A gateway that is cut off together with a ring goes on using weights that were rolled back or unloaded](bug-cut-off-gateway-old-weights.md)
+- [A loader that reached no node gave the lead away only once](bug-cut-off-leader-gives-way-once.md)
 - [A leader that was cut off from every node kept the lead](bug-cut-off-leader-keeps-the-lead.md)
 - [A cut-off loader keeps the lead the second time (open)](bug-cut-off-loader-keeps-the-lead-again.md)
 - [A loader that was cut off put a third generation on hosts whose rings answered](bug-cut-off-loader-places-third-generation.md)
+- [Damage to the block that a stream was filling got a good checksum](bug-damage-in-open-block-was-sealed.md)
 - [A damaged `keys.sqlite` was in no `status`, and moving it away gave a key a second answer](bug-damaged-keys-file.md)
 - [A damaged row of the ledger stopped the loader at every start](bug-damaged-ledger-row-stopped-the-loader.md)
+- [A backup copied a tenant's damaged name](bug-damaged-tenant-name.md)
 - [A damaged total was in no status, and was backed up](bug-damaged-total-in-backups.md)
+- [A draft call became a real one if its block began within a sentence](bug-draft-after-a-colon.md)
 - [A draft call became a real one if text came before the thinking](bug-draft-call-after-text.md)
 - [A drain cut the answers of a gateway that was cut off from the loader](bug-drain-cuts-unheard-gateway.md)
 - [A short cut of a gateway during a drain ended its streams](bug-drain-ends-before-tokens-arrive.md)
@@ -163,13 +176,19 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [`drain` returned while the host still answered](bug-drain-returns-too-early.md)
 - [The hosts of a drained ring were problems in `status`](bug-drained-ring-hosts-are-problems.md)
 - [A drained ring that was switched off counted as recovering](bug-drained-ring-recovers-for-ever.md)
+- [A dump under a running leader left every loader crashing](bug-dump-doubles-the-ledger.md)
 - [A dump that was restored under a running leader went unnoticed](bug-dump-restored-under-a-leader.md)
+- [A resend gets 410 early in a drain](bug-early-410-in-a-drain.md)
+- [An emptied keys file never revoked its keys](bug-emptied-keys-file-never-revokes.md)
 - [A report of no time closed the books over open gaps](bug-empty-report-closed-the-books.md)
 - [An end token that was not special was sent as text](bug-end-token-text.md)
 - [Exit statuses, `--json` after Ctrl-C and `check` on a host departed from the manual](bug-exit-statuses-and-json.md)
+- [After a loss of the store, an expired key could beat a later binding of the same key](bug-expired-key-beats-its-successor.md)
 - [Expiry dropped the usage of long answers, and of a paused loader](bug-expiry-dropped-live-usage.md)
 - [Expiry read every request while a run was silent](bug-expiry-read-every-request.md)
 - [An exported period changed when its digest was lost with the store and the only gateway's disk](bug-export-digest-lost-everywhere.md)
+- [A rebuilt ledger listed other accepted gaps for an exported period](bug-export-lists-other-accepted-gaps.md)
+- [A failed swap by amendment was not undone beside a drained or dead ring](bug-failed-amendment-beside-an-idle-ring.md)
 - [A ring that an amendment added failed a generation that served](bug-failed-amendment-fails-the-generation.md)
 - [A failed load stranded the generation that served](bug-failed-load-strands-serving-generation.md)
 - [A failed load that had all traffic was passed over](bug-failed-load-with-all-traffic.md)
@@ -181,9 +200,11 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [After a loader with a fast clock, every report was complete](bug-fast-clock-made-reports-complete.md)
 - [Complete periods gained gaps that had nothing to do with them](bug-final-periods-reopened.md)
 - [48 strict tools with a `uri` field were refused](bug-formats-in-many-tools.md)
+- [A full btrfs killed a stage](bug-full-btrfs-killed-a-stage.md)
 - [A gateway's credential could book rows, or end a host's log](bug-gateway-could-book-rows.md)
 - [Limits of gateways and credentials that stay](bug-gateway-is-trusted.md)
 - [A paused gateway gave new requests to rejected weights](bug-gateway-misses-rollback.md)
+- [A gateway of 0.5.0 that never returned left no gap](bug-gateway-of-050-never-returns.md)
 - [One gateway's read of a new keys file hid its writer from another](bug-gateways-hide-a-keys-file-s-writer.md)
 - [A host that was given up before `recover` never became a spare](bug-given-up-host-forgotten.md)
 - [A client that closed only its sending half got tokens that were not billed](bug-half-close-gets-unbilled-tokens.md)
@@ -194,9 +215,13 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Text that the gateway held back and dropped was billed](bug-held-text-billed.md)
 - [`load --hold` gave the new weights all traffic](bug-hold-joins-a-full-load.md)
 - [After a fast clock was set right, all new usage was dropped](bug-horizon-of-a-fast-clock.md)
+- [A store that hung before it was lost left a needless gap](bug-hung-store-needless-gap.md)
 - [A ring that was taken for idle still took requests](bug-idle-ring-takes-requests.md)
+- [A schema's impossible optional part ended an answer in 500](bug-impossible-optional-part.md)
+- [An interrupted resend passed for a first sending that had expired](bug-interrupted-resend-billed-twice.md)
 - [A loader that was cut off in a drain cut answers that had never paused](bug-isolated-loader-cuts-drain.md)
 - [A flipped bit in the journal was believed](bug-journal-flipped-bit.md)
+- [`load --keep-hosts` was refused with the advice to pass `--keep-hosts`](bug-keep-hosts-advises-itself.md)
 - [`load --keep-hosts` gave up with no loader](bug-keep-hosts-does-not-wait.md)
 - [`--keep-hosts` threw the ring's spare away](bug-keep-hosts-drops-the-spare.md)
 - [`load --keep-hosts` waited for ever for a loader of an earlier release](bug-keep-hosts-waits-for-an-older-loader.md)
@@ -208,14 +233,18 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A gateway that did not own its keys file took a writer's pause for its end](bug-keys-file-of-another-user.md)
 - [A broken keys file ended all rereading, and a half-saved one locked tenants out](bug-keys-file.md)
 - [Keys that came from a pipe were revoked 0.7 s after the start](bug-keys-from-a-pipe.md)
+- [A dump that was restored under a running loader left keys with two answers](bug-keys-in-a-half-restored-dump.md)
 - [After a failover of PostgreSQL in a canary, its promotion stopped keyed requests](bug-keys-refused-after-a-failover-in-a-canary.md)
 - [One request that lacked room blocked all tenants](bug-lack-of-room-blocks-all.md)
 - [Loads and keys were confirmed that a replica lacked](bug-lagging-replica.md)
 - [A large usage report always failed on PostgreSQL](bug-large-report.md)
 - [A plan within the stated limits could not be reloaded](bug-largest-plan-not-reloadable.md)
+- [A load that lost a host in the old one's drain left nothing to serve](bug-late-failure-after-the-drain.md)
 - [Two loads that failed late left nothing that answers](bug-late-failure-is-not-undone.md)
 - [A gateway of the last release answered a new generation with other prompts](bug-late-gateway-answers-new-generation.md)
+- [A loader took the lead in the middle of `pg_restore`](bug-leading-in-mid-restore.md)
 - [A call to the ledger was never given up](bug-ledger-call-hangs.md)
+- [A left-out resend moved between exports](bug-left-out-resend-in-two-exports.md)
 - [A folder's list of control tokens was ignored](bug-listed-control-tokens.md)
 - [A live move swamped the head](bug-live-move-swamps-head.md)
 - [Under a response format, calls and JSON were confused](bug-llama3-call-escapes-schema.md)
@@ -223,15 +252,17 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A ring's only host that dropped large packets was never moved](bug-lone-host-drops-large-packets.md)
 - [A ring's only host kept its moved stages when it woke with no loader](bug-lone-host-keeps-stages.md)
 - [A long lease kept a ring's only host from being replaced](bug-lone-host-long-lease.md)
-- [A pause of over a minute runs rows again (open)](bug-long-pause-breaks-links.md)
+- [A pause of over a minute ran rows again](bug-long-pause-breaks-links.md)
 - [Answers that take turns on a slow ring pause for many minutes](bug-long-pauses-on-a-slow-ring.md)
 - [One long prompt shut out short ones](bug-long-prompt-shuts-out-short-ones.md)
 - [Two long prompts took another tenant's share](bug-long-prompts-take-anothers-share.md)
 - [The longest silence cut and refused sound requests](bug-longest-silence-cuts-sound-requests.md)
 - [Three formats took invalid text](bug-loose-formats.md)
 - [A lost journal gave a complete report without the runs that it had known](bug-lost-journal-forgot-runs.md)
+- [A lost journal lost a move that had only begun](bug-lost-journal-loses-a-begun-move.md)
 - [A lost journal lost the history and the plans of ended loads](bug-lost-journal-loses-history.md)
 - [After a loss of the journal, a node that had been cut off vouched for runs that it never heard of](bug-lost-journal-trusted-a-cut-off-node.md)
+- [After a loss of the journal, a node that a live loader had turned away vouched for every run](bug-lost-journal-trusted-a-node-that-was-turned-away.md)
 - [A key got a second answer while the gateway that had it was silent](bug-lost-key-silent-gateway.md)
 - [With the replica down, loaders used up PostgreSQL's connections](bug-lost-replica-uses-connections.md)
 - [Chats of many short messages froze the gateway](bug-many-messages-freeze-the-gateway.md)
@@ -242,12 +273,14 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A web page or a proxy could read every tenant's metrics](bug-metrics-foreign-host.md)
 - [A repeated key counted towards minProperties](bug-min-properties-repeats.md)
 - [Lowering `mirror_rows` freed nothing](bug-mirror-stays-large.md)
+- [Four more copies passed for the store itself](bug-more-copies-that-passed.md)
 - [A live move cut a preempted answer](bug-move-cuts-preempted-answer.md)
 - [A move to a dead host held up the standby](bug-move-holds-up-standby.md)
 - [`replace` handed a working ring to a host whose link had failed meanwhile](bug-move-onto-a-cut-host.md)
 - [A move onto a drained host took the last ring out](bug-move-onto-drained-host.md)
 - [A store that was only moved refused an older release's exports](bug-moved-store-doubted-old-exports.md)
-- [After a loader's restart, drains wait for a gateway that was already dead (open)](bug-new-loader-waits-for-a-dead-gateway.md)
+- [A new loader forgot an older gateway that was restarting](bug-new-loader-forgets-an-older-gateway.md)
+- [A new loader's drains waited for a gateway that had long been dead](bug-new-loader-waits-for-a-dead-gateway.md)
 - [`load` succeeded while a host's old machine still answered, if the new one had its DNS name](bug-new-machine-same-address.md)
 - [Long after a restore, a failed swap was not undone](bug-no-restoration-after-restore.md)
 - [Shares of the cache did not hold in a live move](bug-no-share-in-live-move.md)
@@ -257,24 +290,35 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Beside an old gateway that was cut off, a reload never ended](bug-old-gateway-holds-a-drain.md)
 - [After a restore, a generation that had been replaced answered again](bug-old-journal-revives-generation.md)
 - [Before Linux 6.15, a ring stayed down long after a cut](bug-old-kernel-after-a-cut.md)
+- [A late resend through a head of 0.6.0 was billed again](bug-older-head-bills-a-resend-again.md)
 - [An older standby looked well to a gateway that dropped large packets](bug-older-standby-gets-no-probe.md)
 - [An overlapping oneOf was taken for anyOf in keys](bug-one-of-in-keys.md)
 - [Faults of hosts that stay open, and why](bug-open-in-health.md)
 - [An export of many pages kept gaps that its digest had cleared](bug-paged-export-kept-gaps.md)
+- [The same lines on other pages were refused as changed](bug-pages-in-a-digest.md)
 - [A moment with no free descriptor skipped a usage log for good](bug-passing-errors-taken-for-losses.md)
 - [A pattern's dot and white space were Python's](bug-pattern-dot.md)
 - [A short pause let a load that could not succeed take over](bug-pause-lets-a-load-take-over.md)
 - [A pause of over 15 s made every stream under a schema replay](bug-pause-replays-schema-streams.md)
 - [A paused leader kept PostgreSQL's ledger locked](bug-paused-leader-locks-ledger.md)
+- [A prompt that was paused in mid-step crashed the head](bug-paused-prompt-crashes-the-head.md)
+- [The random test of periods failed now and then, on a history that cannot happen](bug-periods-test-ran-rows-on-an-idle-host.md)
 - [A restored journal gave one placement number to two sets of hosts](bug-placement-number-twice.md)
 - [A plain chat's completion id had two answers across an upgrade](bug-plain-resend-across-upgrade.md)
 - [A plug-in's 64-bit ids changed the prompt](bug-plug-in-ids.md)
 - [A plug-in's tokenizer passed its trial and then ended the gateway](bug-plug-in-random-seed.md)
 - [A plug-in with only load failed if it declared the protocol](bug-plug-in-with-only-load.md)
 - [A plug-in whose slice took no new attributes no longer loaded](bug-plug-in-with-slots.md)
+- [Two long prompts kept another tenant out of the cache](bug-pressed-prompts-keep-the-cache.md)
+- [A promotion ended the wait for keys that an earlier loss had begun](bug-promotion-ends-the-wait-for-keys.md)
 - [A prompt could depend on the gateway's random secret](bug-prompt-depends-on-secret.md)
+- [A prompt resend by id was never billed, once other details had expired](bug-prompt-resend-by-id-never-billed.md)
+- [A quoted block lost a strict tool's call](bug-quoted-block-loses-a-strict-call.md)
+- [Readers of a keys file could hide its writer](bug-readers-hide-a-keys-file-s-writer.md)
 - [Reasoning did not reach templates that call it thinking](bug-reasoning-as-thinking.md)
 - [A rebuilt ledger changed periods that had been complete](bug-rebuilt-ledger-changed-complete-periods.md)
+- [A rebuilt ledger refused a period that had left a late resend out](bug-rebuilt-ledger-counts-a-left-out-resend.md)
+- [A rebuilt ledger called 0.5.0's usage complete without a gateway's tokens](bug-rebuilt-ledger-ignored-050-gateways.md)
 - [A refused request stayed `unknown` in usage](bug-refused-stays-unknown.md)
 - [After all hosts had slowed, a reload moved one of them](bug-reload-singles-out-a-host.md)
 - [A request that was repeated often froze the head later](bug-repeated-request-freezes-head.md)
@@ -282,18 +326,23 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [`replace` cut the answer of a gateway that was cut off from the loader](bug-replace-cuts-unheard-gateway.md)
 - [`load` succeeded while a replaced gateway still served the old generation](bug-replaced-gateway-not-fenced.md)
 - [A host that an operator had replaced became the standby of a plan that left it out](bug-replaced-host-becomes-a-spare.md)
+- [A spare that an operator had replaced stayed a standby](bug-replaced-spare-stays-a-standby.md)
 - [A burst of replays dropped the gateway's link, for ever](bug-replays-drop-the-link.md)
 - [Requests took gigabytes against a bound of 512 MiB](bug-request-memory.md)
 - [A resend after a rollback got 429, or the rejected weights](bug-resend-after-rollback.md)
 - [A resend was counted twice once its first sending was forgotten](bug-resend-counted-twice.md)
+- [A resend drew other requests to a canary](bug-resend-draws-others-to-a-canary.md)
 - [A resend by the client's own key first ran on the newer generation](bug-resend-runs-on-newer-generation.md)
 - [In an upgrade, an older gateway that had been restarting refused a true resend](bug-resend-to-a-restarting-older-gateway.md)
 - [A resend under a loader with a slower clock took the first sending's bill back](bug-resend-under-slower-clock-unbilled.md)
 - [A resend with another label or `model` was answered](bug-resend-with-another-label.md)
 - [A resend with another `cache_salt` was answered](bug-resend-with-another-salt.md)
 - [A waiting amendment was made again after a loader's restart](bug-resent-change-is-made-twice.md)
+- [Across the upgrade, a resend with a name or several text parts got 422](bug-resent-chat-refused-across-the-upgrade.md)
 - [Other writers could use up the journal's reserve](bug-reserve-taken.md)
 - [A reset or a restart of an agent ended a drain](bug-reset-ends-a-drain.md)
+- [Agents that restarted again and again stopped all expiry](bug-restarts-stop-expiry.md)
+- [After a restore, `rollback` loaded weights that had been rejected](bug-restore-forgets-a-failed-rollback.md)
 - [After a restore, `load` succeeded while a gateway that the journal lacked still answered](bug-restore-forgets-gateway.md)
 - [A restore undid an amendment of the standbys, with every node up](bug-restore-mixes-standbys.md)
 - [A restored PostgreSQL database passed for a promotion, or for a restart](bug-restored-database.md)
@@ -308,6 +357,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A rollback onto drained hosts stopped all service](bug-rollback-onto-drained-hosts.md)
 - [After a restore, a rollback skipped a load that the backup had as a canary](bug-rollback-skips-load-seen-held.md)
 - [A rollback or a restoration loaded the wrong weights](bug-rollback-to-rejected-weights.md)
+- [A resend to a load that was rolled back got 429 from a gateway that had not heard](bug-rolled-back-resend-gets-429.md)
 - [Logits drifted from transformers at long contexts](bug-rotary-rates.md)
 - [A number's bound above 2^53 was rounded outwards](bug-rounded-bounds.md)
 - [A stopping agent could give up rows that it had not logged](bug-rows-after-the-last-entry.md)
@@ -345,6 +395,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A stage that stuttered was not left](bug-stuttering-stage-stays.md)
 - [A gateway that started while its predecessor stopped never read that one's usage](bug-successor-ignored-its-predecessor.md)
 - [A swap stopped a ring for one whose link had failed meanwhile](bug-swap-checks-links-once.md)
+- [A swap ended the finished streams of the only gateway](bug-swap-cuts-the-only-gateway-s-streams.md)
 - [After 50 loads, a failed swap was not undone](bug-swap-not-restored-after-50-loads.md)
 - [A swap beside a dead ring answered nothing for a minute](bug-swap-waits-beside-a-dead-ring.md)
 - [A takeover and a stage's restart read the model's folder](bug-takeover-reads-the-folder.md)
@@ -353,18 +404,23 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A canary made a third generation on a host](bug-three-generations-on-a-host.md)
 - [A panic in the tokenizer ended the gateway](bug-tokenizer-panic.md)
 - [Gateways with different versions of `tokenizers` gave different prompts](bug-tokenizers-version.md)
+- [One tenant's own turns shut another out of the cache](bug-turn-takes-another-tenants-share.md)
 - [Turns in a full cache did nothing but replay](bug-turns-thrash.md)
 - [Two floods shut a third tenant out](bug-two-floods-shut-out-third.md)
+- [A tenant with prompts in two generations had two shares of the prefill](bug-two-generations-two-shares.md)
 - [In a ring of two hosts, a head that refused connections was never suspected](bug-two-hosts-refused-dial.md)
 - [In a ring of two hosts, the sound one was given up](bug-two-hosts-wrong-end.md)
 - [Two long prompts shut out another tenant (open)](bug-two-long-prompts-shut-out-a-tenant.md)
 - [`unload` did not name a host whose former machine still had the stages](bug-two-machines-one-name.md)
 - [A key that was never answered got 410](bug-unanswered-key-gets-410.md)
+- [Two loads were undone needlessly, and one was not](bug-undone-for-the-wrong-reason.md)
 - [An `unload` or `undrain` that no node had heard was lost with the journal](bug-unheard-command-lost-with-the-journal.md)
 - [The loader restored weights that were unloaded](bug-unloaded-weights-restored.md)
 - [A request that waited to be parsed had no time limit](bug-unparsed-body-waits.md)
+- [Tokens in the gateway's socket were billed at an answer's end, a kill or a half-close](bug-unsent-ends-billed.md)
 - [Tokens that never left the gateway's machine were billed](bug-unsent-tokens-billed.md)
 - [After an upgrade, the same `up` brought back replaced weights](bug-up-after-an-upgrade.md)
+- [`up` never served again once its folder had moved](bug-up-in-a-moved-folder.md)
 - [`up` put the old weights back after the upgrade from 0.5.0](bug-up-reloads-after-upgrade.md)
 - [`up v7.toml` served v8 after an interrupted `up v8.toml`](bug-up-serves-interrupted-plan.md)
 - [A failed `up` cut a running cluster off from its loader](bug-up-takes-foreign-folder.md)
@@ -373,7 +429,10 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [An upgraded gateway changed a running generation's prompts](bug-upgrade-changed-prompts.md)
 - [An upgrade reopened periods if a backup had ever been restored](bug-upgrade-doubted-old-restores.md)
 - [An upgrade could stop the ring that an unloaded rollback had left](bug-upgrade-drains-ring-after-unloaded-rollback.md)
+- [The upgrade failed a plug-in's chats with strict tools](bug-upgrade-fails-plug-in-tool-chats.md)
 - [Limits of usage that remain](bug-usage-limits-that-remain.md)
 - [`status` could not tell upgraded nodes from those of 0.6.0](bug-version-hides-an-upgrade.md)
 - [An answer that waited for its turn got short prompts refused](bug-waiting-turn-refuses-short-prompts.md)
 - [A request's wait followed rings that could not answer it](bug-waits-by-other-rings.md)
+- [A node that could not store its assignments vouched for a lost journal](bug-witness-with-a-full-disk.md)
+- [A gateway that was paused through a reload said that no model was loaded](bug-woken-gateway-says-no-model.md)
