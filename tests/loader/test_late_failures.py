@@ -187,3 +187,60 @@ def test_a_swap_by_amendment_is_undone_beside_a_ring_that_the_load_went_on_witho
     world.ask(op.Amend(plan("a", {"north": "h1 h2", "west": "h3"}, **reload), PIN))
     world.run(60)
     assert serving(world) == {("a", "h1")}
+
+
+def amend(world, rings, model="a"):
+    reload = {"strategy": "swap", "place_s": 5, "rings_at_a_time": 2}
+    world.ask(op.Amend(plan(model, rings, **reload), PIN))
+    world.run(10)
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_pause_undoes_no_amendment_of_which_one_new_ring_has_served(restart):
+    world = loaded("a", strategy="swap")
+    amend(world, {"west": "h1", "north": "late"})
+    assert serving(world) == {("a", "h1")}
+    if restart:
+        world.restart()
+    for up, seconds in (False, 40), (True, 3):
+        world["h1"].up = up
+        world.run(seconds)
+    assert world.states() == {1: "serving"}
+
+
+def test_a_failed_amendment_goes_back_to_the_ring_that_served_last():
+    world = loaded("a", {"east": "h1 h3"}, strategy="swap")
+    amend(world, {"west": "h1", "north": "late"})
+    world["h3"].up = False
+    world["h2"].crashing_models.add("a")
+    amend(world, {"south": "h1 h2"})
+    world.run(30)
+    assert serving(world) == {("a", "h1")}
+
+
+def test_a_failed_amendment_goes_back_to_a_removed_ring_that_had_served_on():
+    world = loaded("a", strategy="swap")
+    amend(world, {"west": "h3", "north": "late"})
+    world["h3"].up = False
+    world["h2"].crashing_models.add("a")
+    amend(world, {"south": "h1 h2"})
+    world.run(60)
+    assert ("a", "h1") in serving(world)
+
+
+@pytest.mark.parametrize("first", [{"west": "h1 h2"}, EAST])
+def test_a_second_amendment_keeps_the_way_back_of_a_load_that_is_not_complete(first):
+    world = Answering("h1 h2 h3 h4")
+    world.load(plan("a", {"old": "h3"}))
+    world["g1"].busy = world["h3"].busy = True
+    begin(world, plan("b", EAST | {"spare": "h4"} if first == EAST else EAST, strategy="swap"))
+    world["h2"].slow_models.add("b")
+    world.ask(op.Amend(plan("b", first, strategy="swap"), PIN))
+    world.run(5)
+    assert world.states()[1] == "draining"
+    world["h2"].slow_models.clear()
+    world["h2"].crashing_models.add("b")
+    amend(world, {"north": "h1 h2"}, "b")
+    world["g1"].busy = False
+    world.run(60)
+    assert serving(world) == {("b", "h1")}

@@ -5,13 +5,13 @@ import os
 import shutil
 import time
 from contextlib import closing, suppress
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from ringserve.loader import shell, store
 from ringserve.loader.core import Commit
-from ringserve.loader.election import TAKEOVER_S, Standby
+from ringserve.loader.election import TAKEOVER_S, Lead, Standby
 from ringserve.loader.records import Entry, Retired, RunsNoted
 from ringserve.loader.store import Store
 from ringserve.loader.witness import Witness
@@ -136,6 +136,21 @@ def test_a_loader_that_cannot_speak_for_the_store_lets_one_that_can_go_first(
     seen, standby = look(url, tmp_path, Witness()), Standby()
     claims = [standby.should_claim(turn * TAKEOVER_S, seen) for turn in range(3)]
     assert claims == [False, False, True]
+
+
+@pytest.mark.parametrize("unsure", [False, True])
+def test_an_outage_of_the_store_does_not_use_up_the_wait_for_another_to_go_first(
+    tmp_path, monkeypatch, unsure
+):
+    monkeypatch.setattr(shell.credentials, "signer", Mock())
+    monkeypatch.setattr(shell, "clock", Mock(now=lambda: 0))
+    node, standby = shell.LoaderNode(Mock(), tmp_path), Standby()
+    seen = Lead(1, 9, "a", unsure)
+    worker = Mock(call=AsyncMock(side_effect=[seen, StoreError("down")]))
+    with pytest.raises(StoreError):
+        asyncio.run(node._await_turn(standby, Mock(), worker))
+    assert standby.should_claim(60, seen) != unsure
+    assert standby.should_claim(60 + 2 * TAKEOVER_S, seen)
 
 
 def test_a_loader_has_read_the_journal_before_it_takes_the_lead(tmp_path, monkeypatch):

@@ -39,6 +39,11 @@ class Standby:
             return now - self._since >= 2 * TAKEOVER_S
         return not lead.holder or now - self._since >= TAKEOVER_S
 
+    def lost_sight(self) -> None:
+        """No other loader can go first while the store is down, so that wait begins again."""
+        if self._seen and self._seen.unsure:
+            self._seen = None
+
 
 class Isolation:
     """It outlasts terms. While all nodes are down the loaders take turns, since any one of them may

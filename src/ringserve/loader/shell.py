@@ -225,7 +225,11 @@ class LoaderNode:
 
     async def _await_turn(self, standby: Standby, store: Store, worker: Worker) -> Lead:
         while True:
-            lead = await worker.call(store.lead)
+            try:
+                lead = await worker.call(store.lead)
+            except StoreError:
+                standby.lost_sight()
+                raise
             if standby.should_claim(clock.now(), lead):
                 return lead
             if lead.holder == self._identity.name:

@@ -118,6 +118,8 @@ class LiveLoad(Struct):
     """The latest rollback that was to undo it."""
     spared: bool = False
     """That rollback failed, and this load served on."""
+    served_last: frozenset[str] = frozenset()
+    """The rings that serve, and those that a swap has stopped for rings that have yet to."""
 
     @property
     def complete(self) -> bool:
@@ -147,6 +149,9 @@ class LiveLoad(Struct):
 
     def planned(self) -> list[LiveRing]:
         return [self.rings[name] for name in self.ring_names if name in self.rings]
+
+    def names_serving(self) -> frozenset[str]:
+        return frozenset(ring.id.ring for ring in self.within(RingState.SERVING))
 
     def describe(self, load: Load) -> None:
         """Take a revision of the load, but with the rings and placements that are in force."""
@@ -394,6 +399,8 @@ class State(Struct):
                 live = self.live[record.generation]
                 newest = Completion(live.load.revision, live.load.plan, live.ring_names)
                 live.completion = record.remembered or newest
+                served = {name for name, ring in live.rings.items() if ring.served}
+                live.served_last = frozenset(live.completion.ring_names) & served
                 live.took_over = True
             case records.TookOver() if record.rollback:
                 self.rollback = record.generation
@@ -466,6 +473,7 @@ class State(Struct):
             live.was_whole |= whole and not self.undescribed(live)
             in_use = [ring for ring in live.planned() if not self.rests(ring)]
             serving = sum(ring.state == RingState.SERVING for ring in in_use)
+            self._note_served_last(live, in_use)
             if serving and not live.held and not self.stopped(live):
                 excused = 0 if older_serves else live.load.plan.reload.dead_rings
                 missing = len(in_use) - serving + len(self.undescribed(live))
@@ -480,6 +488,13 @@ class State(Struct):
                     self.rollback = live.generation
             older_serves |= bool(live.within(RingState.SERVING))
         self._note_takeover_in_part()
+
+    def _note_served_last(self, live: LiveLoad, in_use: list[LiveRing]) -> None:
+        """Removed rings are no way back once a new ring takes requests, or none is awaited."""
+        serving, planned = live.names_serving(), frozenset(live.ring_names)
+        new = serving.intersection(ring.id.ring for ring in in_use) - live.served_last
+        if (new or serving == planned) and not self.stopped(live):
+            live.served_last = serving & planned
 
     def _note_takeover_in_part(self) -> None:
         """A load that was stopped part way has taken over too, while it is all that is left."""
@@ -675,6 +690,7 @@ class State(Struct):
             if load.rolls_back:
                 self._note_rejections(load, self.kept())
         live = self.live[load.generation]
+        live.served_last |= live.names_serving()
         live.was_held |= load.share is not None
         for ring in load.plan.rings:
             if kept := live.rings.get(ring.name):

@@ -138,10 +138,10 @@ def today(state: State) -> tuple[LiveLoad, Plan] | None:
 
 
 def before_amendment(load: LiveLoad) -> list[LiveRing]:
-    if load.completion:
-        return [load.rings[name] for name in load.completion.ring_names if name in load.rings]
-    served = (ring for ring in load.rings.values() if ring.served)
-    return [r for r in served if r.id.ring in load.ring_names or r.sequence > load.sequence]
+    """The rings that served last, and those of the plan that the load completed without."""
+    completed = load.completion.ring_names if load.completion else ()
+    names = load.served_last | set(completed).intersection(load.ring_names)
+    return [ring for name, ring in load.rings.items() if name in names]
 
 
 def in_service(state: State, load: LiveLoad) -> tuple[Ring, ...]:
