@@ -1,6 +1,7 @@
 """A resend with another body is refused."""
 
 import json
+import math
 from functools import partial
 from types import SimpleNamespace
 
@@ -129,6 +130,28 @@ def test_an_older_gateway_is_known_when_all_the_others_restart_with_the_loader(m
     world.restart()
     world.run(8)
     assert [each for each in heard if isinstance(each, Current)][-1].older_gateways
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the loader speaks before it knows")
+def test_an_older_gateway_is_known_before_the_one_that_remembers_it_is_heard(monkeypatch):
+    def status(*fields, **named):
+        remembered = {"g3": math.inf} if world["g2"].up else {}
+        return GatewayStatus(*fields, **named, hashes_labels=True, older_heard=remembered)
+
+    world, heard = World(gateways="g1 g2"), []
+    hear = world._hear
+    monkeypatch.setattr(world, "_hear", lambda *both: heard.append(both[1]) or hear(*both))
+    messages = SimpleNamespace(**vars(control) | {"GatewayStatus": status})
+    monkeypatch.setattr("tests.loader.world.control", messages)
+    world.run(8)
+    world["g2"].up = False
+    world.restart()
+    heard.clear()
+    world.run(4)
+    world["g2"].up = True
+    world.run(8)
+    said = [each.older_gateways for each in heard if isinstance(each, Current)]
+    assert set(said) == {True}
 
 
 def earlier_id():

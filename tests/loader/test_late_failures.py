@@ -234,11 +234,11 @@ def test_a_second_amendment_keeps_the_way_back_of_a_load_that_is_not_complete(fi
     world.load(plan("a", {"old": "h3"}))
     world["g1"].busy = world["h3"].busy = True
     begin(world, plan("b", EAST | {"spare": "h4"} if first == EAST else EAST, strategy="swap"))
-    world["h2"].slow_models.add("b")
+    world["g1"].busy = first == EAST  # Either a drain or a slow ring holds the completion up.
+    world["h2"].slow_starts.add("b")
     world.ask(op.Amend(plan("b", first, strategy="swap"), PIN))
     world.run(5)
-    assert world.states()[1] == "draining"
-    world["h2"].slow_models.clear()
+    world["h2"].slow_starts.clear()
     world["h2"].crashing_models.add("b")
     amend(world, {"north": "h1 h2"}, "b")
     world["g1"].busy = False

@@ -205,9 +205,9 @@ def test_a_copy_that_lacks_only_a_run_is_noticed_when_put_back_in_place(tmp_path
     assert lead(tmp_path, None).lost
 
 
-def as_an_earlier_release_wrote_it(location):
+def as_an_earlier_release_wrote_it(location, later_s=0):
     for sequence in 1, 2:
-        lead(location, None, Entry(sequence, time.time(), RunsNoted(())))
+        lead(location, None, Entry(sequence, time.time() + later_s, RunsNoted(())))
     with closing(Database(location, "journal")) as database, database.transaction():
         database.execute("DROP TABLE anchor")
         if database.path:
@@ -300,6 +300,14 @@ def test_a_folder_from_before_the_upgrade_is_known_for_a_copy_when_put_back_in_p
         (tmp_path / "ledger.sqlite").touch()
         os.utime(tmp_path / "ledger.sqlite", (1, 1))
     assert lead(tmp_path, None).lost
+
+
+def test_a_folder_that_an_earlier_release_led_from_after_its_move_is_no_copy(tmp_path):
+    store.create(tmp_path, "c")
+    (tmp_path / "ledger.sqlite").touch()
+    os.utime(tmp_path / "ledger.sqlite", (1, 1))
+    as_an_earlier_release_wrote_it(tmp_path, later_s=60)
+    assert not lead(tmp_path, None).lost
 
 
 def test_a_loader_whose_peer_has_gone_doubts_one_more_crash(postgres, url, tmp_path):  # noqa: F811

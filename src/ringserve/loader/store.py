@@ -278,7 +278,9 @@ class Store:
         # Opening the journal may have written to it. Only a write keeps the two times together.
         others = (self._anchor.with_name(f"{name}.sqlite") for name in ("keys", "ledger"))
         found = (path.stat() for path in others if path.exists())
-        return any(each.st_ctime > each.st_mtime + 1 for each in found)
+        copied = (each.st_ctime for each in found if each.st_ctime > each.st_mtime + 1)
+        # Writes go to the WAL, so the times stay apart in a copy that has been in use since.
+        return any(self._ends_before(at + 1) for at in copied)
 
     def _shows_copying(self) -> bool:
         """For a journal with no anchor, as earlier releases wrote it."""
@@ -287,13 +289,15 @@ class Store:
             sql = "SELECT COUNT(*) > 1 AND COUNT(DISTINCT CAST(xmin AS TEXT)) = 1 FROM journal"
             return bool(database.execute(sql)[0][0])
         # The lock file is made before the first entry, and never written.
-        made_at = database.path.with_suffix(".lock").stat().st_ctime
-        last = database.execute(
+        return self._ends_before(database.path.with_suffix(".lock").stat().st_ctime)
+
+    def _ends_before(self, unix_time: float) -> bool:
+        last = self._database.execute(
             "SELECT sequence, entry FROM journal ORDER BY sequence DESC LIMIT 1"
         )
         for sequence, entry in last:
             with _naming_damage(sequence):
-                return ENTRY.decode(checksums.checked_entry(entry)).at < made_at
+                return ENTRY.decode(checksums.checked_entry(entry)).at < unix_time
         return False
 
     def _note_restore(self, term: int, last: int) -> int:
