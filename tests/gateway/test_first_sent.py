@@ -28,6 +28,7 @@ def test_a_resend_by_id_was_first_sent_after_its_load_was_saved():
     rig.ask("hello", key=str(client.heading.id))
     rig.give(rig.opens[1], 0, finish=Finish.LENGTH)
     assert [each.first_sent for each in rig.sent[Delivery]] == [0, SAVED_AT]
+    assert not any(each.by_key for each in rig.sent[Delivery])
 
 
 @pytest.mark.parametrize(
@@ -51,6 +52,7 @@ def test_a_resend_by_key_was_first_sent_when_the_key_was_bound(bound_at, new, fi
     rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
     bind()
     assert [each.first_sent for each in rig.sent[Delivery]] == [first_sent]
+    assert [each.by_key for each in rig.sent[Delivery]] == [bool(first_sent)]
 
 
 def test_a_resend_is_booked_as_one_before_its_head_can_run_a_row():

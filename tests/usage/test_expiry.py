@@ -68,9 +68,29 @@ def test_no_details_expire_past_a_silent_run_until_it_reports(books):
     assert books.size("requests") < 15
 
 
-def send(books, session, first_sent=0):
+def send(books, session, first_sent=0, by_key=False):
     books.report("h6", part("solo", 0, (1, session, 0, 10, books.now)))
-    books.deliver(replace(ended(1, "completed", began=books.now), first_sent=first_sent))
+    word = ended(1, "completed", began=books.now)
+    books.deliver(replace(word, first_sent=first_sent, by_key=by_key))
+
+
+@pytest.mark.parametrize("its_rows", ["come first", "come last"])
+@pytest.mark.parametrize("its_gateway", ["says nothing", "could not ask the store"])
+def test_an_interrupted_resend_by_key_is_no_first_sending(books, its_gateway, its_rows):
+    def interrupted():
+        books.report("h6", part("solo", 0, (1, 2, 0, 9, began)))
+        if its_gateway == "could not ask the store":
+            books.deliver(ended(1, "refused", began=began, tokens=0))
+
+    send(books, 1)
+    pass_minutes(books, 20)
+    began = books.now
+    books.now += 10
+    steps = [interrupted, lambda: send(books, 3, first_sent=NOW, by_key=True)]
+    for step in steps if its_rows == "come first" else reversed(steps):
+        step()
+    books.checkpoint(1)
+    assert bill(books) == [(10, 3, 1)] and books.gaps()
 
 
 def test_a_resend_after_its_details_expired_is_a_gap_and_no_second_count(books):

@@ -151,10 +151,11 @@ class Request:
         known = self.id, draft.generation.number, self.arrival.tenant, self.began, result
         load = draft.generation.load
         first_sent = self._first_sent(load)
+        resend = first_sent, bool(first_sent and self.origin and self.origin.bound_at)
         if not draft.flowing:
-            return Delivery(*known, 0, 0, 0, str(self.completion_id(load)), first_sent)
+            return Delivery(*known, 0, 0, 0, str(self.completion_id(load)), *resend)
         tokens = len(draft.prompt.tokens), draft.cached_tokens, len(draft.tokens)
-        return Delivery(*known, *tokens, draft.completion_id, first_sent)
+        return Delivery(*known, *tokens, draft.completion_id, *resend)
 
     def _first_sent(self, load: Load) -> float:
         """For a resend, the earliest time at which this load may have answered it. Otherwise 0."""

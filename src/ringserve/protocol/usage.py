@@ -118,6 +118,8 @@ class Delivery(Struct, frozen=True, array_like=True):
     completion_id: str = ""
     first_sent: Time = 0
     """Only in a resend: its request was first answered at this time, or later."""
+    by_key: bool = False
+    """That time is when its key was bound, so its first sending had also begun by then."""
 
 
 class Delivered(Struct, frozen=True, tag=True):

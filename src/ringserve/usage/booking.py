@@ -100,6 +100,8 @@ class _News(msgspec.Struct, gc=False):
     """When it was last known to be under way."""
     resends: list[tuple[float, float, float]] = []
     """When each arrived, its date, and its `first_sent`."""
+    bound_at: float = NEVER
+    """When its key was bound, if a resend says so. Later work is no first sending's."""
     has_first_sending: bool = False
     """By its gateway's own word, a sending that was no resend has passed on a token."""
 
@@ -274,6 +276,8 @@ class Booking:
             news.running_at = max(news.running_at, logged_at)
         if delivery.first_sent:
             news.resends.append((began, at, delivery.first_sent))
+            if delivery.by_key:
+                news.bound_at = min(news.bound_at, delivery.first_sent)
         elif not is_copy:  # An older head's copy calls nothing a resend.
             news.has_first_sending |= _has_tokens(claim)
         news.completion_id = delivery.completion_id
@@ -447,6 +451,8 @@ class Booking:
         expired = self._expired_through + LONG_S
         began = min((arrived for arrived, _, _ in news.resends), default=NEVER)
         arrived = min(began, orphan.arrived if orphan else NEVER)
+        if news.bound_at <= expired:
+            arrived = min(arrived, news.bound_at + SKEW_S)
         is_presumed = 0 < request.presumed_at < arrived
         has_tokens = not request.presumed_at and any(map(_has_tokens, request.claims))
         request.presumed_at *= is_presumed
