@@ -190,6 +190,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A rebuilt ledger listed other accepted gaps for an exported period](bug-export-lists-other-accepted-gaps.md)
 - [A failed swap by amendment was not undone beside a drained or dead ring](bug-failed-amendment-beside-an-idle-ring.md)
 - [A ring that an amendment added failed a generation that served](bug-failed-amendment-fails-the-generation.md)
+- [A failed amendment guessed which rings had served last](bug-failed-amendment-guesses-who-served.md)
 - [A failed load stranded the generation that served](bug-failed-load-strands-serving-generation.md)
 - [A failed load that had all traffic was passed over](bug-failed-load-with-all-traffic.md)
 - [A failed `replace` moved a ring that waited](bug-failed-replace-moves-waiting-ring.md)
@@ -278,7 +279,9 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A move to a dead host held up the standby](bug-move-holds-up-standby.md)
 - [`replace` handed a working ring to a host whose link had failed meanwhile](bug-move-onto-a-cut-host.md)
 - [A move onto a drained host took the last ring out](bug-move-onto-drained-host.md)
+- [An upgrade was taken for a restore if the folder had once been moved](bug-moved-folder-taken-for-a-restore.md)
 - [A store that was only moved refused an older release's exports](bug-moved-store-doubted-old-exports.md)
+- [A new loader forgets an older gateway for a moment (open)](bug-new-loader-forgets-an-older-gateway-briefly.md)
 - [A new loader forgot an older gateway that was restarting](bug-new-loader-forgets-an-older-gateway.md)
 - [A new loader's drains waited for a gateway that had long been dead](bug-new-loader-waits-for-a-dead-gateway.md)
 - [`load` succeeded while a host's old machine still answered, if the new one had its DNS name](bug-new-machine-same-address.md)
@@ -412,6 +415,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [In a ring of two hosts, the sound one was given up](bug-two-hosts-wrong-end.md)
 - [Two long prompts shut out another tenant (open)](bug-two-long-prompts-shut-out-a-tenant.md)
 - [`unload` did not name a host whose former machine still had the stages](bug-two-machines-one-name.md)
+- [Two restarts of PostgreSQL were taken for a restore](bug-two-restarts-taken-for-a-restore.md)
 - [A key that was never answered got 410](bug-unanswered-key-gets-410.md)
 - [Two loads were undone needlessly, and one was not](bug-undone-for-the-wrong-reason.md)
 - [An `unload` or `undrain` that no node had heard was lost with the journal](bug-unheard-command-lost-with-the-journal.md)

@@ -21,5 +21,9 @@ the earlier rule made a gap of them, and this one bills the next resend again. I
 **Cost.** One more message and log entry for each resend. A resend that every head refuses is now booked too, so a late one is a gap.
 A gateway that has not been upgraded says nothing early, so its interrupted late resend can still count again. Speed was not measured.
 
-**Still open.** So can a resend by own key on any gateway, since the store is asked only at the first token. A reviewer, a model, showed that on the
-gateway's core and the ledger, not on processes. The earlier rule made a gap of it.
+**Later.** A reviewer, a model, showed that a resend by own key was billed again on any gateway, since the store is asked only at the first token. That was on the
+gateway's core and the ledger, not on processes. But a key has a date, and its first sending had begun by then. So a resend's word now says if its time is a key's, in
+one more optional field, and no later work is presumed to be the first sending's. `test_an_interrupted_resend_by_key_is_no_first_sending` shows it.
+
+**Still open.** The rows of a late resend by key that gets no token count twice, until a later resend says what it was. Asking the store before the first row would put
+its round trip in front of every keyed request, and I did not try that.

@@ -146,7 +146,7 @@ def test_the_rows_of_a_late_resend_that_nobody_called_one_are_not_counted_anew()
     assert books.rows(tenant="acme") == 10 or books.gaps()
 
 
-@known("such a resend looks like a first sending that got no token")
+@known("with no key to date it, such a resend looks like a first sending that got no token")
 @pytest.mark.parametrize("its_gateway", ["says nothing", "could not ask the store"])
 def test_an_interrupted_resend_that_nobody_called_one_is_no_first_sending(its_gateway):
     books = Books(InMemory())
