@@ -17,13 +17,14 @@ import pytest
 import regex
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.json import encode
 
 pytest.importorskip("llguidance")
 from llguidance import LLTokenizer
 
 from ringserve.api.constraints import Constraint, Function
 from ringserve.api.grammar import patterns, spellings
-from ringserve.api.grammar.answers import grammar
+from ringserve.api.grammar.answers import grammar, write
 from ringserve.api.grammar.formats import FORMATS
 from ringserve.api.grammar.patterns import matches
 from ringserve.api.grammar.rules import Rules
@@ -502,6 +503,8 @@ def test_a_bound_that_no_float_holds_is_not_rounded_outwards(sign):
         {"properties": {"abc": {}}, "propertyNames": {"enum": ["b"]}},
         {"properties": {"abc": {"type": "string", "pattern": "^x$", "minLength": 2}}},
         {"properties": {"abc": {"type": "string", "enum": ["x"], "format": "date"}}},
+        {"properties": {"abc": {"type": "string", "pattern": r"^(?=.{8,}$)\d{4}$"}}},
+        {"properties": {"abc": {"type": "string", "pattern": "^.{300}$", "maxLength": 200}}},
         {"propertyNames": {"enum": ["b"]}},
         {"patternProperties": {"^abc": {}}, "propertyNames": {"enum": ["b"]}},
     ],
@@ -512,6 +515,42 @@ def test_an_optional_part_that_nothing_fits_leads_into_no_dead_end(schema, more)
     start = compiled(schema | {"type": "object", "properties": properties} | more)
     assert takes(start, '{"b":1}')
     assert not meets_a_dead_end(start, '{"abc":') and not meets_a_dead_end(start, '{"b":1,')
+
+
+def test_a_part_that_requires_an_impossible_one_which_holds_it_is_left_out():
+    node, link = {"$ref": "#/$defs/node"}, {"$ref": "#/$defs/link"}
+    pin = TEXT | {"pattern": "^x$", "minLength": 2}
+    parts = {
+        "node": {"type": "object", "properties": {"pin": pin, "next": link}, "required": ["pin"]},
+        "link": {"type": "object", "properties": {"to": node}, "required": ["to"]},
+    }
+    start = compiled({"properties": {"first": node, "next": link}, "$defs": parts})
+    assert takes(start, "{}") and not meets_a_dead_end(start, '{"next":{"to":')
+
+
+def costly_strings(count):
+    words = r"(\S+\s+){18,}\S+$"
+    return {f"q{n}": TEXT | {"maxLength": 1000, "pattern": f"^Q{n}: {words}"} for n in range(count)}
+
+
+def test_the_search_for_impossible_parts_has_one_bound_on_its_work(monkeypatch):
+    fuels, real = [], llg.LLMatcher
+
+    def counted(*arguments, limits, **options):
+        fuels.append(limits.initial_lexer_fuel)
+        return real(*arguments, limits=limits, **options)
+
+    monkeypatch.setattr(llg, "LLMatcher", counted)
+    properties = costly_strings(100) | {"abc": TEXT | {"pattern": "^x$", "minLength": 2}}
+    text = write(encode(Constraint(schema={"properties": properties})), None, False)
+    assert 0 < sum(fuels) < 25_000_000
+    assert not meets_a_dead_end(llg.compiled(BYTES, text), '{"abc":')
+
+
+@pytest.mark.xfail(strict=True, reason="only a few checks may search deeply")
+def test_an_intricate_part_that_nothing_fits_is_found_after_other_intricate_ones():
+    properties = costly_strings(10) | {"abc": TEXT | {"pattern": "^.{300}$", "maxLength": 200}}
+    assert not meets_a_dead_end(compiled({"properties": properties}), '{"abc":')
 
 
 def meets_a_dead_end(start, text):

@@ -477,6 +477,37 @@ def test_a_request_that_names_the_main_generation_takes_no_conversation_off_a_ca
     assert route(rig, "a topic", "answer", "more").generation == 2
 
 
+@pytest.mark.parametrize("was_asked_before", [False, True])
+def test_a_named_copy_that_outlasts_a_first_turn_takes_it_off_no_canary(was_asked_before):
+    rig = Rig(load(1, a=SERVING))
+    if was_asked_before:
+        route(rig, "a topic")
+    rig.assign(load(1, a=SERVING), load(2, share=1.0, b=SERVING))
+    route(rig, "a topic", generation=1, end=False)
+    copy = rig.opens[-1]
+    assert route(rig, "a topic").generation == 2
+    for index in range(9):
+        rig.give(copy, index)
+    rig.give(copy, 9, finish=Finish.LENGTH)
+    assert route(rig, "a topic", "answer", "more").generation == 2
+
+
+def test_a_conversation_that_began_by_naming_the_main_generation_stays_there():
+    rig = Rig(load(1, a=SERVING), load(2, share=1.0, b=SERVING))
+    route(rig, "a topic", generation=1)
+    assert route(rig, "a topic", "answer", "more").generation == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a head's report does not say which turns were drawn")
+def test_a_request_that_names_a_canary_through_an_older_gateway_draws_no_other_there():
+    loads = load(1, a=SERVING), load(2, share=1e-9, b=SERVING)
+    rig, other = Rig(*loads), Rig(*loads)
+    route(other, "an example", "its answer", "one")
+    shared_key = other.opens[0].conversation  # An older gateway sends it for a named request too.
+    rig.hear(replace(rig.reports[ring_id(2, "b")], conversations=((shared_key, 20),)))
+    assert route(rig, "an example", "its answer", "another").generation == 1
+
+
 def test_a_canary_takes_no_conversation_of_a_retired_generation():
     rig = Rig(load(1, a=SERVING))
     route(rig, "a topic")

@@ -9,7 +9,7 @@
 `balance` chooses among equal rings, and `draining` says what an old generation still takes.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from random import Random
 
 from ringserve.api.errors import ApiError
@@ -124,6 +124,9 @@ class Router:
 
     def _crosses_canary(self, request: Request, generation: Generation) -> bool:
         """Whether a turn on that generation would move its conversation to or from a canary."""
+        names_main = request.arrival.generation is not None and not generation.is_canary
+        if names_main and any(self._canaries_for(request)):
+            return True  # The same turn with no header may reach a canary while this one runs.
         known = self.homes.find(request.conversation.key)
         home = self._rings.generations.get(known[0].generation) if known else None
         return home is not generation and (generation.is_canary or bool(home and home.is_canary))
@@ -166,7 +169,8 @@ class Router:
             return soonest(now, request, leaving)
         return ring
 
-    def _pool_for(self, request: Request) -> Pool:
+    def _canaries_for(self, request: Request) -> Iterator[Generation]:
+        """Those that would take the request if nothing tied it."""
         model = request.arrival.ask.model
         draw = (request.conversation.key >> 32) / (1 << 32)
         for generation in self._rings.generations.values():
@@ -175,9 +179,14 @@ class Router:
                 continue
             home = self._home_generation(request)
             if draw < share if home is None else home == generation.number:
-                pool = self._generation_pool(generation)
-                if pool.rings:
-                    return pool
+                yield generation
+
+    def _pool_for(self, request: Request) -> Pool:
+        model = request.arrival.ask.model
+        for generation in self._canaries_for(request):
+            pool = self._generation_pool(generation)
+            if pool.rings:
+                return pool
         if self._names is None:
             self._names = list(self._rings.models)
         if not self._names and self._rings.is_behind:
@@ -191,8 +200,14 @@ class Router:
     def _home_generation(self, request: Request) -> int | None:
         """For a later turn, the generation of the last, whether or not it still serves."""
         conversation = request.conversation
-        known = self.homes.find(conversation.key) if conversation.earlier_rows else None
-        return known[0].generation if known else None
+        if not conversation.earlier_rows:
+            return None
+        if known := self.homes.find(conversation.key):
+            return known[0].generation
+        for number, generation in self._rings.generations.items():
+            if not generation.is_canary and self.homes.find(conversation.apart(number).key):
+                return number  # Its only turns so far have named this one.
+        return None
 
     def _main_pool(self, model: str | None) -> Pool:
         def rings() -> list[RingView]:

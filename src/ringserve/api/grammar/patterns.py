@@ -16,6 +16,8 @@ import regex
 from ringserve.api.grammar.rules import Rules, SchemaError, either, times
 from ringserve.api.grammar.spellings import Ranges, any_text, one_of
 
+MAY_CLASH = re.compile(r"\(\?[=!]")
+"""A lookahead is a second demand on the same text."""
 _CLASS_STEPS = 500
 """What a class costs of a grammar's budget, since it may be tried on every character there is."""
 _ESCAPE = r"\\(?:[pPxu]\{[^}]*\}|[pP].|x..|u[dD][89abAB]..\\u....|u....|.)"

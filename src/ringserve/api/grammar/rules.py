@@ -8,9 +8,14 @@ from ringserve.backends.interface import PromptError
 MAX_STEPS = 400_000
 """Bounds the work for one grammar, since a small schema can have very many combinations."""
 MAX_CHECKED = 1_000_000
-"""How many characters of rules one grammar has checked for emptiness. That is about a second."""
+"""How many characters of rules one grammar has checked for emptiness. That is a second or two."""
 CHECK_CHARACTERS = 3000
 """A check costs as much as so many more."""
+CHECK_FUEL = 50_000
+"""Bounds a check's search, in llguidance's units of work. No clock does, so gateways agree."""
+DEEP_FUEL = 1_000_000
+DEEP_CHECKS = 8
+"""So many checks that cannot tell are made again with `DEEP_FUEL`, which can take 80 ms."""
 SPACE = r"[ \n\t\r]{0,24}"
 """What may stand between two parts of JSON. With no bound, a model can write spaces for ever."""
 
@@ -37,6 +42,7 @@ class Rules:
         self._empty: dict[str, bool] = {}
         self._names: dict[tuple[str, str], str] = {}
         self._checked = 0
+        self._deep_checks = 0
         self._count = 0
         self._steps = 0
         self.patterns: dict[str, str] = {}
@@ -81,7 +87,11 @@ class Rules:
                         needed.append(lines[name])
             grammar = "\n".join(map(":".join, lines.items()))
             self._checked += CHECK_CHARACTERS + len(grammar)
-            self._empty[text] = is_empty(grammar)
+            verdict = is_empty(grammar, CHECK_FUEL)
+            if verdict is None and self._deep_checks < DEEP_CHECKS:
+                self._deep_checks += 1
+                verdict = is_empty(grammar, DEEP_FUEL)
+            self._empty[text] = bool(verdict)
         return self._empty.get(text, False)
 
     def mark(self, character: str, *, before: bool, after: bool) -> str:

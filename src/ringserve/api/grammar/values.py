@@ -44,9 +44,14 @@ class _Values:
                 self._known[key] = self._rules.reserve()
             return self._known[key]
         self._known[key] = ""
+        known_before = len(self._known)
         options = list(dict.fromkeys(filter(None, self._options(shape))))
         if name := self._known[key]:
             self._rules.define(name, "|".join(options) or NOTHING)
+            if not options and self._rules.version > 3:
+                # The shapes within it were written on trust that something fits it.
+                for inner in filter(self._known.get, list(self._known)[known_before:]):
+                    del self._known[inner]
         elif options:
             name = options[0] if len(options) == 1 else self._rules.rule("|".join(options))
         self._known[key] = name if options else None
@@ -122,7 +127,8 @@ class _Values:
             with self._reader.if_possible():
                 demands.append(self._pattern(pattern))
         text = "&".join(demands) or any_text(rules)
-        return None if len(demands) > 1 and rules.is_empty(text) else text
+        may_clash = len(demands) > 1 or any(map(patterns.MAY_CLASH.search, shape.all("pattern")))
+        return None if may_clash and rules.is_empty(text) else text
 
     def _pattern(self, pattern: str) -> str:
         return patterns.translate(self._rules, pattern)

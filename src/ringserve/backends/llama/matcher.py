@@ -22,8 +22,8 @@ class GrammarError(Exception):
     """An answer cannot go on under its grammar."""
 
 
-def compiled(tokenizer: LLTokenizer, grammar: str) -> LLMatcher:
-    matcher = LLMatcher(tokenizer, _OPTIONS + grammar, log_level=0, limits=_LIMITS)
+def compiled(tokenizer: LLTokenizer, grammar: str, limits: LLParserLimits = _LIMITS) -> LLMatcher:
+    matcher = LLMatcher(tokenizer, _OPTIONS + grammar, log_level=0, limits=limits)
     matcher.compute_bitmask()  # The first mask is the dearest, and copies inherit its work.
     return matcher
 
@@ -34,9 +34,13 @@ def problem_of(grammar: str) -> str:
     return _problem(matcher) if matcher.is_error() else ""
 
 
-def is_empty(grammar: str) -> bool:
-    """Whether no byte can begin a match. If that takes too much work to tell, it is false."""
-    return problem_of(grammar).startswith("NoExtension")
+def is_empty(grammar: str, fuel: int) -> bool | None:
+    """Whether no byte can begin a match, or None if so much work cannot tell."""
+    limits = LLParserLimits(verbose_errors=False, initial_lexer_fuel=fuel, step_lexer_fuel=fuel)
+    matcher = compiled(LLTokenizer("byte"), grammar, limits)
+    if not matcher.is_error():
+        return False
+    return True if _problem(matcher).startswith("NoExtension") else None
 
 
 def reach(grammar: str, text: str) -> int:
