@@ -15,5 +15,5 @@ nothing but spaces. The answer ended in `model_error`, `NoExtensionBias`.
 
 **Cost.** About 4 ms for each combination, when a schema is compiled.
 
-**Still open.** The checks stop after about 300, so that no large schema now passes its time limit. An earlier generation keeps its grammars.
+**Still open.** The checks stop after about 300, and [their work is bounded](bug-schema-checks-pass-time-limit.md). An earlier generation keeps its grammars.
 `test_a_part_that_nothing_fits_is_found_after_hundreds_that_need_a_check` is expected to fail.
