@@ -505,6 +505,7 @@ def test_a_bound_that_no_float_holds_is_not_rounded_outwards(sign):
         {"properties": {"abc": {"type": "string", "enum": ["x"], "format": "date"}}},
         {"properties": {"abc": {"type": "string", "pattern": r"^(?=.{8,}$)\d{4}$"}}},
         {"properties": {"abc": {"type": "string", "pattern": "^.{300}$", "maxLength": 200}}},
+        {"properties": {"abc": {"type": "string", "pattern": r"^[^\s\S]$"}}},
         {"propertyNames": {"enum": ["b"]}},
         {"patternProperties": {"^abc": {}}, "propertyNames": {"enum": ["b"]}},
     ],

@@ -14,10 +14,8 @@ import numpy as np
 import regex
 
 from ringserve.api.grammar.rules import Rules, SchemaError, either, times
-from ringserve.api.grammar.spellings import Ranges, any_text, one_of
+from ringserve.api.grammar.spellings import Ranges, any_text, is_unspellable, one_of
 
-MAY_CLASH = re.compile(r"\(\?[=!]")
-"""A lookahead is a second demand on the same text."""
 _CLASS_STEPS = 500
 """What a class costs of a grammar's budget, since it may be tried on every character there is."""
 _ESCAPE = r"\\(?:[pPxu]\{[^}]*\}|[pP].|x..|u[dD][89abAB]..\\u....|u....|.)"
@@ -91,6 +89,7 @@ class _Translation:
     def __init__(self, rules: Rules, pattern: str) -> None:
         rules.spend(len(pattern))
         self._rules = rules
+        self._pattern = pattern
         self._tokens: list[str] = _TOKEN.findall(pattern)[::-1]
 
     def terminal(self) -> str:
@@ -116,8 +115,14 @@ class _Translation:
             elif token[0] == "(":
                 items.append(self._group(token, flags))
             else:
-                items.append(_ANCHORS.get(token) or one_of(self._rules, self._set(token, flags)))
+                items.append(_ANCHORS.get(token) or self._character(token, flags))
         return options
+
+    def _character(self, token: str, flags: str) -> str:
+        ranges = self._set(token, flags)
+        if is_unspellable(ranges):
+            self._rules.doubtful.add(self._pattern)
+        return one_of(self._rules, ranges)
 
     def _group(self, token: str, flags: str) -> _Group:
         opening = _GROUP.fullmatch(token)
@@ -181,6 +186,7 @@ class _Translation:
     def _ahead(self, look: _Group, rest: list[_Item], left: str | None, right: str | None) -> str:
         if right is None:
             raise ValueError("a lookahead in a group that more follows")
+        self._rules.doubtful.add(self._pattern)
         seen = self._sequence([_Group(look.options)], left, any_text(self._rules))
         return f"({self._sequence(rest, left, right)}&{'~' * (look.look == '!')}{seen})"
 

@@ -47,6 +47,8 @@ class Rules:
         self._steps = 0
         self.patterns: dict[str, str] = {}
         """Each pattern's terminal. A grammar pays once for it, in however many tools."""
+        self.doubtful: set[str] = set()
+        """The patterns that may match nothing, for a lookahead or an empty class."""
         self.classes: set[tuple[str, str]] = set()
         """The classes of characters that it has paid for, with their flags."""
 

@@ -28,6 +28,10 @@ def any_text(rules: Rules) -> str:
     return rules.terminal(f"{one_of(rules, EVERY)}*")
 
 
+def is_unspellable(ranges: Ranges) -> bool:
+    return _spellings(ranges) == NOTHING
+
+
 def quoted(rules: Rules, inside: str) -> str:
     return rules.terminal(f'"\\"" ({inside}) "\\""')
 

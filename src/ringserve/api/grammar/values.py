@@ -127,7 +127,7 @@ class _Values:
             with self._reader.if_possible():
                 demands.append(self._pattern(pattern))
         text = "&".join(demands) or any_text(rules)
-        may_clash = len(demands) > 1 or any(map(patterns.MAY_CLASH.search, shape.all("pattern")))
+        may_clash = len(demands) > 1 or not rules.doubtful.isdisjoint(shape.all("pattern"))
         return None if may_clash and rules.is_empty(text) else text
 
     def _pattern(self, pattern: str) -> str:
