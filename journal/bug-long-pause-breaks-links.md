@@ -19,6 +19,7 @@ each would run out in half a minute.
 `test_a_link_that_would_outlast_a_pause_ends_if_the_other_machine_goes_silent` holds the other side.
 
 **Later.** A tester of the fix, a model, saw closed sockets for rows still sending to a host that was cut off, each with 400 KB. They now get the 60 s back when they are shut:
-`test_a_socket_that_is_shut_does_not_wait_out_a_pause`.
+`test_a_socket_that_is_shut_does_not_wait_out_a_pause`. Another showed the same of an aborted message link (`loader`: `shut-sockets-give-up.py`):
+`test_a_link_that_has_ended_does_not_wait_out_a_pause`.
 
 **Cost.** Two system calls for each link every 2 s. It was not measured.

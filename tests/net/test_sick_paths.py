@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import os
 import socket
 import struct
 
@@ -154,6 +155,18 @@ def test_a_link_that_would_outlast_a_pause_ends_if_the_other_machine_goes_silent
 
     head.echo = listen
     head.run(work())
+
+
+@pytest.mark.parametrize("ending", ["close", "abort"])
+def test_a_link_that_has_ended_does_not_wait_out_a_pause(head, ending):
+    async def work():
+        made = await head.linked()
+        with socket.socket(fileno=os.dup(made.socket.fileno())) as sock:
+            tcp.set_patience(sock, for_pause=True)
+            getattr(made, ending)()
+            return sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT)
+
+    assert head.run(work()) == tcp.DEAD_PEER_S * 1000
 
 
 @pytest.mark.parametrize("reset", [False, True])

@@ -165,6 +165,7 @@ class Link:
             self._renewal.cancel()
 
     def abort(self) -> None:
+        self._set_patience(for_pause=False)
         for _, writer in self._unread:
             writer.transport.abort()
         if self._renewal:
