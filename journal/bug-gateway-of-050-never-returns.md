@@ -11,3 +11,6 @@ came back before or after the upgrade, leaves no gap, and one that stays away le
 
 **Cost.** One `--accept` for each gateway that was lost for good under 0.5.0. A ledger that an earlier release has already migrated is
 left as it is, since it may have closed those periods. Speed was not measured.
+
+**Still open** for such a ledger, whose accounts no longer say whether the gateway's whole log was booked.
+`test_a_gateway_of_0_5_0_that_never_returns_is_a_gap_in_any_ledger` shows it, and is expected to fail.

@@ -1,0 +1,120 @@
+"""Reports that are wrong and say `complete`, after an upgrade or a loss. The README lists each."""
+
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from ringserve.loader.state import State
+from ringserve.proof.simulator.books import InMemory
+from ringserve.protocol.control import Assignment
+from ringserve.protocol.fence import Tombstones
+from ringserve.state_file import StateFile
+from ringserve.usage import older, service
+from ringserve.usage.accounting import Orphan
+from ringserve.usage.log import pack
+from ringserve.usage.runs import all_accounts, write_accounts
+from ringserve.usage.tables import decode_request, encode
+from tests.usage.books import NOW, Books, ended
+from tests.usage.model import part, request_id
+from tests.usage.test_expiry import bill, pass_minutes, send
+from tests.usage.test_known_issues import known
+from tests.usage.test_ledger import restore
+from tests.usage.test_rebuilt import accept_all, back_to_format_4
+from tests.usage.test_reporting import run_stage, story  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def unless_plain(reason):
+    """The plain case shows that the rest of the test is sound."""
+    return [False, pytest.param(True, marks=known(reason))]
+
+
+@pytest.mark.parametrize("killed", unless_plain("0.5.0 logged only such a stream's first token"))
+def test_a_log_of_0_5_0_gives_a_stream_the_tokens_that_its_ledger_had(killed, monkeypatch):
+    result, tokens = ("unknown", 1) if killed else ("completed", 3)
+    outcome = older._Outcome(request_id(1), 1, "acme", NOW, result, 8, 0, tokens, "c", True)
+    attempt = older._Attempt(1, "solo", 0, NOW, [(0, 10)])
+    stored = older._Request(1, NOW, NOW, [attempt], claims=[outcome], last_layer=0)
+    ((*_, migrated),) = older.request(msgspec.msgpack.encode(stored)).claims
+    books = Books(InMemory())
+    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW)))
+    with monkeypatch.context() as patch:
+        patch.setattr("tests.usage.books.pack", lambda _: pack(older._Entry(NOW, outcome)))
+        books.report("g")
+    books.checkpoint(10)
+    assert migrated == 3
+    assert [tokens for _, tokens, _ in bill(books)] == [migrated] or books.gaps()
+
+
+@pytest.mark.parametrize("migrated", unless_plain("an earlier migration took that run for idle"))
+def test_a_gateway_of_0_5_0_that_never_returns_is_a_gap_in_any_ledger(migrated):
+    db = InMemory()
+    restore(db, Path(__file__).with_name("format-2"))
+    with db.transaction():
+        for (state,) in db.execute("SELECT state FROM usage_runs"):
+            unbooked = msgspec.msgpack.encode([*msgspec.msgpack.decode(state)[:-1], False])
+            db.execute("UPDATE usage_runs SET state = ? WHERE state = ?", (unbooked, state))
+    books = Books(db, nodes=())
+    books.now = 2e9
+    if migrated:
+        books.gaps()
+        with db.transaction():  # As an earlier release left it.
+            gateways = [each for each in all_accounts(db) if each.run.role == "gateway"]
+            for each in gateways:
+                each.run = msgspec.structs.replace(each.run, idle_since=each.run.since)
+            write_accounts(db, gateways)
+        back_to_format_4(db)
+    assert "gw1" in books.gaps()
+
+
+@pytest.mark.parametrize("forgot", unless_plain("its log is taken for proof of a memory"))
+def test_a_lost_journal_is_a_gap_if_its_only_witness_lost_its_assignment(
+    story, forgot, monkeypatch
+):
+    async def tell(world):
+        async with world.loader(), world.gateway():
+            period = {"since": world.journal.runs_known_at}
+            async with world.agent() as host:
+                await run_stage(host, [(1, 0, 0, 5)])
+                period["until"] = world.journal.runs_known_at
+                assert await world.usage() == (5, "")
+            StateFile(world.folder / "g", "c").write(Assignment(1, 5, 0, (), Tombstones(), {}))
+        world.lose_ledger()
+        if forgot:
+            (world.folder / "g" / "assignment.json").unlink()
+        else:  # The host is awaited, and never comes.
+            monkeypatch.setattr(service, "COLLECT_S", 0.1)
+        state = StateFile(world.folder / "g", "c")
+        world.journal.state = State(
+            runs=world.journal.state.runs if state.read() else {}, lost=True
+        )
+        async with world.loader(), world.gateway() as reporter:
+            reporter.may_forget = state.is_behind
+            await world.usage()
+            rows, gaps = await world.usage(**period)
+        assert rows == 5 or gaps
+
+    story(tell)
+
+
+@pytest.mark.parametrize("upgraded", unless_plain("older details lack the resend's `arrived`"))
+def test_a_second_late_resend_is_not_billed_though_its_rows_come_first(upgraded):
+    books = Books(InMemory())
+    send(books, 1)
+    pass_minutes(books, 20)
+    send(books, 2, first_sent=NOW)
+    books.checkpoint(10)
+    accept_all(books)
+    with books.db.transaction():
+        for (details,) in books.db.execute("SELECT details FROM usage_requests"):
+            request = decode_request(details)
+            if upgraded and (orphan := request.orphan):  # As an earlier release stored it.
+                request.orphan, request.presumed_at = Orphan(orphan.arrived, orphan.since), 0
+                sql = "UPDATE usage_requests SET details = ? WHERE details = ?"
+                books.db.execute(sql, (encode(request), details))
+    books.report("h6", part("solo", 0, (1, 3, 0, 10, books.now)))
+    books.deliver(msgspec.structs.replace(ended(1, "completed", began=books.now), first_sent=NOW))
+    books.checkpoint(10)
+    assert bill(books) == [(10, 3, 1)]
