@@ -21,7 +21,7 @@ from tests.usage.test_expiry import bill, pass_minutes, send
 from tests.usage.test_known_issues import known
 from tests.usage.test_ledger import restore
 from tests.usage.test_rebuilt import accept_all, back_to_format_4
-from tests.usage.test_reporting import run_stage, story  # noqa: F401
+from tests.usage.test_reporting import run_stage, story, until  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -92,7 +92,9 @@ def test_a_lost_journal_is_a_gap_if_its_only_witness_lost_its_assignment(
         )
         async with world.loader(), world.gateway() as reporter:
             reporter.may_forget = state.is_behind
-            await world.usage()
+            await until(lambda: reporter._is_all_booked)
+            for _ in range(2):  # One collects the old log, and the next weighs it as a witness.
+                await world.usage()
             rows, gaps = await world.usage(**period)
         assert rows == 5 or gaps
 
