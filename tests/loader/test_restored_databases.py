@@ -378,3 +378,13 @@ def test_the_ledger_makes_no_tables_while_a_dump_is_restored_under_its_leader(ur
             pass
         with database.transaction():
             assert database.has_table("usage_ledger") == (journal is None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no WAL file's times are looked at")
+def test_a_killed_loader_s_folder_from_before_the_upgrade_is_known_by_its_wal_files(tmp_path):
+    store.create(tmp_path, "c")
+    as_an_earlier_release_wrote_it(tmp_path)
+    (tmp_path / "ledger.sqlite").touch()
+    (tmp_path / "ledger.sqlite-wal").touch()
+    os.utime(tmp_path / "ledger.sqlite-wal", (1, 1))
+    assert lead(tmp_path, None).lost

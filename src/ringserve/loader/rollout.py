@@ -215,7 +215,8 @@ class _Rollout:
         live = self.live
         added = [ring for ring in self._needed() if not ring.served and not self.state.rests(ring)]
         removed = (r for r in succession.before_amendment(live) if r.id.ring not in self.names)
-        swapped = any(ring.served and ring.state >= RingState.DRAINING for ring in removed)
+        useful = (ring for ring in removed if not self.state.rests(ring))
+        swapped = any(ring.served and ring.state >= RingState.DRAINING for ring in useful)
         if not (self.swap and added and swapped) or live.settled:
             return False
         serves = any(self._in_service(r) and self._answered_lately(r) for r in self.state.rings())

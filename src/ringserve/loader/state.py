@@ -369,14 +369,18 @@ class State(Struct):
                 self._save(record)
                 if is_new and not missed:
                     self._note_survivors()
-                    if not record.load.rolls_back:  # That keeps today's standbys.
+                    if not self._keeps_standbys(record.load):
                         self.returned = frozenset()
                 if missed:
                     self._note_loss(entry.at)
                     self._doubt(self.live[record.load.generation], entry.at)
             case records.RingsMoved():
+                live = self.live[record.generation]
+                took_requests = self._names_in_use(live)
                 for name in record.rings:
-                    self._advance(self.live[record.generation].rings[name], record.state, entry.at)
+                    self._advance(live.rings[name], record.state, entry.at)
+                if not (self._names_in_use(live) or self.stopped(live)):
+                    live.served_last |= took_requests
             case records.MoveBegan():
                 ring = self.live[record.generation].rings[record.ring]
                 self._drop_move(ring, but_for=record.hosts)
@@ -493,8 +497,19 @@ class State(Struct):
         """Removed rings are no way back once a new ring takes requests, or none is awaited."""
         serving, planned = live.names_serving(), frozenset(live.ring_names)
         new = serving.intersection(ring.id.ring for ring in in_use) - live.served_last
-        if (new or serving == planned) and not self.stopped(live):
+        completed = live.completion.ring_names if live.completion else ()
+        done = serving and planned.difference(completed) <= serving <= planned
+        if (new or done) and not self.stopped(live):
             live.served_last = serving & planned
+
+    def _names_in_use(self, live: LiveLoad) -> frozenset[str]:
+        return frozenset(r.id.ring for r in live.within(RingState.SERVING) if not self.rests(r))
+
+    def _keeps_standbys(self, load: Load) -> bool:
+        """A rollback keeps today's standbys, unless it goes back to the old hosts."""
+        others = (each for each in self.live.values() if each.generation != load.generation)
+        today = {(r.ring.hosts, r.ring.standby) for each in others for r in each.planned()}
+        return bool(load.rolls_back) and all((r.hosts, r.standby) in today for r in load.plan.rings)
 
     def _note_takeover_in_part(self) -> None:
         """A load that was stopped part way has taken over too, while it is all that is left."""

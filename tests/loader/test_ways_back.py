@@ -1,0 +1,83 @@
+"""Which removed rings a failed amendment brings back, and which standbys a rollback does."""
+
+import pytest
+
+from ringserve.protocol import operator as op
+from tests.loader.test_late_failures import amend
+from tests.loader.test_moves import lose
+from tests.loader.test_succession import loaded, roll_back, serving
+from tests.loader.world import World, plan
+
+UNSEEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the journal does not say that a ring was silent"
+)
+
+
+def pause(world, host):
+    for up, seconds in (False, 40), (True, 3):
+        world[host].up = up
+        world.run(seconds)
+
+
+@pytest.mark.parametrize("west", ["drained", pytest.param("lost", marks=UNSEEN)])
+def test_a_swap_that_stops_the_only_ring_that_answers_is_undone(west):
+    world = loaded("a", strategy="swap")
+    world["h3"].up = False
+    world.run(10)
+    amend(world, {"west": "h2", "east2": "h1 h3"})
+    if west == "drained":
+        world.ask(op.Drain(("h2",)))
+    world["h2"].up = west != "lost"
+    world.run(5)
+    assert ("a", "h1") in serving(world)
+    world["h3"].slow_starts.add("a")
+    world["h3"].up = True
+    world.run(3)
+    world["h3"].crashing_models.add("a")
+    world.run(90)
+    assert ("a", "h1") in serving(world)
+
+
+def test_a_pause_undoes_no_removal_beside_a_ring_that_the_load_went_on_without():
+    world, kept = World(), {"west": "h2", "north": "h3"}
+    world.run(1)
+    world.ask(op.Drain(("h3",)))
+    world["h3"].up = False
+    world.load(plan("a", {"east": "h1"} | kept, strategy="swap"))
+    world["g1"].busy = world["h1"].busy = True
+    amend(world, kept)
+    amend(world, kept | {"south": "late"})
+    world["g1"].busy = world["h1"].busy = False
+    world.run(10)
+    pause(world, "h2")
+    assert world.states() == {1: "serving"}
+
+
+def test_a_pause_undoes_no_amendment_for_a_ring_that_was_drained():
+    world = loaded("a", {"east": "h1", "west": "h2"}, strategy="swap")
+    world.ask(op.Drain((), rings=("east",)))
+    world["h3"].crashing_models.add("a")
+    amend(world, {"east2": "h1 h3", "west": "h2"})
+    pause(world, "h2")
+    assert world.states() == {1: "serving"}
+
+
+def test_a_rollback_to_the_old_hosts_keeps_the_standby_that_their_plan_names():
+    world = World("h1 h2")
+    world.load(plan("a", {"east": "h1"}, "h2"))
+    world.load(plan("b", {"east": "h2"}, "h1"))
+
+    def stand_in(lost, standby):
+        world.run(10)
+        lose(world, lost, 20)
+        world[lost].up = True
+        world.run(90)
+        assert [each[1] for each in serving(world)] == [standby]
+        assert isinstance(world.ask(op.Replace(standby, lost)), op.Done)
+
+    stand_in("h2", "h1")
+    roll_back(world, old_hosts=True)
+    stand_in("h1", "h2")
+    world.run(10)
+    lose(world, "h1", 30)
+    assert serving(world) == {("a", "h2")}
