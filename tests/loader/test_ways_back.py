@@ -6,7 +6,7 @@ from ringserve.protocol import operator as op
 from tests.loader.test_late_failures import amend
 from tests.loader.test_moves import lose
 from tests.loader.test_succession import loaded, roll_back, serving
-from tests.loader.world import World, plan
+from tests.loader.world import PIN, World, plan
 
 UNSEEN = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the journal does not say that a ring was silent"
@@ -81,3 +81,15 @@ def test_a_rollback_to_the_old_hosts_keeps_the_standby_that_their_plan_names():
     world.run(10)
     lose(world, "h1", 30)
     assert serving(world) == {("a", "h2")}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the journal knew the way back")
+def test_a_failed_amendment_is_undone_though_the_journal_was_lost_in_its_swap():
+    world = loaded("a", strategy="swap")
+    world["h2"].slow_starts.add("a")
+    world.ask(op.Amend(plan("a", {"west": "h1 h2"}, strategy="swap"), PIN))
+    world.run(3)
+    world.lose_journal()
+    world["h2"].crashing_models.add("a")
+    world.run(200)
+    assert serving(world) == {("a", "h1")}
