@@ -154,6 +154,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A full btrfs still killed stages in a compressed folder](bug-compressed-btrfs-killed-a-stage.md)
 - [One generation number named two sets of weights after every disk was put back](bug-copied-disks-reuse-generation.md)
 - [Four kinds of copy passed for the store itself](bug-copies-that-passed-for-the-store.md)
+- [A copy of a killed 0.6.0 loader's folder, put back in place, is not noticed](bug-copy-of-a-killed-loader-s-folder.md)
 - [A costly pattern failed in one attempt and passed in another](bug-costly-pattern-depends-on-attempt.md)
 - [A reload of a crowded ring refused every new request](bug-crowded-reload-refuses-everyone.md)
 - [A cut body was billed for more than the piece that had begun](bug-cut-body-billed-ahead.md)
@@ -222,6 +223,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [An interrupted resend passed for a first sending that had expired](bug-interrupted-resend-billed-twice.md)
 - [A loader that was cut off in a drain cut answers that had never paused](bug-isolated-loader-cuts-drain.md)
 - [A flipped bit in the journal was believed](bug-journal-flipped-bit.md)
+- [A failed amendment is never undone if the journal is lost in its swap](bug-journal-lost-in-a-failed-swap.md)
 - [`load --keep-hosts` was refused with the advice to pass `--keep-hosts`](bug-keep-hosts-advises-itself.md)
 - [`load --keep-hosts` gave up with no loader](bug-keep-hosts-does-not-wait.md)
 - [`--keep-hosts` threw the ring's spare away](bug-keep-hosts-drops-the-spare.md)
@@ -243,6 +245,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A load that lost a host in the old one's drain left nothing to serve](bug-late-failure-after-the-drain.md)
 - [Two loads that failed late left nothing that answers](bug-late-failure-is-not-undone.md)
 - [A gateway of the last release answered a new generation with other prompts](bug-late-gateway-answers-new-generation.md)
+- [A late resend that an earlier release left out was billed after the upgrade](bug-late-resend-billed-across-the-upgrade.md)
 - [A loader took the lead in the middle of `pg_restore`](bug-leading-in-mid-restore.md)
 - [A call to the ledger was never given up](bug-ledger-call-hangs.md)
 - [A left-out resend moved between exports](bug-left-out-resend-in-two-exports.md)
@@ -258,6 +261,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [One long prompt shut out short ones](bug-long-prompt-shuts-out-short-ones.md)
 - [Two long prompts took another tenant's share](bug-long-prompts-take-anothers-share.md)
 - [The longest silence cut and refused sound requests](bug-longest-silence-cuts-sound-requests.md)
+- [A lookahead or a recursive definition still led into a dead end](bug-lookahead-and-recursion-dead-ends.md)
 - [Three formats took invalid text](bug-loose-formats.md)
 - [A lost journal gave a complete report without the runs that it had known](bug-lost-journal-forgot-runs.md)
 - [A lost journal lost a move that had only begun](bug-lost-journal-loses-a-begun-move.md)
@@ -281,6 +285,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A move onto a drained host took the last ring out](bug-move-onto-drained-host.md)
 - [An upgrade was taken for a restore if the folder had once been moved](bug-moved-folder-taken-for-a-restore.md)
 - [A store that was only moved refused an older release's exports](bug-moved-store-doubted-old-exports.md)
+- [A copy that named the main generation took a conversation off a canary](bug-named-copy-takes-turn-off-canary.md)
 - [A new loader forgets an older gateway for a moment (open)](bug-new-loader-forgets-an-older-gateway-briefly.md)
 - [A new loader forgot an older gateway that was restarting](bug-new-loader-forgets-an-older-gateway.md)
 - [A new loader's drains waited for a gateway that had long been dead](bug-new-loader-waits-for-a-dead-gateway.md)
@@ -291,6 +296,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A tokenizer's normalizer could make a control token of a user's text](bug-normalizer-makes-a-token.md)
 - [Parameters that may be null escaped a strict tool's schema](bug-nullable-parameters.md)
 - [Beside an old gateway that was cut off, a reload never ended](bug-old-gateway-holds-a-drain.md)
+- [After `rollback --old-hosts`, a standby that the plan named was struck from it](bug-old-hosts-rollback-loses-a-standby.md)
 - [After a restore, a generation that had been replaced answered again](bug-old-journal-revives-generation.md)
 - [Before Linux 6.15, a ring stayed down long after a cut](bug-old-kernel-after-a-cut.md)
 - [A late resend through a head of 0.6.0 was billed again](bug-older-head-bills-a-resend-again.md)
@@ -303,6 +309,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A pattern's dot and white space were Python's](bug-pattern-dot.md)
 - [A short pause let a load that could not succeed take over](bug-pause-lets-a-load-take-over.md)
 - [A pause of over 15 s made every stream under a schema replay](bug-pause-replays-schema-streams.md)
+- [A pause of 35 s failed a healthy generation, and brought a removed ring back](bug-pause-undoes-a-removal.md)
 - [A paused leader kept PostgreSQL's ledger locked](bug-paused-leader-locks-ledger.md)
 - [A prompt that was paused in mid-step crashed the head](bug-paused-prompt-crashes-the-head.md)
 - [The random test of periods failed now and then, on a history that cannot happen](bug-periods-test-ran-rows-on-an-idle-host.md)
@@ -321,6 +328,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Reasoning did not reach templates that call it thinking](bug-reasoning-as-thinking.md)
 - [A rebuilt ledger changed periods that had been complete](bug-rebuilt-ledger-changed-complete-periods.md)
 - [A rebuilt ledger refused a period that had left a late resend out](bug-rebuilt-ledger-counts-a-left-out-resend.md)
+- [A rebuilt ledger drops the tokens of a stream whose 0.5.0 gateway was killed (open)](bug-rebuilt-ledger-drops-a-killed-050-stream.md)
 - [A rebuilt ledger called 0.5.0's usage complete without a gateway's tokens](bug-rebuilt-ledger-ignored-050-gateways.md)
 - [A refused request stayed `unknown` in usage](bug-refused-stays-unknown.md)
 - [After all hosts had slowed, a reload moved one of them](bug-reload-singles-out-a-host.md)
@@ -365,6 +373,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A number's bound above 2^53 was rounded outwards](bug-rounded-bounds.md)
 - [A stopping agent could give up rows that it had not logged](bug-rows-after-the-last-entry.md)
 - [Plain traffic got a healthy last host moved](bug-sampling-counts-as-slowness.md)
+- [The search for impossible parts had a sound schema refused](bug-schema-checks-pass-time-limit.md)
 - [One schema could crash, block or exhaust a gateway](bug-schema-takes-the-gateway.md)
 - [Costly schemas held up every new schema in the last stage](bug-schemas-block-the-last-stage.md)
 - [A second late resend reopened an exported period](bug-second-late-resend-reopened-a-period.md)
@@ -400,6 +409,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A swap stopped a ring for one whose link had failed meanwhile](bug-swap-checks-links-once.md)
 - [A swap ended the finished streams of the only gateway](bug-swap-cuts-the-only-gateway-s-streams.md)
 - [After 50 loads, a failed swap was not undone](bug-swap-not-restored-after-50-loads.md)
+- [A swap stopped the only ring that answered, and its failure was not undone](bug-swap-stops-the-only-ring.md)
 - [A swap beside a dead ring answered nothing for a minute](bug-swap-waits-beside-a-dead-ring.md)
 - [A takeover and a stage's restart read the model's folder](bug-takeover-reads-the-folder.md)
 - [A template that edits text let a user forge a turn](bug-template-joins-a-token.md)
@@ -438,5 +448,6 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [`status` could not tell upgraded nodes from those of 0.6.0](bug-version-hides-an-upgrade.md)
 - [An answer that waited for its turn got short prompts refused](bug-waiting-turn-refuses-short-prompts.md)
 - [A request's wait followed rings that could not answer it](bug-waits-by-other-rings.md)
+- [A node that lost its assignment vouches for a lost journal (open)](bug-witness-that-lost-its-assignment.md)
 - [A node that could not store its assignments vouched for a lost journal](bug-witness-with-a-full-disk.md)
 - [A gateway that was paused through a reload said that no model was loaded](bug-woken-gateway-says-no-model.md)

@@ -9,3 +9,5 @@
 **Open.** No fix has been tried.
 
 **Test.** `test_a_killed_loader_s_folder_from_before_the_upgrade_is_known_by_its_wal_files` in `tests/loader/test_restored_databases.py` is expected to fail.
+
+**Cost.** None, as nothing changed.

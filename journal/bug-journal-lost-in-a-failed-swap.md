@@ -9,3 +9,5 @@
 **Open.** No fix has been tried.
 
 **Test.** `test_a_failed_amendment_is_undone_though_the_journal_was_lost_in_its_swap` in `tests/loader/test_ways_back.py` is expected to fail.
+
+**Cost.** None, as nothing changed.

@@ -1,4 +1,4 @@
-# A late resend that an earlier release left out is billed after the upgrade (open)
+# A late resend that an earlier release left out was billed after the upgrade
 
 An independent tester, which is a model, wrote the case (`bills`, `late-resend-billed-again-across-the-upgrade.py`).
 
@@ -8,6 +8,8 @@ and the upgraded loader hears of its rows before its gateway's word. The request
 **Cause.** That release's `Orphan` has no `arrived`, so it reads as `NEVER`. `Booking._follow_resends` then takes any recent work for
 the first sending's.
 
-**Not fixed.** That release kept the same time in `Orphan.began`, which could stand in for it. There was no time to try that on real processes.
+**Fix.** That release kept the same time in `Orphan.began`, which now stands in for it.
 
-**Test.** `test_a_second_late_resend_is_not_billed_though_its_rows_come_first`, expected to fail.
+**Test.** `test_a_second_late_resend_is_not_billed_though_its_rows_come_first`.
+
+**Cost.** None was measured.

@@ -12,3 +12,5 @@ request's hash as it arrives, which may be before any word from the loader.
 
 **Test.** `test_an_older_gateway_is_known_before_the_one_that_remembers_it_is_heard` in `tests/gateway/test_resent_bodies.py`
 shows the loader's half, and is expected to fail.
+
+**Cost.** None, as nothing changed.

@@ -11,3 +11,5 @@ An independent tester, which is a model, found it (`bills`, `rebuild-drops-token
 its rows, which changes their format. There was no time to try that.
 
 **Test.** `test_a_log_of_0_5_0_gives_a_stream_the_tokens_that_its_ledger_had`, expected to fail.
+
+**Cost.** None, as nothing changed.

@@ -13,3 +13,5 @@ first and have vouched by then. The node must disown those logs before it sends 
 has an assignment again. That needs a new stored mark, and there was no time to try it.
 
 **Test.** `test_a_lost_journal_is_a_gap_if_its_only_witness_lost_its_assignment`, expected to fail.
+
+**Cost.** None, as nothing changed.

@@ -101,7 +101,7 @@ def test_a_lost_journal_is_a_gap_if_its_only_witness_lost_its_assignment(
     story(tell)
 
 
-@pytest.mark.parametrize("upgraded", unless_plain("older details lack the resend's `arrived`"))
+@pytest.mark.parametrize("upgraded", [False, True])
 def test_a_second_late_resend_is_not_billed_though_its_rows_come_first(upgraded):
     books = Books(InMemory())
     send(books, 1)

@@ -450,6 +450,8 @@ class Booking:
         orphan = request.orphan
         expired = self._expired_through + LONG_S
         began = min((arrived for arrived, _, _ in news.resends), default=NEVER)
+        if orphan and orphan.arrived == NEVER:  # An earlier release kept that time in `began`.
+            orphan.arrived = orphan.began
         arrived = min(began, orphan.arrived if orphan else NEVER)
         if news.bound_at <= expired:
             arrived = min(arrived, news.bound_at + SKEW_S)
