@@ -22,8 +22,10 @@ class GrammarError(Exception):
     """An answer cannot go on under its grammar."""
 
 
-def compiled(tokenizer: LLTokenizer, grammar: str, limits: LLParserLimits = _LIMITS) -> LLMatcher:
-    matcher = LLMatcher(tokenizer, _OPTIONS + grammar, log_level=0, limits=limits)
+def compiled(
+    tokenizer: LLTokenizer, grammar: str, limits: LLParserLimits | None = None
+) -> LLMatcher:
+    matcher = LLMatcher(tokenizer, _OPTIONS + grammar, log_level=0, limits=limits or _LIMITS)
     matcher.compute_bitmask()  # The first mask is the dearest, and copies inherit its work.
     return matcher
 
