@@ -24,5 +24,12 @@ that deleted rows under a running server, which no restore can do.
 lost its folder, the store counts as restored. The lead is taken after 5 s, generations jump to the Unix time, requests wait for
 every known node or its `forget`, and usage may have a gap to accept. A standby's look takes three more small queries. Not timed.
 
-**Still open.** A copy of a cleanly stopped server, under one of several loaders that was off when another made the change. In
-every byte that the loader can read, it is a planned restart. To doubt those would leave a gap in usage after each.
+**A stopped server's copy.** No copy keeps the time at which an inode changed, and `pg_stat_file` gives that of `PG_VERSION`. Where the
+role may call it, each claim notes that time, and another one after a restart counts like a recovery. The case `copy_stopped`,
+`standby that was off` of the test above failed before. The cost is one or two small queries in a claim, and a server whose files get another owner
+at each start counts as recovered each time.
+
+**Still open.** Such a copy under a plain role, or a restore that leaves `PG_VERSION` alone, as a snapshot or `rsync` in place does. Take two histories. In one
+the cluster is shut down, and loader A starts first. In the other the server is copied, B leads on the original for a while, the copy is put back, and A starts first.
+A's folder, the nodes in reach and every byte that A can read are the same in both. To doubt both would leave a gap in usage after each planned restart, and to wait for B
+would let a dead standby stop the cluster. `test_a_plain_role_tells_a_stopped_server_s_copy_from_a_restart` has that case, expected to fail.

@@ -14,3 +14,8 @@ relaxes nothing for keys. It still does for requests without one.
 **Test.** `test_a_promotion_does_not_end_the_wait_for_keys_of_an_earlier_loss` in `tests/loader/test_catching_up.py`.
 
 **Cost.** The wait can then last until a day after the promotion, or until the absent gateways are started or forgotten.
+
+**A later lead, which is no bug.** `State.keys_owed` stays true until the next loss. But it is read only within a day of the last loss, and then only
+makes keys wait for gateways that have yet to give their word. The wait ends when those return or are forgotten, or with that day, and the next promotion starts afresh:
+`test_the_wait_for_keys_that_were_owed_at_a_promotion_ends_and_leaves_no_trace`. Only promotions less than a day apart, each with a gateway that is away and not forgotten, prolong it.
+`status` names that gateway.

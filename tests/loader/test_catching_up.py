@@ -397,6 +397,30 @@ def test_a_promotion_does_not_end_the_wait_for_keys_of_an_earlier_loss(load_firs
     assert ("g1" in world.core.sole_keepers()) != gave_keys_back
 
 
+@pytest.mark.parametrize("end", ["it returns", "it is forgotten", "a day passes"])
+def test_the_wait_for_keys_that_were_owed_at_a_promotion_ends_and_leaves_no_trace(end):
+    world, backup = with_two_gateways()
+    world["g1"].up = False
+    restore(world, backup)
+    world.run(10)
+    world.load(plan("b", {"east": "h1"}, drain_s=1))
+    restore(world, world.disk, promoted=True)
+    world.run(10)
+    world.core.keys_given_back("g2")
+    assert world.core.sole_keepers() == ["g1"]
+    if end == "it returns":
+        world.core.keys_given_back("g1")
+    elif end == "it is forgotten":
+        world.ask(Forget("gateway", "g1"))
+    else:
+        world.now += RETENTION_S
+    world.run(10)
+    assert not world.core.sole_keepers()
+    restore(world, world.disk, promoted=True)
+    world.run(10)
+    assert not world.core.state.keys_owed
+
+
 def test_a_stand_in_counts_after_a_promotion_when_the_canary_of_that_time_takes_over():
     world, _ = with_two_gateways()
     world.ask(Wait(world.save(plan("b", {"east": "h1"}), share=0.05).generation))

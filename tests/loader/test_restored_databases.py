@@ -64,14 +64,15 @@ def test_a_database_that_lacks_what_this_loader_committed_is_known_for_old_once(
     assert state.lost and not state.promoted and len(state.events) == 1
 
 
+def let_the_files_age(server):
+    """PostgreSQL gives their times in whole seconds."""
+    sql = "SELECT 1 FROM pg_stat_file('PG_VERSION') WHERE now() > change + interval '1.1 s'"
+    wait_for(lambda: server.execute(sql), "the next second")
+
+
 def look(url, state_dir, witness):
     with closing(Store(url, "c", state_dir, witness)) as standby:
         return standby.lead()
-
-
-LIKE_A_RESTART = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a stopped server's copy looks like a restart"
-)
 
 
 @pytest.mark.parametrize(
@@ -81,7 +82,7 @@ LIKE_A_RESTART = pytest.mark.xfail(
         ("back_up", "standby that was off"),
         ("back_up", "standby that watched"),
         ("copy_stopped", "new machine"),
-        pytest.param("copy_stopped", "standby that was off", marks=LIKE_A_RESTART),
+        ("copy_stopped", "standby that was off"),
     ],
 )
 def test_a_backup_is_known_for_old_by_a_loader_that_did_not_make_the_change(
@@ -95,6 +96,7 @@ def test_a_backup_is_known_for_old_by_a_loader_that_did_not_make_the_change(
     lead(url, None)
     if taker == "standby that was off":
         look(url, tmp_path, Witness())
+    let_the_files_age(postgres)
     getattr(postgres, copy)()
     lead(url, None, UNLOAD)
     if taker == "standby that watched":
@@ -118,6 +120,49 @@ def test_a_server_that_has_only_restarted_is_believed(postgres, url, tmp_path, e
     postgres.start()
     assert not look(url, tmp_path, witness).unsure
     assert not lead(url, tmp_path, witness=witness).lost
+
+
+LIKE_A_RESTART = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="to a plain role, such a copy looks like a restart"
+)
+
+
+@pytest.mark.parametrize(
+    ("granted", "copied"),
+    [
+        ("", False),
+        ("from the start", False),
+        ("in between", False),
+        ("from the start", True),
+        pytest.param("", True, marks=LIKE_A_RESTART),
+    ],
+)
+def test_a_plain_role_tells_a_stopped_server_s_copy_from_a_restart(
+    postgres,  # noqa: F811
+    tmp_path,
+    granted,
+    copied,
+):
+    as_admin = postgres.database()
+    role = f"owner_of_{as_admin.rpartition('/')[2]}"
+    change(as_admin, f"CREATE ROLE {role} LOGIN", f"GRANT ALL ON SCHEMA public TO {role}")
+    grant = f"GRANT EXECUTE ON FUNCTION pg_stat_file(text) TO {role}"
+    store.create(url := as_admin.replace("ringserve@", f"{role}@"), "c")
+    if granted == "from the start":
+        change(as_admin, grant)
+    lead(url, None)
+    look(url, tmp_path, Witness())
+    if granted == "in between":
+        change(as_admin, grant)
+    let_the_files_age(postgres)
+    if copied:
+        postgres.copy_stopped()
+        lead(url, None, UNLOAD)
+        postgres.restore()
+    else:
+        postgres.stop()
+        postgres.start()
+    assert lead(url, tmp_path, witness=Witness(lambda: True)).lost == copied
 
 
 def test_a_new_loader_believes_a_server_that_has_run_on(url, tmp_path):
@@ -380,11 +425,22 @@ def test_the_ledger_makes_no_tables_while_a_dump_is_restored_under_its_leader(ur
             assert database.has_table("usage_ledger") == (journal is None)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no WAL file's times are looked at")
-def test_a_killed_loader_s_folder_from_before_the_upgrade_is_known_by_its_wal_files(tmp_path):
+@pytest.mark.parametrize(
+    ("written", "changed_later", "is_a_copy"),
+    [
+        ([], ["-wal"], True),
+        ([], ["-wal", "-shm"], True),
+        (["-wal", "-shm"], [], False),
+        pytest.param(["-shm"], ["-wal"], False, id="root took a backup"),
+    ],
+)
+def test_a_killed_loader_s_folder_from_before_the_upgrade_is_known_by_its_wal_files(
+    tmp_path, written, changed_later, is_a_copy
+):
     store.create(tmp_path, "c")
     as_an_earlier_release_wrote_it(tmp_path)
-    (tmp_path / "ledger.sqlite").touch()
-    (tmp_path / "ledger.sqlite-wal").touch()
-    os.utime(tmp_path / "ledger.sqlite-wal", (1, 1))
-    assert lead(tmp_path, None).lost
+    for suffix in "", *written, *changed_later:
+        (tmp_path / f"ledger.sqlite{suffix}").touch()
+    for suffix in changed_later:
+        os.utime(tmp_path / f"ledger.sqlite{suffix}", (1, 1))
+    assert lead(tmp_path, None).lost == is_a_copy

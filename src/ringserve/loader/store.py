@@ -29,7 +29,7 @@ from ringserve.sql import Database, StoreError
 
 FORMAT = 5
 """Each format adds kinds of record. A loader reads all, and raises the format when it leads."""
-SNAPSHOT_FORMAT = 10
+SNAPSHOT_FORMAT = 11
 """Raise this with any change to `State`. A snapshot in another format is ignored."""
 
 TABLES = (
@@ -276,8 +276,12 @@ class Store:
         if self._anchor.exists() and self._anchor.stat().st_size:
             return True
         # Opening the journal may have written to it. Only a write keeps the two times together.
-        others = (self._anchor.with_name(f"{name}.sqlite") for name in ("keys", "ledger"))
-        found = (path.stat() for path in others if path.exists())
+        names = ["keys.sqlite", "ledger.sqlite"]
+        # A killed loader's writes may all be in its logs. Root's SQLite changes a log's inode with
+        # each connection, as for a backup, so the log's index is the better sign.
+        logs = "ledger.sqlite-shm", "ledger.sqlite-wal"
+        names += [name for name in logs if self._anchor.with_name(name).exists()][:1]
+        found = (path.stat() for path in map(self._anchor.with_name, names) if path.exists())
         copied = (each.st_ctime for each in found if each.st_ctime > each.st_mtime + 1)
         # Writes go to the WAL, so the times stay apart in a copy that has been in use since.
         return any(self._ends_before(at + 1) for at in copied)

@@ -6,7 +6,8 @@ restart. So the database is believed only as far as the loader can speak for it:
 - A loader that watched it up to where it now stands knows that nothing is missing.
 - A loader on a new machine knows nothing.
 - After a crash or a promotion, a loader's `journal.seen` is enough only if it has no peer, which
-  may have led while it was away.
+  may have led while it was away. The same goes for a copy of its files, which shows only to a
+  role that may call `pg_stat_file`.
 """
 
 from collections.abc import Callable
@@ -21,7 +22,8 @@ WATCHED_BEATS = 100
 @dataclass(frozen=True)
 class Restart:
     crashed: bool
-    """Or it is a base backup, a replica or a dump. None keeps an unlogged row as it was written."""
+    """Or it is a base backup, a replica or a dump. None keeps an unlogged row as it was written.
+    Or its files are known for copies."""
 
 
 def _started_at(database: Database) -> str:
@@ -29,6 +31,19 @@ def _started_at(database: Database) -> str:
         "SELECT CAST(EXTRACT(EPOCH FROM pg_postmaster_start_time()) AS TEXT)"
     )
     return str(at)
+
+
+def _files(database: Database) -> str:
+    """What no copy of the server's files keeps, or nothing if the role may not look."""
+    if database.execute(  # Before version 11 every role has the privilege, and is refused anyway.
+        "SELECT 1 WHERE has_function_privilege('pg_stat_file(text)', 'EXECUTE')"
+        " AND CAST(current_setting('server_version_num') AS INT) >= 110000"
+    ):
+        [(at,)] = database.execute(
+            "SELECT CAST(EXTRACT(EPOCH FROM change) AS BIGINT) FROM pg_stat_file('PG_VERSION')"
+        )
+        return f"files of {at}"
+    return ""
 
 
 def is_marked(database: Database) -> bool:
@@ -40,7 +55,9 @@ def restart(database: Database) -> Restart | None:
     if database.execute("SELECT started_at FROM server_run") == [(_started_at(database),)]:
         return None
     intact = "SELECT 1 FROM server_intact WHERE written_by = CAST(xmin AS TEXT)"
-    return Restart(crashed=not database.execute(intact))
+    marks = database.execute("SELECT written_by FROM server_intact WHERE written_by LIKE 'files%'")
+    copied = any(_files(database) not in ("", files) for (files,) in marks)
+    return Restart(crashed=copied or not database.execute(intact))
 
 
 def mark(database: Database) -> None:
@@ -51,6 +68,8 @@ def mark(database: Database) -> None:
     database.execute("CREATE UNLOGGED TABLE IF NOT EXISTS server_intact (written_by TEXT NOT NULL)")
     database.execute("DELETE FROM server_intact")
     database.execute("INSERT INTO server_intact VALUES (txid_current() % 4294967296)")
+    if files := _files(database):
+        database.execute("INSERT INTO server_intact VALUES (?)", (files,))
 
 
 class Witness:
