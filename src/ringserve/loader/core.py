@@ -316,7 +316,7 @@ class Loader:
         if moved or was_away or source != node.source:
             stranger = join.known is None and (moved or source not in ("", node.source))
             journal.write(records.NodeJoined(*key, join.address, stranger, node.source))
-        runs.begin(journal, node.hello.incarnation, *key)
+        runs.begin(journal, node.hello.incarnation, *key, came_blank=not known)
         return None
 
     def _listen(self, now: float) -> None:

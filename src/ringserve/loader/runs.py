@@ -30,10 +30,11 @@ def note(journal: Journal, runs: Iterable[Run], dropped: Iterable[int] = ()) -> 
         journal.write(records.RunsNoted(news, gone))
 
 
-def begin(journal: Journal, number: int, role: str, name: str) -> None:
+def begin(journal: Journal, number: int, role: str, name: str, *, came_blank: bool) -> None:
     if number not in journal.state.runs:
         now = journal.unix_time
-        note(journal, [Run(number, role, name, now, now if role == "agent" else NEVER)])
+        idle_since = now if role == "agent" else NEVER
+        note(journal, [Run(number, role, name, now, idle_since, came_blank=came_blank)])
 
 
 def follow_rings(journal: Journal, fleet: Fleet) -> None:

@@ -87,6 +87,8 @@ class Run(Struct, frozen=True, array_like=True):
     """Its last time with no ring, before it was given one again."""
     digest: Number = 0
     """Of the runs that a made-up one stands for."""
+    came_blank: bool = False
+    """It joined with no assignment, so its node has forgotten what its earlier runs knew."""
 
     def merge(self, other: "Run") -> "Run":
         """Copies merge in any order, any number of times."""
@@ -100,6 +102,7 @@ class Run(Struct, frozen=True, array_like=True):
             since=min(self.since, other.since),
             ended_at=min(self.ended_at, other.ended_at),
             cuts=tuple(cuts[key] for key in sorted(cuts)),
+            came_blank=self.came_blank or other.came_blank,
         )
 
 
