@@ -1,14 +1,20 @@
 # A resend gets 410 early in a drain
 
-Found by an independent tester, a model: part `t-record`, script `early-410-in-a-drain.py`. It is open.
+Found by an independent tester, a model: part `t-record`, script `early-410-in-a-drain.py`.
 
-**How it shows.** A second into a reload's drain, a gateway with no stream on the old generation refuses a resend that another gateway answers.
+**How it showed.** A second into a reload's drain, a gateway with no stream on the old generation refused a resend that another gateway answered.
 
-**Cause.** A gateway tells the loader that it is done with a ring once it has no session there, unless the ring is busy. It cannot take that back.
+**Cause.** A gateway told the loader that it was done with a ring once it had no session there, unless the ring was busy. It cannot take that back.
 
-**Weighed, and not built.** It could stay for as long as the ring has anybody's session. But every idle gateway that died or was cut off in a
-drain would then hold up the load. And after a gateway's death, which is the usual cause of a resend, the ring is often empty anyway.
+**Fix.** Once a successor serves, a gateway stays for as long as the head reports anybody's session, up to the 2 minutes for which resends are taken.
+That covers an aborted canary too. An empty ring is retired at once, as before, and its resends get 410. So do those in the last moments of a
+swap's drain, where staying would lengthen the outage.
 
-**Test.** `test_a_gateway_with_no_stream_on_a_draining_ring_takes_its_resends` is expected to fail.
+**Tests.** `test_a_gateway_with_no_stream_on_a_draining_ring_takes_its_resends` and the two after it. The tester's script was not kept. In one
+written from its description, on processes, resends by key and by id got 410 before the fix and the first answer after it.
 
-**Cost.** None, as nothing changed.
+**Wrong guess.** My first form stayed only while the successor was healthy, and so left for good if its first report came after the assignment.
+
+**Cost.** A drain ends up to one report of the head later: `load` returned 0.7 s after the last stream, against 0.5 s, in one run each. Resends and
+costly later turns from any gateway can now prolong a drain, as those from one with a stream could. A gateway that falls silent in a drain with
+requests on the new generation alone can hold it up for `stall_s`.

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from ringserve.answer import Finish
 from ringserve.api.request import parse
+from ringserve.gateway.draining import LINGER_S
 from ringserve.gateway.requests import Arrival
 from ringserve.head.closing import ROLLED_BACK, WHY
 from ringserve.plan.schema import Limits
@@ -99,14 +100,44 @@ def test_with_no_loader_such_a_request_waits_only_as_one_that_no_ring_has_taken(
     assert client.error and client.code == "no_ring"
 
 
-@pytest.mark.xfail(strict=True, reason="it has told the loader that it is done with the ring")
 def test_a_gateway_with_no_stream_on_a_draining_ring_takes_its_resends():
     rig = Rig(load(1, a=SERVING))
     first = rig.ask("Hi")
     rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
     rig.report(1, "a", running=1)
     rig.assign(load(1, a=DRAINING), load(2, b=SERVING))
+    again = rig.ask("Hi", key=str(first.heading.id))
+    assert again.error is None
+    rig.give(rig.opens[1], 0, finish=Finish.LENGTH)
+    assert (again.heading.id, again.text) == (first.heading.id, first.text)
+
+
+def test_a_gateway_with_no_stream_on_an_aborted_canary_takes_its_resends():
+    rig = Rig(load(1, a=SERVING), load(2, share=1.0, b=SERVING))
+    first = rig.ask("Hi")
+    rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
+    rig.report(2, "b", running=1)
+    rig.assign(load(1, a=SERVING), load(2, share=1.0, b=DRAINING))
     assert rig.ask("Hi", key=str(first.heading.id)).error is None
+    rig.ask("Hi", first.text, "More")
+    assert [each.ring.generation for each in rig.opens] == [2, 2, 1]
+
+
+@pytest.mark.parametrize("why", ["it is empty", "it has lingered", "it is broken", "a rollback"])
+def test_a_gateway_that_stays_for_resends_lets_the_drain_end(why):
+    rig = Rig(load(1, a=SERVING))
+    rig.report(1, "a", running=1)
+    loads = load(1, a=DRAINING), load(2, b=SERVING)
+    rig.assign(*loads)
+    rig.wait(5)
+    assert not rig.status.drained
+    if why == "it has lingered":
+        rig.wait(LINGER_S)
+    elif why == "a rollback":
+        rig.assign(*loads, rollback=2)
+    else:
+        rig.report(1, "a", healthy=why != "it is broken", running=why != "it is empty")
+    assert rig.status.drained == (ring_id(1, "a"),)
 
 
 def test_a_gateway_that_missed_a_move_finishes_its_answers_and_is_unhealthy():

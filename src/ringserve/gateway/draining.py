@@ -76,25 +76,23 @@ class Drains:
         """Whether this gateway may yet send the ring a request, though it has none there now.
 
         With many gateways each often has none, while the ring is full of the others' requests.
+        It stays until those have ended, since no other generation can answer a resend.
         """
-        if not self._is_open(ring):
+        if not _is_serving_out(ring):
             return False
-        has_time = now < ring.ends_by and ring.report.tokens_left > _tokens_until_start(ring)
-        if has_time and not successor_up:
-            return True
         in_use = ring.report.running + ring.report.waiting > 0
         in_time = now + ring.generation.limits.queue_s < self._cut_at(ring)
-        has_turns = in_use and _is_busy(ring) and _lingers(now, ring) and in_time
-        return has_turns and any(each.begun for each in self._newer(ring))
+        is_replaced = successor_up or any(each.begun for each in self._newer(ring))
+        if is_replaced and in_use and in_time and _lingers(now, ring):
+            return True
+        has_time = now < ring.ends_by and ring.report.tokens_left > _tokens_until_start(ring)
+        return has_time and not successor_up and self._is_open(ring)
 
     def _may_take(self, request: Request, ring: RingView) -> bool:
         return self._is_open(ring) and ring.generation.is_named(request.arrival.ask.model)
 
     def _is_open(self, ring: RingView) -> bool:
-        generation = ring.generation
-        if ring.state != RingState.DRAINING or not ring.usable or ring.resting:
-            return False
-        if generation.rolled_back or generation.is_canary:
+        if not _is_serving_out(ring) or ring.generation.is_canary:
             return False
         # Every generation costs each device a step of its own, so only the last one lingers.
         return not any(each.ending for each in self._newer(ring))
@@ -106,6 +104,12 @@ class Drains:
     def _cut_at(self, ring: RingView) -> float:
         plans = (each.load.plan for each in self._rings.generations.values())
         return ring.draining_since + min(plan.reload.drain_limit_s for plan in plans)
+
+
+def _is_serving_out(ring: RingView) -> bool:
+    """Whether it drains, and could still take a request."""
+    is_barred = ring.resting or ring.generation.rolled_back
+    return ring.state == RingState.DRAINING and ring.usable and not is_barred
 
 
 def _lingers(now: float, ring: RingView) -> bool:
