@@ -7,7 +7,7 @@ import pytest
 
 from ringserve.loader.keys import Keys
 from ringserve.protocol.control import Bind, Bound
-from tests.gateway.rig import DRAINING, LIMITS, SERVING, Rig, load
+from tests.gateway.rig import DRAINING, LIMITS, SERVING, WAITING, Rig, load
 from tests.gateway.test_answers import END, begun
 
 
@@ -30,6 +30,47 @@ def test_a_resend_after_a_reload_runs_no_row_on_the_newer_generation(old_is_live
         assert (client.finish, client.heading.id.generation) == (END, 1)
     else:
         assert client.code == "generation_retired" and not rig.opens
+
+
+def swapping():
+    """Generation 1 has gone, and 2 has a long answer left. 3 waits for its room."""
+    rig = Rig(load(2, a=SERVING))
+    begun(rig)
+    rig.assign(load(2, a=DRAINING), load(3, a=WAITING), retired=[1])
+    rig.opens.clear()
+    return rig
+
+
+def look_up(rig, generation):
+    for look in rig.sent.pop(Bind, ()):
+        assert look.only_looks
+        rig.call("from_loader", Bound(look.question, look.input_hash, generation))
+
+
+@pytest.mark.parametrize(
+    ("bound_to", "code"), [(0, "overloaded"), (1, "generation_retired"), (2, None)]
+)
+def test_a_full_backlog_refuses_only_a_key_that_is_free(bound_to, code):
+    rig = swapping()
+    while not rig.ask("x" * 9000).error:
+        pass
+    rig.keys_are_free = False
+    client = rig.ask(key="k")
+    look_up(rig, bound_to)
+    assert client.code == code
+    assert [each.ring.generation for each in rig.opens] == ([] if code else [2])
+
+
+def test_a_key_that_was_free_is_looked_up_again_after_its_wait_for_a_ring():
+    rig = swapping()
+    rig.keys_are_free = False
+    client = rig.ask(key="k")
+    look_up(rig, 0)
+    rig.wait(2)
+    assert not rig.sent[Bind]
+    rig.assign(load(3, a=SERVING), retired=[1, 2])
+    look_up(rig, 2)
+    assert client.code == "generation_retired" and not rig.opens
 
 
 def test_with_no_store_a_key_is_never_bound_and_its_request_is_refused_in_time():

@@ -461,7 +461,7 @@ class Answers:
                 if not request.paced:
                     self._open(now, request, ring, prompt)
             elif not (ring or request.draft or request.held):
-                self._hold(request)
+                self._hold(now, request)
             elif not ring and self._is_orphaned(request):
                 self._start_over(request)
                 request.held = True  # It was accepted, so the backlog may not refuse it.
@@ -474,9 +474,16 @@ class Answers:
         draft = request.draft if request.fixed is None else None
         return bool(self._rings.is_behind and draft and not draft.generation.rings)
 
-    def _hold(self, request: Request) -> None:
+    def _hold(self, now: float, request: Request) -> None:
+        """Have a request wait for a ring. A key may show that it needs none, or a draining one."""
+        newest = next(reversed(self._rings.generations.values()), None)
+        if newest and request.must_bind and not request.looked_up:
+            request.looking = newest.load
+            self._begin_question(now, request)
+            return
         self._backlog.join(request)
         request.held = True
+        request.looked_up = False  # Another gateway may bind its key while it waits.
         # Only a head can apply a tenant's own limits, and it applies none to a resumed request.
         share = request.arrival.share
         request.resumed |= not (share.sessions or share.cache_rows)
