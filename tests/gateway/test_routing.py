@@ -492,6 +492,21 @@ def test_a_named_copy_that_outlasts_a_first_turn_takes_it_off_no_canary(was_aske
     assert route(rig, "a topic", "answer", "more").generation == 2
 
 
+def test_a_copy_that_names_a_canary_whose_share_has_fallen_draws_no_conversation_there():
+    rig = Rig(load(1, a=SERVING), load(2, share=1.0, b=SERVING))
+    route(rig, "a topic")
+    rig.assign(load(1, a=SERVING), load(2, share=1e-9, b=SERVING))
+    route(rig, "a topic", generation=2, end=False)
+    copy = rig.opens[-1]
+    route(rig, "a topic", end=False)
+    turn = rig.opens[-1]
+    for opened in turn, copy:
+        for index in range(9):
+            rig.give(opened, index)
+        rig.give(opened, 9, finish=Finish.LENGTH)
+    assert turn.ring.generation == route(rig, "a topic", "answer", "more").generation == 1
+
+
 def test_a_conversation_that_began_by_naming_the_main_generation_stays_there():
     rig = Rig(load(1, a=SERVING), load(2, share=1.0, b=SERVING))
     route(rig, "a topic", generation=1)
@@ -506,6 +521,18 @@ def test_a_request_that_names_a_canary_through_an_older_gateway_draws_no_other_t
     shared_key = other.opens[0].conversation  # An older gateway sends it for a named request too.
     rig.hear(replace(rig.reports[ring_id(2, "b")], conversations=((shared_key, 20),)))
     assert route(rig, "an example", "its answer", "another").generation == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an opening has only one home")
+@pytest.mark.parametrize("shares", [(0.0, 1.0), (1.0, 1e-9)])
+def test_conversations_with_one_opening_stay_on_their_own_sides_of_a_canary(shares):
+    rig, began = Rig(), {}
+    for answer, share in zip(("one answer", "another"), shares, strict=True):
+        rig.assign(load(1, a=SERVING), load(2, share=share, b=SERVING))
+        began[answer] = route(rig, "Hello").generation
+        route(rig, "Hello", answer, "more")
+    later = {each: route(rig, "Hello", each, "more", "and", "then").generation for each in began}
+    assert later == began
 
 
 def test_a_canary_takes_no_conversation_of_a_retired_generation():

@@ -127,6 +127,8 @@ class Router:
         names_main = request.arrival.generation is not None and not generation.is_canary
         if names_main and any(self._canaries_for(request)):
             return True  # The same turn with no header may reach a canary while this one runs.
+        if generation.is_canary and generation not in self._canaries_for(request):
+            return True  # Its home may be there only from when the share was larger.
         known = self.homes.find(request.conversation.key)
         home = self._rings.generations.get(known[0].generation) if known else None
         return home is not generation and (generation.is_canary or bool(home and home.is_canary))
