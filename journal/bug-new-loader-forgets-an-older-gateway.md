@@ -14,5 +14,9 @@ have let resends with another label through after any restart of the loader, and
 **Test.** `test_a_new_loader_learns_from_the_gateways_of_an_older_one_that_is_away` in
 `tests/gateway/test_resent_bodies.py`.
 
-**Cost.** An optional field in two messages, empty outside an upgrade. It is still forgotten if every upgraded gateway
-restarts together with the loader: `test_an_older_gateway_is_known_when_all_the_others_restart_with_the_loader`.
+**Cost.** An optional field in two messages, empty outside an upgrade.
+
+**Later.** It was still forgotten if every upgraded gateway restarted together with the loader. Each now keeps the names in `older-gateways.json`, and goes by
+them from its start. On processes, with a gateway of 0.6.0, the resend got 422 before and its answer after. The tests are
+`test_an_older_gateway_is_known_when_all_the_others_restart_with_the_loader` and the one after it. The first had played gateways with no disk, and now restarts one on its file.
+That costs a synced write every 10 s in an upgrade. A gateway that was stopped in an upgrade also leaves labels out of the hash until the loader's first word.

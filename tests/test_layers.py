@@ -13,7 +13,7 @@ SOURCE = Path(ringserve.__file__).parent
 SHELLS = {
     "agent": "children data_plane keeping pool sender_process shell stages verify",
     "api": "",
-    "gateway": "parse_pool metrics reply shell site tenants",
+    "gateway": "older parse_pool metrics reply shell site tenants",
     "head": "",
     "health": "",
     "keeper": "handover messages process",

@@ -1,17 +1,26 @@
 """A resend with another body is refused."""
 
+import asyncio
 import json
 import math
+import time
 from functools import partial
+from random import Random
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from ringserve.api.request import parse
+from ringserve.gateway.core import Gateway
+from ringserve.gateway.older import OlderGateways
+from ringserve.loader.fleet import RESTART_S
+from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
 from ringserve.protocol import control
 from ringserve.protocol.control import Bind, Bound, Current, GatewayStatus
 from tests.gateway.rig import SERVING, Rig, load
+from tests.gateway.test_slow_clients import until
 from tests.loader.world import World
 
 CHANGES = [
@@ -115,21 +124,63 @@ def test_a_new_loader_learns_from_the_gateways_of_an_older_one_that_is_away(monk
     assert hashes_labels()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only processes remember it")
-def test_an_older_gateway_is_known_when_all_the_others_restart_with_the_loader(monkeypatch):
-    def status(*fields, **named):
-        return GatewayStatus(*fields, **named, hashes_labels=not world["g2"].up)
+def restarted(rig, folder):
+    """The same gateway's next process, once the last has stored what it had heard."""
 
-    world, heard = World(gateways="g1 g2"), []
+    async def store():
+        older = OlderGateways(folder)
+        running = asyncio.create_task(older.run(lambda: rig.core.older_heard))
+        await until(lambda: older.stored == rig.core.older_heard)
+        running.cancel()
+
+    asyncio.run(store())
+    after = Rig()
+    after.core = Gateway(after.now, Random(0), older_heard=OlderGateways(folder).stored)
+    return after
+
+
+def test_an_older_gateway_is_known_when_all_the_others_restart_with_the_loader(
+    monkeypatch, tmp_path
+):
+    def status(*fields, **named):
+        if world["g2"].up:
+            return GatewayStatus(*fields, **named)
+        rig.wait(2)
+        remembered = rig.status.older_heard
+        return GatewayStatus(*fields, **named, hashes_labels=True, older_heard=remembered)
+
+    def said():
+        world.run(8)
+        return [each for each in heard if isinstance(each, Current)][-1]
+
+    world, heard, rig = World(gateways="g1 g2"), [], Rig()
     hear = world._hear
     monkeypatch.setattr(world, "_hear", lambda *both: heard.append(both[1]) or hear(*both))
     messages = SimpleNamespace(**vars(control) | {"GatewayStatus": status})
     monkeypatch.setattr("tests.loader.world.control", messages)
-    world.run(8)
+    rig.call("from_loader", said())
+    rig = restarted(rig, tmp_path)
+    assert not rig.core.answers.hashes_labels, "a request may come before the loader's first word"
     world["g2"].up = False
     world.restart()
-    world.run(8)
-    assert [each for each in heard if isinstance(each, Current)][-1].older_gateways
+    assert said().older_gateways
+    monkeypatch.setattr("ringserve.loader.fleet.RESTART_S", 10)
+    rig.call("from_loader", said())
+    assert restarted(rig, tmp_path).core.answers.hashes_labels
+
+
+def test_a_gateway_s_process_stores_and_reads_the_older_gateways(cluster):
+    def stored():
+        return OlderGateways(gateway.state_dir).stored
+
+    cluster.up(cluster.plan(ring("east", "h1", 12)))
+    gateway = cluster.node("gw1")
+    cluster.kill("gw1")
+    heard = {"away": time.time(), "gone": time.time() - 2 * RESTART_S}
+    (gateway.state_dir / "older-gateways.json").write_text(json.dumps(heard))
+    cluster.restart("gw1")
+    wait_for(lambda: "gone" not in stored(), "the loader's word to be stored")
+    assert list(stored()) == ["away"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the loader speaks before it knows")
