@@ -25,5 +25,6 @@ A gateway that has not been upgraded says nothing early, so its interrupted late
 gateway's core and the ledger, not on processes. But a key has a date, and its first sending had begun by then. So a resend's word now says if its time is a key's, in
 one more optional field, and no later work is presumed to be the first sending's. `test_an_interrupted_resend_by_key_is_no_first_sending` shows it.
 
-**Still open.** The rows of a late resend by key that gets no token count twice, until a later resend says what it was. Asking the store before the first row would put
-its round trip in front of every keyed request, and I did not try that.
+**Listed as open by mistake.** The rows of a late resend by key that gets no token were thought to count twice. But a key is [looked up](bug-unanswered-key-gets-410.md)
+before the first row, so the gateway does say early what it is. The test was expected to fail only because its rig called the key free. It now answers
+the look truly, and passes with no change to the gateway. On the ledger, that word with rows and no token gave a gap and no second count, in either order.

@@ -31,3 +31,6 @@ waits in the gateway sooner, and a killed gateway's client gets less of it. One 
 **What cannot be fixed.** The count that outlives a kill must be raised before the write or after it, and the kernel sends on with nobody to
 watch. So one send, of up to about 16 KiB, is billed though it may never leave. Nor can a sender know what a broken connection had delivered.
 A piece that left in part is billed whole, as finer ones would cost memory and events. Each has a test that is expected to fail.
+
+The same holds at the end of a gateway's grace: `test_at_the_end_of_its_grace_a_gateway_bills_only_what_has_left`. There a reset would make the bill exact. I did not
+build that, as it would take the error event, or the answer's end, from every slow client that the kernel now serves after the exit.

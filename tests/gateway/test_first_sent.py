@@ -77,12 +77,7 @@ def test_a_resend_is_booked_as_one_before_its_head_can_run_a_row():
     assert events[1].is_early and events[1].delivery.first_sent == SAVED_AT
 
 
-ASKS_LATE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it asks the store only at the first token"
-)
-
-
-@pytest.mark.parametrize("by", ["id", pytest.param("own key", marks=ASKS_LATE)])
+@pytest.mark.parametrize("by", ["id", "own key"])
 def test_a_resend_is_booked_as_one_before_its_first_token(by):
     rig = serving()
     client = rig.ask("hello")
@@ -93,7 +88,7 @@ def test_a_resend_is_booked_as_one_before_its_first_token(by):
         words.extend(each for each in rig.core.out if isinstance(each, Passed))
         drain()
 
-    rig.drain = watch
+    rig.drain, rig.keys_are_free = watch, False
     rig.ask("hello", key=str(client.heading.id) if by == "id" else "k")
     for each in rig.sent.pop(Bind, ()):
         bound = Bound(each.question, each.input_hash, 1, at=NOW - 60, new=False, load_id=1001)

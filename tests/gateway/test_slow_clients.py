@@ -556,6 +556,41 @@ def test_a_gateway_that_leaves_books_the_ends_that_its_kernel_will_still_send(tm
     [
         PIECE_TOKENS,
         pytest.param(
+            0, marks=pytest.mark.xfail(strict=True, reason="the kernel may yet send it, unwatched")
+        ),
+    ],
+)
+def test_at_the_end_of_its_grace_a_gateway_bills_only_what_has_left(tmp_path, more):
+    async def main():
+        async with unread(tmp_path, finish=False) as (front, sock):
+            front.core.leave()
+            front.drain()
+            front.site.leave()
+            return front.final, arrived(sock)
+
+    [bill], got = uvloop.run(main())
+    assert bill.result == "failed" and got <= bill.completion_tokens <= got + more
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its machine shows no sign of it")
+def test_a_client_that_reads_less_than_its_own_buffer_in_a_minute_is_kept(tmp_path):
+    async def main():
+        async with asked(tmp_path, False, b"1.1", True) as (front, sock):
+            front.make(finish=True)
+            await until(lambda: is_full(front))
+            for _ in range(20):
+                sock.recv(1)
+                front.pass_time(UNREAD_S / 2)
+            return (await read(sock))[0]
+
+    assert b"[DONE]" in uvloop.run(main())
+
+
+@pytest.mark.parametrize(
+    "more",
+    [
+        PIECE_TOKENS,
+        pytest.param(
             0, marks=pytest.mark.xfail(strict=True, reason="it is counted before it is written")
         ),
     ],
