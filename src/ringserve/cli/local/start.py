@@ -102,18 +102,20 @@ async def load_or_resume(
 ) -> None:
     """The journal wins over the plan that `up` loaded last time, since later loads replaced it."""
     live = (await client.ask(GetLoad("newest"), Fetched)).load
+    memory.write(client.cluster.folder)  # Only now, so that a mistyped --store is not remembered.
+    if given and not live:  # A journal that is old or lost learns its loads from the nodes.
+        await _wait_for_nodes(client, nodes)
+        live = (await client.ask(GetLoad("newest"), Fetched)).load
     if given and live and await _was_loaded_before_an_upgrade(client, memory, *given, live.pin):
         memory.plan = next(_digests(*given))
-    memory.write(client.cluster.folder)  # Only now, so that a mistyped --store is not remembered.
+        memory.write(client.cluster.folder)
     if given is None or (live and _stays(live, memory, *given)):
         if live:
             say(f"resuming generation {live.generation} from the journal")
         if live and _has_moved(live):
             say(f"its weights have gone from {live.plan.model}: put them back, or `ringserve load`")
         return
-    # The load then proves itself through every gateway.
-    while not _all_joined(await client.ask(GetStatus(), Status), nodes):
-        await asyncio.sleep(POLL_S)
+    await _wait_for_nodes(client, nodes)  # The load then proves itself through every gateway.
     memory.plan = ""  # If this load is interrupted, the last plan is no longer the one to resume.
     memory.write(client.cluster.folder)
     save = new_save(client, *given, {"by": whoami(), "reason": REASON})
@@ -122,6 +124,11 @@ async def load_or_resume(
     await client.ask(Wait(generation), Settled)
     memory.plan = next(_digests(*given))
     memory.write(client.cluster.folder)
+
+
+async def _wait_for_nodes(client: Client, nodes: list[Node]) -> None:
+    while not _all_joined(await client.ask(GetStatus(), Status), nodes):
+        await asyncio.sleep(POLL_S)
 
 
 def _stays(live: Load, memory: Memory, plan: Plan, pin: Pin) -> bool:
