@@ -6,11 +6,7 @@ from ringserve.protocol import operator as op
 from tests.loader.test_late_failures import amend
 from tests.loader.test_moves import lose
 from tests.loader.test_succession import loaded, roll_back, serving
-from tests.loader.world import PIN, World, plan
-
-UNSEEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the journal does not say that a ring was silent"
-)
+from tests.loader.world import PIN, World, plan, why
 
 
 def pause(world, host):
@@ -19,7 +15,7 @@ def pause(world, host):
         world.run(seconds)
 
 
-@pytest.mark.parametrize("west", ["drained", pytest.param("lost", marks=UNSEEN)])
+@pytest.mark.parametrize("west", ["drained", "lost"])
 def test_a_swap_that_stops_the_only_ring_that_answers_is_undone(west):
     world = loaded("a", strategy="swap")
     world["h3"].up = False
@@ -83,13 +79,86 @@ def test_a_rollback_to_the_old_hosts_keeps_the_standby_that_their_plan_names():
     assert serving(world) == {("a", "h2")}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the journal knew the way back")
-def test_a_failed_amendment_is_undone_though_the_journal_was_lost_in_its_swap():
+@pytest.mark.parametrize("draining", [False, True])
+def test_a_failed_amendment_is_undone_though_the_journal_was_lost_in_its_swap(draining):
+    world = loaded("a", strategy="swap")
+    world["h2"].slow_starts.add("a")
+    world["g1"].busy = draining
+    world.ask(op.Amend(plan("a", {"west": "h1 h2"}, strategy="swap"), PIN))
+    world.run(3)
+    world.lose_journal()
+    world.run(1)
+    world["g1"].busy = False
+    world["h2"].crashing_models.add("a")
+    world.run(200)
+    assert serving(world) == {("a", "h1")}
+
+
+def test_a_lost_journal_undoes_no_amendment_whose_ring_starts_after_all():
     world = loaded("a", strategy="swap")
     world["h2"].slow_starts.add("a")
     world.ask(op.Amend(plan("a", {"west": "h1 h2"}, strategy="swap"), PIN))
     world.run(3)
     world.lose_journal()
-    world["h2"].crashing_models.add("a")
+    world.run(20)
+    world["h2"].slow_starts.clear()
+    world.run(5)
+    pause(world, "h2")
+    assert world.states() == {1: "serving"} and serving(world) == {("a", "h1", "h2")}
+
+
+def half_amended(**reload):
+    """West serves beside east, which is to make room for east2 once h3 has the weights."""
+    world = loaded("a", strategy="swap")
+    world["h3"].up = False
+    world.run(10)
+    rings = {"west": "h2", "east2": "h1 h3"}
+    reload |= {"strategy": "swap", "place_s": 5, "rings_at_a_time": 2}
+    world["h3"].slow_models.add("a")
+    world["h3"].up = True
+    world.ask(op.Amend(plan("a", rings, **reload), PIN))
+    world.run(2)
+    assert serving(world) == {("a", "h1"), ("a", "h2")}
+    return world
+
+
+@pytest.mark.parametrize("west", ["returns", "is amended away"])
+def test_a_swap_keeps_the_last_ring_that_answers_until_the_broken_one_is_dealt_with(west):
+    world = half_amended()
+    world["h2"].up = False
+    world.run(6)
+    world["h3"].slow_models.clear()
+    world.run(30)
+    assert ("a", "h1") in serving(world)
+    assert "west" in why(world.ask(op.Wait(1)))
+    if west == "returns":
+        world["h2"].up = True
+    else:
+        amend(world, {"east2": "h1 h3"})
+    world.run(5)
+    assert isinstance(world.ask(op.Wait(1)), op.Settled)
+    assert ("a", "h1", "h3") in serving(world)
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_with_dead_rings_it_goes_on_and_keeps_a_way_back(fails):
+    world = half_amended(dead_rings=1)
+    world["h2"].up = False
+    world.run(6)
+    world["h3"].slow_models.clear()
+    if fails:
+        world["h3"].crashing_models.add("a")
+    world.run(90)
+    assert (("a", "h1") if fails else ("a", "h1", "h3")) in serving(world)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pause would look the same")
+def test_an_amendment_is_undone_if_its_one_good_ring_is_lost_after_the_swap():
+    world = half_amended()
+    world["h3"].slow_starts.add("a")
+    world["h3"].slow_models.clear()
+    world.run(2)
+    world["h2"].up = False
+    world["h3"].crashing_models.add("a")
     world.run(200)
-    assert serving(world) == {("a", "h1")}
+    assert ("a", "h1") in serving(world)

@@ -7,7 +7,7 @@ host never puts stages there in silence: the answer says so, or the plan is refu
 from msgspec.structs import replace
 
 from ringserve.errors import RingserveError
-from ringserve.loader import catching_up, moves, records
+from ringserve.loader import catching_up, moves, records, recovered
 from ringserve.loader.review import STOP_S, Review, listed, placement_s, trouble
 from ringserve.loader.standbys import name_standbys
 from ringserve.loader.state import LiveRing
@@ -44,8 +44,14 @@ def reconcile(review: Review, plan: Plan) -> tuple[Plan, tuple[str, ...]]:
                     "(if you did, the move has only just ended: run the command again)"
                 )
         placed = ring.placed_on([substitutions.get(host, host) for host in ring.stage_hosts])
-        namesakes = [each.ring for each in review.state.rings() if each.id.ring == ring.name]
-        proven = dict.fromkeys(host for each in namesakes for host in each.standby)
+        namesakes = [each for each in review.state.rings() if each.id.ring == ring.name]
+        # A list may name a host for other reasons than that it has recovered since it left.
+        proven = dict.fromkeys(
+            host
+            for each in namesakes
+            for host in each.ring.standby
+            if host not in each.hosts and recovered.has_left(each, host, replaced.get(host))
+        )
         # A plan on today's hosts has the standby in use already, and no word of the host it freed.
         stand_ins = set(placed.hosts).intersection(ring.standby)
         given_up = (host for host in review.state.given_up if replaced.get(host) in stand_ins)

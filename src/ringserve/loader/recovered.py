@@ -33,7 +33,7 @@ def advance(review: Review, live: LiveLoad, by: str) -> None:
             ring
             for ring in live.planned()
             if ring.state == RingState.SERVING
-            and _has_left(ring, host, state.replaced.get(host))
+            and has_left(ring, host, state.replaced.get(host))
             and host not in ring.hosts + ring.ring.standby
         ]
         busy = host in state.leftovers or host in state.resting_hosts
@@ -55,7 +55,7 @@ def advance(review: Review, live: LiveLoad, by: str) -> None:
             review.journal.write(records.Noted(event))
 
 
-def _has_left(ring: LiveRing, host: str, replacement: str | None) -> bool:
+def has_left(ring: LiveRing, host: str, replacement: str | None) -> bool:
     """A later plan that gives the replacement stages of its own has no more use for the host."""
     stands_in = replacement in ring.ring.standby or host in ring.first_hosts
     return stands_in and replacement in ring.hosts

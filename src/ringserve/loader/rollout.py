@@ -217,6 +217,7 @@ class _Rollout:
         removed = (r for r in succession.before_amendment(live) if r.id.ring not in self.names)
         useful = (ring for ring in removed if not self.state.rests(ring))
         swapped = any(ring.served and ring.state >= RingState.DRAINING for ring in useful)
+        swapped |= self._swapped_unseen()
         if not (self.swap and added and swapped) or live.settled:
             return False
         serves = any(self._in_service(r) and self._answered_lately(r) for r in self.state.rings())
@@ -224,6 +225,19 @@ class _Rollout:
         doubted = live.generation in self.state.doubted
         failed = all(ring.id in self.errors for ring in added)
         return failed and not (serves or unknown or doubted or self.only_drained)
+
+    def _swapped_unseen(self) -> bool:
+        """After a lost journal, only the last completion may tell of the rings that have gone."""
+        live = self.live
+        if not (live.missed_at and live.completion) or succession.before_amendment(live):
+            return False
+        if live.within(RingState.SERVING):
+            return False
+        return any(
+            ring.name not in self.state.resting_rings
+            and self.state.resting_hosts.isdisjoint(ring.hosts)
+            for ring in live.completion.plan.rings
+        )
 
     def _notes(self) -> tuple[str, ...]:
         notes = []
@@ -353,6 +367,7 @@ class _Rollout:
             verified = [ring for ring in waiting if self._occupants(ring) and self._verified(ring)]
             if staged and not self.error and not self.only_drained:
                 verified = [ring for ring in verified if self._is_still_linked(ring)]
+                verified = self._with_a_way_back(verified, needed)
                 occupants = [old for ring in verified for old in self._occupants(ring)]
                 self.journal.move(occupants, RingState.DRAINING)
             waiting = [ring for ring in waiting if self._has_room(ring)]
@@ -365,6 +380,27 @@ class _Rollout:
             elif not self.error or not self.can_fail or self._must_finish(ring):
                 cleared.append(ring)
         self.journal.move(cleared, RingState.PLACING)
+
+    def _with_a_way_back(self, rings: list[LiveRing], needed: list[LiveRing]) -> list[LiveRing]:
+        """These rings, unless their room would cost the last answers, with nothing to undo that.
+
+        A removed ring is no way back once a new ring has served, but that one may have broken.
+        """
+        live = self.live
+        going = {old.id: old for ring in rings for old in self._occupants(ring)}
+        removed = (old for old in going.values() if old.id.generation == live.generation)
+        final = [r for r in removed if self._in_use(r) and r.id.ring not in live.served_last]
+        left = [ring for ring in self.state.answering() if ring.id not in going]
+        own = {ring.id for ring in left if ring.id.generation == live.generation}
+        if not (final and own) or any(map(self.fleet.healthy, left)):
+            return rings
+        if not (awaited := [ring for ring in needed if ring.id in own]):
+            # Nothing is to be waited for. A revision notes the rings that serve as the way back.
+            self.journal.revise(live.load, live.ring_names)
+            return rings
+        why = f"{final[0].id} stays until {awaited[0].id} answers, or is amended away"
+        self._wait(f"{why}: {trouble(self.fleet, awaited[0])}", "last ring")
+        return []
 
     def _occupants(self, ring: LiveRing) -> list[LiveRing]:
         return [old for old in self._in_the_way(ring) if old.state < RingState.DRAINING]

@@ -4,6 +4,7 @@
 - A standby's weights and links are checked as soon as a load names it. A spare with the wrong
   files or address is then found on a quiet day, and not when it is needed.
 - A standby stands in for one host at a time, since it has one host's memory.
+- Under `swap`, a device has room for one generation, so a host that runs another is no standby.
 """
 
 from msgspec.structs import replace
@@ -57,17 +58,26 @@ class Standbys:
         for old in lost:
             if state.replaced.get(old) in in_use:
                 stands_in_for[state.replaced[old]] = old
+        full = {host for other in rings if self._excludes(ring, other) for host in other.all_hosts}
         chosen: dict[str, str] = {}
         for old in lost:
             begun = [host for host in ring.ring.standby if stands_in_for.get(host) == old]
             unclaimed = self._checks.idle - stands_in_for.keys()
             free = [host for host in ring.ring.standby if host in unclaimed]
-            usable = [host for host in begun + free if self._is_fit(host)]
+            usable = [host for host in begun + free if self._is_fit(host) and host not in full]
             if not usable:
                 return {}
             chosen[old] = usable[0]
             stands_in_for[usable[0]] = old
         return chosen
+
+    def _excludes(self, ring: LiveRing, other: LiveRing) -> bool:
+        """Whether a swap keeps the two apart. One that has no stages yet will wait for its room."""
+        older, newer = sorted((ring.id.generation, other.id.generation))
+        swap = self._review.state.live[newer].load.plan.reload.strategy == "swap"
+        running = ring.state.has_stages and other.state.has_stages
+        # Rings that were placed under `overlap` may share the lost host, and must both leave it.
+        return older < newer and swap and running and set(ring.hosts).isdisjoint(other.all_hosts)
 
     def _is_fit(self, host: str) -> bool:
         available = (

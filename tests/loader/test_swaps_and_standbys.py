@@ -1,0 +1,71 @@
+"""Which hosts a load may take for standbys, beside the generation before it."""
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.protocol import operator as op
+from tests.loader.test_moves import in_force, lose
+from tests.loader.test_succession import begin
+from tests.loader.world import World, plan
+
+
+@pytest.mark.parametrize("east_hosts", ["h1", "h1 h3"])
+def test_a_host_that_another_ring_has_just_given_up_is_no_spare_of_the_next_load(east_hosts):
+    world = World()
+    [east] = plan("a", {"east": east_hosts}, "h3").rings
+    first = plan("a", {"west": "h3"}, "h2")
+    world.load(replace(first, rings=(east, *first.rings)))
+    world["h3"].stage_state = "hung"
+    world.run(6)
+    assert in_force(world, ring="west") == (1, "h2")
+    begin(world, plan("b", {"east": "h2 h1"}, "h2"))
+    assert world.ask(op.GetLoad("newest")).load.plan.rings[0].standby == ("h2",)
+
+
+def generations_on(world, host):
+    node = world[host]
+    loading = {ring_id.generation for *_, ring_id in node.placements("incoming")}
+    return loading | {ring_id.generation for ring_id in node.running()}
+
+
+def swapping(old, new):
+    """The old generation drains for as long as the gateway is busy."""
+    world = World("h1 h2 h7 h8")
+    world.load(old)
+    world["g1"].busy = True
+    begin(world, new)
+    assert world.states() == {1: "draining", 2: "serving"}
+    return world
+
+
+@pytest.mark.parametrize(
+    ("strategy", "standby", "expected"),
+    [("swap", "h7", (0, "h1")), ("swap", "h7 h8", (1, "h8")), ("overlap", "h7", (1, "h7"))],
+)
+def test_a_swap_moves_no_draining_ring_to_a_host_of_the_new_generation(strategy, standby, expected):
+    old = plan("a", {"east": "h1"}, standby)
+    world = swapping(old, plan("b", {"east": "h7"}, strategy=strategy))
+    lose(world, "h1")
+    assert in_force(world) == expected
+
+
+def test_a_new_ring_takes_a_host_of_the_draining_generation_only_once_that_has_left():
+    new = plan("b", {"east": "h2"}, "h1", strategy="swap")
+    world = swapping(plan("a", {"east": "h1"}), new)
+    lose(world, "h2")
+    assert generations_on(world, "h1") == {1}
+    world["g1"].busy = False
+    world.run(5)
+    assert in_force(world, 2) == (1, "h1")
+
+
+def test_a_ring_that_waits_for_room_moves_together_with_the_one_that_drains():
+    world, rings = World("h1 h2 h7"), {"east": "h1 h2"}
+    world.load(plan("a", rings, "h7"))
+    world["g1"].busy = True
+    begin(world, plan("b", rings, "h7", strategy="swap"))
+    lose(world, "h2")
+    assert in_force(world) == (1, "h1 h7") and generations_on(world, "h7") == {1}
+    world["g1"].busy = False
+    world.run(20)
+    assert in_force(world, 2) == (1, "h1 h7")
