@@ -2,11 +2,12 @@
 
 import pytest
 
+from ringserve.plan.diff import on_running_hosts
 from ringserve.protocol import operator as op
 from tests.health.test_sick_hosts import RING, cut_off, loaded, spares
 from tests.loader.test_moves import in_force, lose
 from tests.loader.test_succession import roll_back
-from tests.loader.world import Node, plan
+from tests.loader.world import PIN, Node, World, plan, why
 
 
 def returned():
@@ -68,8 +69,12 @@ FORGOTTEN = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("between", ["rollback", pytest.param("lost journal", marks=FORGOTTEN)])
-def test_nor_does_it_stay_one_for_what_came_between(between):
+def listed(world):
+    return world.ask(op.GetLoad("today")).load.plan.rings[0].standby
+
+
+def spare_in_use():
+    """h3 was given up for h7, became the spare, and has taken over from h7."""
     world = loaded()
     world.nodes["h8"] = Node("agent", "h8", incarnation=8, port=8)
     assert world.load(plan("b", RING, "h7")) == op.Settled(2)
@@ -77,11 +82,56 @@ def test_nor_does_it_stay_one_for_what_came_between(between):
     world["h3"].up = True
     world.run(90)
     lose(world, "h7", 20)
-    assert "h3" in world.ask(op.GetLoad("today")).load.plan.rings[0].standby
-    if between == "rollback":
-        roll_back(world)
-    else:
-        world.lose_journal()
+    assert "h3" in listed(world)
+    return world
+
+
+def fail_a_load(world, hosts, strategy):
+    world["h8"].crashing_models.add("c")
+    assert "no memory" in why(world.load(plan("c", {"east": hosts}, strategy=strategy)))
+
+
+def load_on_todays_hosts(world):
+    today = world.ask(op.GetLoad("today")).load.plan
+    world.load(on_running_hosts(plan("c", RING, "h7"), today))
+
+
+BETWEEN = {
+    "rollback": roll_back,
+    "lost journal": World.lose_journal,
+    "failed load": lambda world: fail_a_load(world, "h1 h8", "overlap"),
+    "undone load": lambda world: fail_a_load(world, "h1 h8", "swap"),
+    "--keep-hosts": load_on_todays_hosts,
+}
+
+
+@pytest.mark.parametrize(
+    "between", [pytest.param(b, marks=[FORGOTTEN] * (b == "lost journal")) for b in BETWEEN]
+)
+def test_nor_does_it_stay_one_for_what_came_between(between):
+    world = spare_in_use()
+    BETWEEN[between](world)
     world.run(30)
     assert isinstance(world.ask(op.Replace("h3", "h8")), op.Done)
-    assert "h3" not in world.ask(op.GetLoad("today")).load.plan.rings[0].standby
+    assert "h3" not in listed(world)
+
+
+@pytest.mark.parametrize("amends", [False, True])
+def test_it_stays_one_if_a_later_plan_names_it(amends):
+    world = spare_in_use()
+    named = plan("b" if amends else "c", RING, "h3", place_s=30)
+    world.ask(op.Amend(named, PIN)) if amends else world.load(named)
+    assert isinstance(world.ask(op.Replace("h3", "h8")), op.Done)
+    assert "h3" in listed(world)
+
+
+def test_a_replace_that_is_called_off_costs_the_ring_no_spare():
+    world = spare_in_use()
+    world["h8"].crashing_models.add("b")
+    assert "no memory" in why(world.ask(op.Replace("h3", "h8")))
+    world["h7"].up = True
+    world.run(70)
+    assert spares(world) == ("h7",)
+    world["h8"].crashing_models.clear()
+    assert isinstance(world.ask(op.Replace("h3", "h8")), op.Done)
+    assert "h3" not in listed(world)

@@ -3,6 +3,7 @@
 import pytest
 
 from ringserve.protocol import operator as op
+from ringserve.protocol.control import RingState
 from tests.loader.test_late_failures import amend
 from tests.loader.test_moves import lose
 from tests.loader.test_succession import loaded, roll_back, serving
@@ -162,3 +163,32 @@ def test_an_amendment_is_undone_if_its_one_good_ring_is_lost_after_the_swap():
     world["h3"].crashing_models.add("a")
     world.run(200)
     assert ("a", "h1") in serving(world)
+
+
+@pytest.mark.parametrize("idle", ["drained", "lost"])
+@pytest.mark.parametrize(("d_hosts", "expected"), [("h2", ("h2",)), ("h2 h3", ("h1", "h2"))])
+def test_a_removed_ring_that_takes_no_request_holds_up_no_failed_swap(idle, d_hosts, expected):
+    """The other new ring starts if it has room. If it has none, the amendment is undone."""
+    world = loaded("a", {"a": "h1 h2", "b": "h3"}, strategy="swap")
+    if idle == "drained":
+        world.ask(op.Drain((), rings=("b",)))
+    else:
+        lose(world, "h3")
+    world["h4"].crashing_models.add("a")
+    world.ask(op.Amend(plan("a", {"c": "h1 h4", "d": d_hosts}, strategy="swap"), PIN))
+    world.run(120)
+    assert ("a", *expected) in serving(world)
+
+
+@pytest.mark.parametrize("strategy", ["swap", "overlap"])
+def test_an_amendment_of_a_rollback_moves_its_rings_in_turns(strategy):
+    hosts, reload = ("h1", "h2", "h3"), {"strategy": strategy, "rings_at_a_time": 1}
+    world = loaded("ab", {f"old-{host}": host for host in hosts}, **reload)
+    roll_back(world)
+    assert world.ask(op.Wait(3)) == op.Settled(3)
+    world["g1"].busy = True
+    world.ask(op.Amend(plan("a", {f"new-{host}": host for host in hosts}, **reload), PIN))
+    world.run(3)
+    assert len(world.routes(RingState.DRAINING)) == 1
+    world["g1"].busy = False
+    assert world.ask(op.Wait(3)) == op.Settled(3)

@@ -206,6 +206,9 @@ def _follow_operator(
     if error:
         review.journal.write(records.MoveCalledOff(live.generation, ring.id.ring, error))
         _note(review, ring, move, "move failed", f"{described_move(ring, move)}: {error}")
+        spare = move.struck
+        if spare and spare not in ring.ring.standby and ring.id.ring in live.ring_names:
+            name_standbys(review, live, {ring.id.ring: (*ring.ring.standby, spare)})
     elif obstacle:
         review.move_progress[ring.id] = obstacle
     else:

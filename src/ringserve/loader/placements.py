@@ -98,20 +98,27 @@ def check_no_other_move(ring: LiveRing, hosts: tuple[str, ...]) -> None:
         raise RingserveError(f"a move of {under_way} is under way; nothing was changed")
 
 
-def begin(review: Review, change: Change, ring: LiveRing, hosts: tuple[str, ...]) -> None:
+def begin(
+    review: Review, change: Change, ring: LiveRing, hosts: tuple[str, ...], struck: str = ""
+) -> None:
     if ring.move is None or ring.move.automatic:
         generation = ring.id.generation
         move = records.MoveBegan(generation, ring.id.ring, hosts, False, change.by, change.reason)
-        review.journal.write(move)
+        review.journal.write(replace(move, struck=struck))
 
 
-def _end_spare(review: Review, ring: LiveRing, host: str) -> None:
-    """It may be about to be switched off. A standby that only stood in is wanted as one again."""
+def _end_spare(review: Review, ring: LiveRing, host: str) -> str:
+    """Strike a spare, which may be about to be switched off, and return it.
+
+    A standby that only stood in is wanted as one again.
+    """
     live = review.state.live[ring.id.generation]
-    is_spare = host in ring.ring.standby and host in review.state.returned
+    is_spare = host in ring.ring.standby and host in live.returned
     if is_spare and ring.id.ring in live.ring_names:
         standby = tuple(each for each in ring.ring.standby if each != host)
         name_standbys(review, live, {ring.id.ring: standby})
+        return host
+    return ""
 
 
 def follow(review: Review, unmoved: list[LiveRing]) -> Progress | None:
@@ -159,8 +166,7 @@ def replace_host(
         for ring, hosts in targets:
             check_new_hosts(review, ring, hosts)
         for ring, hosts in targets:
-            begin(review, request, ring, hosts)
-            _end_spare(review, ring, old)
+            begin(review, request, ring, hosts, _end_spare(review, ring, old))
     if not request.wait:
         return Done()
     if progress := follow(review, unmoved):

@@ -94,6 +94,8 @@ class MoveBegan(Struct, frozen=True, tag=True):
     reason: str
     ordered_at: float = 0
     """When it first began, if the journal had lost it."""
+    struck: str = ""
+    """A spare that left the ring's standbys for this move, and is one again if it is called off."""
 
 
 class MoveCalledOff(Struct, frozen=True, tag=True):

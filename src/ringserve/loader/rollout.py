@@ -111,7 +111,10 @@ class _Rollout:
                 self.old_by_host.setdefault(host, []).append(old)
         self.swap = self.reload.strategy == "swap"
         self.width = self.reload.rings_at_a_time or (1 if self.swap else len(self.rings))
-        if live.load.rolls_back and (not self.swap or live.within(RingState.SERVING)):
+        # The rings that a rollback replaces take no request. Those that an amendment removes do.
+        amended = any(o.served for o in self.old if o.id.generation == live.generation)
+        hurries = live.load.rolls_back and not amended
+        if hurries and (not self.swap or live.within(RingState.SERVING)):
             # Safeguard: a rollback moves all rings
             self.width = len(self.rings)
         self.together = not self.swap and self.width >= len(self.rings)
@@ -223,7 +226,9 @@ class _Rollout:
         serves = any(self._in_service(r) and self._answered_lately(r) for r in self.state.rings())
         unknown = self.state.undescribed(live) or live.last_whole()[1]
         doubted = live.generation in self.state.doubted
-        failed = all(ring.id in self.errors for ring in added)
+        # After an error no room is made, so a ring that still needs some will never be tried.
+        tried = [r for r in added if r.id in self.errors or r.state.has_stages or self._is_free(r)]
+        failed = bool(tried) and all(ring.id in self.errors for ring in tried)
         return failed and not (serves or unknown or doubted or self.only_drained)
 
     def _swapped_unseen(self) -> bool:
@@ -352,7 +357,17 @@ class _Rollout:
             waiting = [ring for ring in waiting if not self.state.rests(ring)]
         # A ring that is drained for maintenance replaces none in service, and so gives up its turn.
         idle = [r for r in moving if r.state == RingState.SERVING and self.state.rests(r)]
-        return moving + waiting[: max(0, self.width - len(moving) + len(idle))]
+        turns = max(0, self.width - len(moving) + len(idle))
+        moving += waiting[:turns]
+        if self._swap_has_left_no_answer():  # A ring that stops no other need not wait for a turn.
+            moving += filter(self._is_free, waiting[turns:])
+        return moving
+
+    def _swap_has_left_no_answer(self) -> bool:
+        """In an amendment, whose remaining old rings are broken or drained for maintenance."""
+        amending = self.swap and (self.live.complete or self.live.was_whole)
+        draining = any(old.state == RingState.DRAINING for old in self.old)
+        return amending and not draining and not any(map(self._may_answer, self.state.answering()))
 
     def _cost(self, ring: LiveRing) -> tuple[bool, bool]:
         """Use room that is made already, and swap a ring that is out before one that answers."""
@@ -404,6 +419,9 @@ class _Rollout:
 
     def _occupants(self, ring: LiveRing) -> list[LiveRing]:
         return [old for old in self._in_the_way(ring) if old.state < RingState.DRAINING]
+
+    def _is_free(self, ring: LiveRing) -> bool:
+        return not self._occupants(ring)
 
     def _is_crowded(self, ring: LiveRing) -> bool:
         older = [old for old in self._in_the_way(ring) if old.id.generation < self.live.generation]

@@ -11,7 +11,7 @@ from ringserve.errors import RingserveError
 from ringserve.loader import records
 from ringserve.loader.records import Entry, NodeRole
 from ringserve.plan.schema import Ring
-from ringserve.protocol.control import Completion, Load, MoveOrder, RestOrder, RingState
+from ringserve.protocol.control import BY_LOADER, Completion, Load, MoveOrder, RestOrder, RingState
 from ringserve.protocol.fence import Move, RingId, Tombstones
 from ringserve.protocol.keys import RETENTION_S
 from ringserve.protocol.operator import Change, Event, LoadRow, LoadState
@@ -120,6 +120,8 @@ class LiveLoad(Struct):
     """That rollback failed, and this load served on."""
     served_last: frozenset[str] = frozenset()
     """The rings that serve, and those that a swap has stopped for rings that have yet to."""
+    returned: frozenset[str] = frozenset()
+    """Hosts that were given up and have served again, since a plan last named them as standbys."""
 
     @property
     def complete(self) -> bool:
@@ -239,8 +241,6 @@ class State(Struct):
     sources: dict[tuple[NodeRole, str], str] = {}
     replaced: dict[str, str] = {}
     """Each host whose stages have moved away, and where they are now, until it serves again."""
-    returned: frozenset[str] = frozenset()
-    """Hosts that were given up, and have served again since the last load."""
     given_up: dict[str, str] = {}
     """Each host in `replaced` whose stages the loader itself moved away, and why."""
     slowdowns: dict[tuple[str, int], records.Slowed] = {}
@@ -369,8 +369,8 @@ class State(Struct):
                 self._save(record)
                 if is_new and not missed:
                     self._note_survivors()
-                    if not self._keeps_standbys(record.load):
-                        self.returned = frozenset()
+                    if source := self._source_of_standbys(record.load):
+                        self.live[record.load.generation].returned = source.returned
                 if missed:
                     self._note_loss(entry.at)
                     self._doubt(self.live[record.load.generation], entry.at)
@@ -465,6 +465,8 @@ class State(Struct):
                 kept = self.load(record.event.generation or 0)
                 if kept and record.event.action == "unload":
                     kept.unloaded = True
+                if kept and record.event.action == "amend":
+                    kept.returned -= {host for r in kept.planned() for host in r.ring.standby}
             case _:
                 assert_never(record)
         if isinstance(record, _CHANGES_OF_TRAFFIC):
@@ -505,11 +507,20 @@ class State(Struct):
     def _names_in_use(self, live: LiveLoad) -> frozenset[str]:
         return frozenset(r.id.ring for r in live.within(RingState.SERVING) if not self.rests(r))
 
-    def _keeps_standbys(self, load: Load) -> bool:
-        """A rollback keeps today's standbys, unless it goes back to the old hosts."""
-        others = (each for each in self.live.values() if each.generation != load.generation)
+    def _source_of_standbys(self, load: Load) -> LiveLoad | None:
+        """A rollback keeps today's standbys, unless it goes back to the old hosts.
+
+        The loader's own has those of the load that it restores.
+        """
+        if not load.rolls_back:
+            return None
+        if load.by == BY_LOADER:
+            return self.load(load.rolls_back)
+        others = [each for each in self.live.values() if each.generation != load.generation]
         today = {(r.ring.hosts, r.ring.standby) for each in others for r in each.planned()}
-        return bool(load.rolls_back) and all((r.hosts, r.standby) in today for r in load.plan.rings)
+        if not all((r.hosts, r.standby) in today for r in load.plan.rings):
+            return None
+        return max(others, key=lambda each: (each.took_over, each.generation), default=None)
 
     def _note_takeover_in_part(self) -> None:
         """A load that was stopped part way has taken over too, while it is all that is left."""
@@ -575,7 +586,8 @@ class State(Struct):
         for host in hosts:
             self.replaced.pop(host, None)
             if self.given_up.pop(host, None) is not None:
-                self.returned |= {host}
+                for live in self.live.values():
+                    live.returned |= {host}
 
     def _join(self, record: records.NodeJoined) -> None:
         before = self.roster(record.role).get(record.name)
