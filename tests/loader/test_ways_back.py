@@ -6,7 +6,7 @@ from ringserve.protocol import operator as op
 from ringserve.protocol.control import RingState
 from tests.loader.test_late_failures import amend
 from tests.loader.test_moves import lose
-from tests.loader.test_succession import loaded, roll_back, serving
+from tests.loader.test_succession import begin, loaded, roll_back, serving
 from tests.loader.world import PIN, World, plan, why
 
 
@@ -192,3 +192,46 @@ def test_an_amendment_of_a_rollback_moves_its_rings_in_turns(strategy):
     assert len(world.routes(RingState.DRAINING)) == 1
     world["g1"].busy = False
     assert world.ask(op.Wait(3)) == op.Settled(3)
+
+
+@pytest.mark.parametrize("later", ["failed", "unloaded", "aborted"])
+def test_a_failed_amendment_is_undone_after_a_later_load_has_ended(later):
+    world = loaded("a", strategy="swap")
+    world["h3"].slow_starts.add("b")
+    if later == "failed":
+        world["h3"].bad_models.add("b")
+    begin(world, plan("b", {"east": "h3"}), share=0.0 if later == "aborted" else None)
+    if later != "failed":
+        world.ask(op.Abort(2) if later == "aborted" else op.Unload(2))
+    world["h2"].crashing_models.add("a")
+    amend(world, {"west": "h1 h2"})
+    assert serving(world) == {("a", "h1")}
+    world.ask(op.Unload(3))
+    world.run(10)
+    assert not serving(world)
+
+
+def test_a_canary_is_no_reason_to_leave_a_failed_amendment_as_it_is():
+    world = loaded("a", strategy="swap")
+    world["h2"].slow_starts.add("a")
+    world.ask(op.Amend(plan("a", {"west": "h1 h2"}, strategy="swap"), PIN))
+    world["g1"].busy = True
+    begin(world, plan("b", {"east": "h3"}), share=0.0)
+    assert ("b", "h3") in serving(world)
+    world["g1"].busy = False
+    world["h2"].crashing_models.add("a")
+    world.run(60)
+    assert serving(world) == {("a", "h1")}
+
+
+@pytest.mark.parametrize("reload", [{"strategy": "swap"}, {"rings_at_a_time": 1}])
+def test_a_kept_ring_is_no_successor_of_a_removed_one_that_shares_its_host(reload):
+    kept = {"kept": "h2 h3"}
+    world = loaded("a", {"east": "h1 h2"} | kept, **reload)
+    world["h4"].crashing_models.add("a")
+    world.ask(op.Amend(plan("a", {"west": "h4"} | kept, **reload), PIN))
+    assert "no memory" in why(world.ask(op.Wait(1)))
+    assert ("a", "h1", "h2") in serving(world)
+    world["h4"].crashing_models.clear()
+    world.run(5)
+    assert serving(world) == {("a", "h4"), ("a", "h2", "h3")}

@@ -16,7 +16,7 @@ from ringserve.health.links import links
 from ringserve.loader import loads, succession
 from ringserve.loader.fleet import Fleet
 from ringserve.loader.review import Review
-from ringserve.loader.state import LiveLoad
+from ringserve.loader.state import LiveLoad, State
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import BY_LOADER, RingState
 from ringserve.protocol.operator import GetLoad, Progress, Save
@@ -64,10 +64,22 @@ def _is_linked(fleet: Fleet, ring: Ring) -> bool:
     return not any(word and word.state == "unheard" for word in words)
 
 
+def _last_word(state: State) -> LiveLoad | None:
+    """The load that says what is owed: the newest, or an amended one that outlived the later."""
+    unheld = [each for each in state.kept() if not each.held]
+    for each in unheld:
+        if each.restores == each.generation:
+            return each
+        ended = each.generation not in state.live or state.stopped(each)
+        if each.took_over or each.restores or not ended:
+            break
+    return next(iter(unheld), None)
+
+
 def advance(review: Review) -> bool:
     """Save the load that is owed, and say whether that must wait for a later review."""
     state = review.state
-    last = next((each for each in state.kept() if not each.held), None)
+    last = _last_word(state)
     old = state.load(last.restores) if last else None
     if not last or not old or old.unloaded:
         return False

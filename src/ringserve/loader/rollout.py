@@ -223,7 +223,7 @@ class _Rollout:
         swapped |= self._swapped_unseen()
         if not (self.swap and added and swapped) or live.settled:
             return False
-        serves = any(self._in_service(r) and self._answered_lately(r) for r in self.state.rings())
+        serves = any(map(self._answered_lately, self.state.answering()))
         unknown = self.state.undescribed(live) or live.last_whole()[1]
         doubted = live.generation in self.state.doubted
         # After an error no room is made, so a ring that still needs some will never be tried.
@@ -331,7 +331,17 @@ class _Rollout:
 
     def _predecessors(self, ring: LiveRing) -> list[LiveRing]:
         namesakes = self.old_by_name.get(ring.id.ring)
-        return namesakes or [r for r in self._in_the_way(ring) if r.id.ring not in self.names]
+        sharing = [r for r in self._in_the_way(ring) if r.id.ring not in self.names]
+        if self._is_kept(ring):  # It has served beside the removed rings, and replaces none.
+            own = self.live.generation
+            sharing = [r for r in sharing if r.id.generation < own or r.state != RingState.SERVING]
+        return namesakes or sharing
+
+    def _is_kept(self, ring: LiveRing) -> bool:
+        """Whether it served before the latest revision of the plan."""
+        completed = self.live.completion.ring_names if self.live.completion else ()
+        earlier = ring.sequence < self.live.sequence or ring.id.ring in completed
+        return ring.state == RingState.SERVING and earlier
 
     def _must_finish(self, ring: LiveRing) -> bool:
         """Whether giving up now would leave a gap where a swap has taken an old ring away."""
