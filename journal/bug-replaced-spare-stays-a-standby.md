@@ -15,7 +15,14 @@ stages are moved back. An amendment is left alone, since its file says who the s
 `tests/health/test_returned_hosts.py`.
 
 **Later.** A tester of the fix, also a model, showed that a rollback made the loader forget such a host (`ring`: `replaced-spare-stays-a-standby.py`). It keeps today's standbys, so it now
-keeps that note too. A lost journal still forgets it, and by the code so does `load --keep-hosts`, which the loader cannot tell from a plan that names the host.
-`test_nor_does_it_stay_one_for_what_came_between` has the rollback, and the lost journal as an expected failure.
+keeps that note too. A lost journal still forgets it.
 
-**Cost.** A field in the snapshot. The host leaves the list even if the move then fails.
+**Later still.** Any new load cleared the note, even one that failed, so each load now has its own, and a restoration takes that of the load which it restores.
+An amendment did not clear it, so `replace` struck a standby that the amendment had named (an independent tester, a model; `t-core`: `amended-standby-is-dropped.py`).
+And a `replace` that was called off left the host struck, so that the host which it stood in for never became a spare. The move's record now names it, and the call-off lists it again.
+The guess that `load --keep-hosts` had the bug was wrong: it takes its standbys from the file, so the host stays one only if the file names it.
+
+`test_nor_does_it_stay_one_for_what_came_between` has the rollback, the failed and the undone load, and `--keep-hosts`, with the lost journal as an expected failure.
+The two tests after it have the amendment and the call-off. The cases of the failed load, the undone load, the amendment and the call-off failed without the fix.
+
+**Cost.** Snapshots have format 11, and `MoveBegan` has a new optional field. A call-off after a lost journal leaves the host struck.
