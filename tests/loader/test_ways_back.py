@@ -235,3 +235,21 @@ def test_a_kept_ring_is_no_successor_of_a_removed_one_that_shares_its_host(reloa
     world["h4"].crashing_models.clear()
     world.run(5)
     assert serving(world) == {("a", "h4"), ("a", "h2", "h3")}
+
+
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("share", [None, 0.1])
+def test_an_amendment_answers_for_its_own_generation_when_another_load_comes(share, restart):
+    world = loaded("a")
+    world["h2"].slow_starts.add("a")
+    amending = world.begin(op.Amend(plan("a", {"east": "h2"}), PIN, change_id=7))
+    world.run(1)
+    if restart:
+        world.restart()
+    begin(world, plan("b", {"west": "h1"}), share=share)
+    world["h2"].slow_starts.clear()
+    if share:
+        assert world.answer(amending) == op.Saved(1)
+        assert ("a", "h2") in serving(world)
+    else:
+        assert "generation 1 was" in why(world.answer(amending))

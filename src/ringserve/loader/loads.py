@@ -245,6 +245,8 @@ def amend(review: Review, request: operator.Amend, begun: bool) -> Saved | Progr
     live = state.newest
     if not begun:
         state.guard(request)
+    elif amended := state.changes.get(request.change_id):
+        live = _live(state, amended)  # Another load may have come since.
     if live is None or state.stopped(live):
         raise RingserveError("no whole load is live to amend; load the plan instead")
     plan, notes = placements.reconcile(review, request.plan)

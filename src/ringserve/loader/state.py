@@ -251,8 +251,8 @@ class State(Struct):
     rested_at: int = 0
     """The entry that last changed which rings rest."""
     events: list[Event] = []
-    changes: list[int] = []
-    """The ids of the latest requests that must not be made twice."""
+    changes: dict[int, int] = {}
+    """The ids of the latest requests that must not be made twice, each with its newest load."""
     runs: dict[int, Run] = {}
 
     @property
@@ -456,8 +456,9 @@ class State(Struct):
                 if before != [self.rests(ring) for ring in self.rings()]:
                     self.rested_at = self.sequence
             case records.ChangeBegan():
-                self.changes.append(record.change_id)
-                del self.changes[:-KEPT_EVENTS]
+                self.changes[record.change_id] = max(self.live, default=0)
+                if len(self.changes) > KEPT_EVENTS:
+                    del self.changes[next(iter(self.changes))]
             case records.Noted():
                 self.events.append(record.event)
                 del self.events[:-KEPT_EVENTS]
