@@ -4,6 +4,7 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from ringserve.loader.state import State
 from ringserve.proof.simulator.books import InMemory
@@ -69,7 +70,7 @@ def test_a_gateway_of_0_5_0_that_never_returns_is_a_gap_in_any_ledger(migrated):
     assert "gw1" in books.gaps()
 
 
-@pytest.mark.parametrize("forgot", unless_plain("its log is taken for proof of a memory"))
+@pytest.mark.parametrize("forgot", [False, True])
 def test_a_lost_journal_is_a_gap_if_its_only_witness_lost_its_assignment(
     story, forgot, monkeypatch
 ):
@@ -92,6 +93,8 @@ def test_a_lost_journal_is_a_gap_if_its_only_witness_lost_its_assignment(
         )
         async with world.loader(), world.gateway() as reporter:
             reporter.may_forget = state.is_behind
+            run = world.journal.state.runs[reporter._identity.incarnation]
+            world.journal.note_runs([replace(run, came_blank=not state.read())], ())
             await until(lambda: reporter._is_all_booked)
             for _ in range(2):  # One collects the old log, and the next weighs it as a witness.
                 await world.usage()

@@ -5,11 +5,11 @@ replaced while it was paused, cannot make a count wrong.
 """
 
 import math
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from ringserve.protocol.usage import NEVER, Booked, Gap, Run
 from ringserve.sql import Database
-from ringserve.usage import exports, forgotten, gaps, left_out, rewind, tables
+from ringserve.usage import exports, forgotten, gaps, left_out, rewind, tables, vouching
 from ringserve.usage.booking import Arrival, Booking
 from ringserve.usage.runs import (
     FORGOTTEN,
@@ -114,7 +114,7 @@ class Ledger:
                     account = accounts.setdefault(number, Account(run))
                     account.run = account.run.merge(run)
                     changed.append(account)
-            write_accounts(db, changed + _witness(accounts.values()))
+            write_accounts(db, changed + vouching.weigh(accounts.values()))
             forgot_at = last_restart(db)
             ended = {n for n, a in accounts.items() if a.whole or a.is_written_off(forgot_at)}
             ended.discard(FORGOTTEN)
@@ -212,16 +212,3 @@ class Ledger:
 
 def _unwitnessed(since: float, now: float) -> Account:
     return Account(Run(int(now * 1000), UNWITNESSED, "", since, now))
-
-
-def _witness(accounts: Collection[Account]) -> list[Account]:
-    """A node's memory lists the runs only as far as the node itself was there to hear of them."""
-    changed = []
-    for loss in (each for each in accounts if each.run.role == UNWITNESSED):
-        lost_at = loss.run.idle_since
-        older = (each for each in accounts if each.run.name and each.run.since < lost_at)
-        through = max((each.witnessed(lost_at) for each in older), default=0)
-        if through > loss.through:
-            loss.through = through
-            changed.append(loss)
-    return changed
