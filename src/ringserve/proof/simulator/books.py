@@ -155,6 +155,8 @@ class Books:
     def _deliver(self, node: Process, delivery: Delivery) -> None:
         assert isinstance(node, Agent | Gateway)
         run = self.started(node)
+        if isinstance(node, Agent):
+            self._follow(node)
         run.scribe.deliver(run.now(node), [delivery])
 
     def _pass(self, node: Process, order: Passed | Text) -> None:
