@@ -8,12 +8,13 @@ import pytest
 
 from ringserve.proof.local import wait_for
 from ringserve.proof.simulator.books import InMemory
-from ringserve.usage import log, witness
+from ringserve.usage import left_out, log, witness
 from ringserve.usage.record import HEADER_BYTES
 from tests.usage.books import NOW, Books, ended
 from tests.usage.model import part
 from tests.usage.test_billing import RING
 from tests.usage.test_expiry import bill, pass_minutes, send
+from tests.usage.test_left_out import close_hour, rebuild
 from tests.usage.test_rebuilt import accept_all
 from tests.usage.test_reporting import full, run_stage, story  # noqa: F401
 
@@ -134,6 +135,20 @@ def test_a_rebuilt_ledger_gives_the_requests_of_a_period_that_left_a_resend_out(
     books.lose_ledger()
     books.checkpoint(1)
     assert books.export(**period)[0] == lines
+
+
+@known("the journal keeps a limited number of notes, and nothing else says what was left out")
+def test_a_rebuilt_ledger_gives_a_period_whose_note_has_gone(monkeypatch):
+    monkeypatch.setattr(left_out, "MAX_NOTES", 1)
+    books, exports = Books(InMemory()), []
+    send(books, 1)
+    for session in 2, 3:
+        pass_minutes(books, 20)
+        send(books, session, first_sent=NOW)
+        exports.append(close_hour(books))
+    rebuild(books)
+    period, export = exports[0]
+    assert books.export(**period) == export
 
 
 @known("before a token, nobody is told of a resend by key, nor of any by an older gateway")

@@ -20,11 +20,13 @@ fact that is dated before a period's end can change it.
 import math
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import starmap
 from typing import get_args
 
 from msgspec import Struct
 
-from ringserve.protocol.usage import NEVER, Result
+from ringserve.protocol.usage import NEVER, Delivery, Result
+from ringserve.usage.outcomes import Outcomes
 
 ROWS = "rows"
 REPEATED = "repeated_rows"
@@ -38,6 +40,7 @@ further. Tokens and results have no ring and layer 0."""
 Counts = defaultdict[Measure, int]
 Claim = tuple[float, int, int, int, int]
 """A date, a result's place in `RANKED`, and `TOKENS`."""
+_RANKS = {result: rank for rank, result in enumerate(RANKED)}
 _PROMPT, _CACHED, _COMPLETION = (("", 0, name) for name in TOKENS)
 _RESULTS = [("", 0, name) for name in RANKED]
 
@@ -100,6 +103,8 @@ class Request(Struct, array_like=True, gc=False):
     """What is dated between two of these times counts at the second. The latest come first."""
     presumed_at: float = 0
     """When its earliest work began, until a gateway calls that a resend or a first sending."""
+    outcomes: Outcomes | None = None
+    """Only from the logs of 0.5.0. A later one may take back what another claims."""
 
     def attempt(self, session: int) -> Attempt | None:
         for attempt in self.attempts:
@@ -126,6 +131,12 @@ class Request(Struct, array_like=True, gc=False):
                 kept.append(old)
         self.claims = kept
 
+    def claims_by(self, before: float) -> list[Claim]:
+        """Some may be dated later."""
+        if not self.outcomes:
+            return self.claims
+        return [*self.claims, *starmap(claim_of, self.outcomes.unfinished(before))]
+
     def delay(self, delays: Iterable[tuple[float, float]]) -> None:
         """Take those that move nothing which it has counted."""
         if new := [each for each in delays if each[0] > self.latest]:
@@ -137,7 +148,7 @@ class Request(Struct, array_like=True, gc=False):
         return max(self.latest, *(end for _, end in self.delays)) if self.delays else self.latest
 
     def result(self, before: float) -> Result | None:
-        ranks = [claim[1] for claim in self.claims if claim[0] < before]
+        ranks = [claim[1] for claim in self.claims_by(before) if claim[0] < before]
         return RANKED[max(ranks)] if ranks else None
 
     def counts(self, since: float = -math.inf, until: float = math.inf) -> Counts:
@@ -168,7 +179,7 @@ class Request(Struct, array_like=True, gc=False):
                 counts[attempt.ring, layer, REPEATED] += sign * repeated
         rank = cached = -1
         prompt = completion = 0
-        for at, its_rank, its_prompt, its_cached, its_completion in self.claims:
+        for at, its_rank, its_prompt, its_cached, its_completion in self.claims_by(before):
             if at < before:
                 rank = its_rank if its_rank > rank else rank
                 # Safeguard: the sending that got most is billed
@@ -201,6 +212,10 @@ class Request(Struct, array_like=True, gc=False):
         self.attempts = kept
         self.has_shed |= bool(repeats)
         return repeats
+
+
+def claim_of(at: float, sent: Delivery) -> Claim:
+    return at, _RANKS[sent.result], sent.prompt_tokens, sent.cached_tokens, sent.completion_tokens
 
 
 def _implies(one: Claim, other: Claim) -> bool:

@@ -36,9 +36,10 @@ from ringserve.protocol.usage import (
 from ringserve.rows import tenant_id
 from ringserve.sql import Database
 from ringserve.usage import left_out, older
-from ringserve.usage.accounting import RANKED, Claim, Counts, Orphan, Request
+from ringserve.usage.accounting import Claim, Counts, Orphan, Request, claim_of
 from ringserve.usage.gaps import NO_OUTCOMES
 from ringserve.usage.log import LENGTH
+from ringserve.usage.outcomes import Outcome, Outcomes
 from ringserve.usage.runs import Account, read_accounts, write_accounts
 from ringserve.usage.tables import (
     DAY_S,
@@ -48,6 +49,7 @@ from ringserve.usage.tables import (
     STAMP,
     add_gap,
     decode_request,
+    decode_ring,
     encode,
     find_ring,
     last_restart,
@@ -67,7 +69,6 @@ _DATED = np.dtype([*RANGE.descr, ("at", "<f8"), ("layer", "<u4"), ("ring", "<u4"
 """A range with its date. `ring` is a place in `Booking._rings`."""
 _FIRST_ARRAY_BYTE = 0x90
 """An entry of format 1 is an array in MessagePack, and a later one a map."""
-_RANKS = {result: rank for rank, result in enumerate(RANKED)}
 
 Key = tuple[bytes, int]
 """Request and generation."""
@@ -114,6 +115,8 @@ class _Dating(NamedTuple):
     logged_at: float
     is_prompt: bool
     is_copy: bool
+    outcome: Outcome | None
+    """In a log of 0.5.0."""
 
 
 class Booking:
@@ -137,6 +140,7 @@ class Booking:
         """Of each delivery."""
         self._news: dict[Key, _News] = {}
         self._unwitnessed: set[Key] = set()
+        self._outcomes: defaultdict[Key, Outcomes] = defaultdict(Outcomes)
         self._tenants: dict[str, tuple[int, float]] = {}
         self._totals: defaultdict[tuple[int, int, int], Counts] = defaultdict(lambda: Counts(int))
         """Changes, by hour, generation and tenant."""
@@ -182,7 +186,7 @@ class Booking:
         try:
             data = zlib.decompressobj().decompress(packed, MAX_ENTRY_BYTES)
             is_old = data[0] >= _FIRST_ARRAY_BYTE
-            entry = older.entry(data) if is_old else _decode_entry(data)
+            entry, outcome = older.entry(data) if is_old else (_decode_entry(data), None)
         except (zlib.error, msgspec.DecodeError, IndexError):
             return True
         now = arrival.at
@@ -208,11 +212,14 @@ class Booking:
             put_ring(self._db, ring_id, ring)
         self._deliveries += entry.deliveries
         is_prompt = author.booked_through > self._horizon
-        dating = _Dating(earliest, now, min(entry.at, now), is_prompt, arrival.role == "agent")
+        is_copy = arrival.role == "agent"
+        dating = _Dating(earliest, now, min(entry.at, now), is_prompt, is_copy, outcome)
         self._datings += [dating] * len(entry.deliveries)
         for part in entry.parts:
             self._parts[part.ring].append((part, earliest, now))
             generation = part.ring.generation
+            if is_old:
+                self._note_reach(part, earliest, now)
             if not part.has_outcomes:
                 requests = np.frombuffer(part.ranges, RANGE)["request"].tolist()
                 self._unwitnessed.update((request, generation) for request in requests)
@@ -228,6 +235,17 @@ class Booking:
         for closed in entry.closed:
             self._close(arrival, closed, min(entry.at or now, now))
         return False
+
+    def _note_reach(self, part: Part, earliest: float, now: float) -> None:
+        """0.5.0 counted a running stream's tokens by the rows of its last stage."""
+        generation = part.ring.generation
+        sql = "SELECT stages FROM usage_rings WHERE generation = ? LIMIT 1"
+        for (stages,) in self._db.execute(sql, (generation,)):
+            if part.layer == decode_ring(stages).stages[-1].last_layer:
+                for request, _, _, began, start, end in np.frombuffer(part.ranges, RANGE).tolist():
+                    if start < end:
+                        at = max(_possible(began, now), earliest)
+                        self._outcomes[request, generation].reached.append((at, end))
 
     def _within_role(self, arrival: Arrival, entry: Entry) -> Entry:
         """A link's role is proven by its credential. Only a host runs rows."""
@@ -261,15 +279,18 @@ class Booking:
             account.run = replace(account.run, ended_at=min(account.run.ended_at, at))
 
     def _take_delivery(self, delivery: Delivery, dating: _Dating) -> None:
-        earliest, now, logged_at, is_prompt, is_copy = dating
-        began = delivery.began if 0 < delivery.began < now + AHEAD_S else now
+        earliest, now, logged_at, is_prompt, is_copy, outcome = dating
+        began = _possible(delivery.began, now)
         at = began if began > earliest else earliest
         tenant, named_at = self._tenants.get(delivery.tenant) or (tenant_id(delivery.tenant), NEVER)
         if at < named_at:
             self._tenants[delivery.tenant] = tenant, at
-        news = self._about((delivery.request, delivery.generation), tenant, began, at)
-        tokens = delivery.prompt_tokens, delivery.cached_tokens, delivery.completion_tokens
-        news.claims.append(claim := (at, _RANKS[delivery.result], *tokens))
+        news = self._about(key := (delivery.request, delivery.generation), tenant, began, at)
+        claim = claim_of(at, delivery)
+        if outcome:
+            self._outcomes[key].logged.append((at, outcome))
+            claim = claim if outcome.final else (at, 0, 0, 0, 0)
+        news.claims.append(claim)
         if is_prompt:
             news.prompt_claims.append(claim)
         if delivery.result == "unknown" and logged_at > at + LONG_S:
@@ -279,7 +300,7 @@ class Booking:
             if delivery.by_key:
                 news.bound_at = min(news.bound_at, delivery.first_sent)
         elif not is_copy:  # An older head's copy calls nothing a resend.
-            news.has_first_sending |= _has_tokens(claim)
+            news.has_first_sending |= delivery.completion_tokens > 0
         news.completion_id = delivery.completion_id
 
     def _about(self, key: Key, tenant: int, began: float, at: float) -> _News:
@@ -409,6 +430,8 @@ class Booking:
         news.ranges = [r for r in news.ranges if r[3] > kept_since or request.attempt(r[0])]
         if request.first == NEVER:
             news.claims = news.prompt_claims
+            if not news.claims:
+                self._outcomes.pop(key, None)
         if len(news.ranges) + len(news.claims) < before:
             cause = "a node reported requests after their details had expired"
             add_gap(self._db, "", cause, key[1], news.first, news.latest)
@@ -425,7 +448,7 @@ class Booking:
         if news.has_first_sending:
             request.presumed_at = 0
         elif self._horizon < news.began < (request.presumed_at or NEVER) and (
-            request.presumed_at or request.orphan or not any(map(_has_tokens, request.claims))
+            request.presumed_at or request.orphan or not _has_tokens(request)
         ):
             request.presumed_at = news.began
         if is_resent:
@@ -436,6 +459,9 @@ class Booking:
             request.learn(*each)
         for claim in news.claims:
             request.claim(claim)
+        if outcomes := self._outcomes.pop(key, None):
+            request.outcomes = request.outcomes or Outcomes()
+            request.outcomes.learn(outcomes)
         request.completion_id = request.completion_id or news.completion_id
         self._count(request, key[1], since, 1)
         if len(request.attempts) > MAX_ATTEMPTS:
@@ -456,7 +482,7 @@ class Booking:
         if news.bound_at <= expired:
             arrived = min(arrived, news.bound_at + SKEW_S)
         is_presumed = 0 < request.presumed_at < arrived
-        has_tokens = not request.presumed_at and any(map(_has_tokens, request.claims))
+        has_tokens = not request.presumed_at and _has_tokens(request)
         request.presumed_at *= is_presumed
         # Work that is merely earlier is only presumed to be the first sending's: a word may follow.
         began = min([began, *(first + SKEW_S for _, _, first in news.resends if first <= expired)])
@@ -509,9 +535,13 @@ class Booking:
         request.count_into(totals, end, sign)
 
 
-def _has_tokens(claim: Claim) -> bool:
+def _possible(began: float, now: float) -> float:
+    return began if 0 < began < now + AHEAD_S else now
+
+
+def _has_tokens(request: Request) -> bool:
     """Until a token has left, a gateway may have yet to learn that a sending is a resend."""
-    return claim[-1] > 0
+    return any(claim[-1] for claim in request.claims_by(NEVER))
 
 
 def _batches(ids: bytes) -> list[npt.NDArray[np.intp]]:

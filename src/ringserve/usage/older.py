@@ -6,64 +6,22 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from ringserve.protocol.usage import (
-    NEVER,
-    Closed,
-    Count,
-    Delivery,
-    Entry,
-    Number,
-    Part,
-    RequestId,
-    Result,
-    Rings,
-    Run,
-    Time,
-)
+from ringserve.protocol.usage import NEVER, Closed, Entry, Part, Rings, Run
 from ringserve.rows import tenant_id
 from ringserve.sql import Database
 from ringserve.usage.accounting import RANKED, Attempt, Request
+from ringserve.usage.outcomes import Outcome, Outcomes
 from ringserve.usage.runs import FORGOTTEN, Account, all_accounts, make_gap, write_accounts
 
 GONE_S = 600
 """A run that had been silent for this long at the upgrade is taken to have ended."""
-
-
-class _Outcome(msgspec.Struct, frozen=True, array_like=True):
-    """A gateway's or a head's account. Its tokens had been made, but not always sent."""
-
-    request: RequestId
-    generation: Number
-    tenant: str
-    began: Time
-    result: Result
-    prompt_tokens: Count = 0
-    cached_tokens: Count = 0
-    completion_tokens: Count = 0
-    completion_id: str = ""
-    streamed: bool = False
-    exchange: int = 0
-    attempts: int = 1
-    final: bool = False
-    held: bool = False
-
-    def delivered(self, rows: int = 0) -> Delivery:
-        """`rows` have passed the whole model, and give the count of a stream that is running."""
-        is_running = self.result == "unknown" and not self.final
-        was_sent = self.streamed and (is_running or self.result == "failed")
-        result: Result = "unknown" if self.held else self.result
-        tokens = 0, 0, 0
-        counts = (was_sent or result in ("completed", "cancelled")) and not self.held
-        if self.completion_tokens and counts:
-            made = max(self.completion_tokens, is_running * (rows - self.prompt_tokens + 1))
-            tokens = self.prompt_tokens, self.cached_tokens, made
-        known = self.request, self.generation, self.tenant, self.began
-        return Delivery(*known, result, *tokens, self.completion_id)
+CLOSING_S = 60
+"""A run closes the earlier ones on its disk within this long of its start."""
 
 
 class _Entry(msgspec.Struct, array_like=True):
     at: float
-    outcome: _Outcome | None = None
+    outcome: Outcome | None = None
     parts: tuple[Part, ...] = ()
     rings: Rings = ()
     through: float = 0
@@ -88,16 +46,17 @@ class _Request(msgspec.Struct, array_like=True):
     first: float
     latest: float
     attempts: list[_Attempt] = []
-    settled: _Outcome | None = None
+    settled: Outcome | None = None
     shed: list[Any] = []
-    claims: list[_Outcome] = []
+    claims: list[Outcome] = []
     last_layer: int = -1
 
 
-def entry(data: bytes) -> Entry:
+def entry(data: bytes) -> tuple[Entry, Outcome | None]:
+    """With the outcome that its delivery is made from."""
     old = msgspec.msgpack.decode(data, type=_Entry)
     deliveries = (old.outcome.delivered(),) if old.outcome else ()
-    return Entry(old.at, deliveries, old.parts, old.rings, old.through, old.closed)
+    return Entry(old.at, deliveries, old.parts, old.rings, old.through, old.closed), old.outcome
 
 
 def request(data: bytes) -> Request:
@@ -112,6 +71,10 @@ def request(data: bytes) -> Request:
         tokens = best.prompt_tokens, best.cached_tokens, best.completion_tokens
         new.claims = [(old.first, RANKED.index(best.result), *tokens)]
         new.completion_id = best.completion_id
+    # The rest of the logs may yet come. These change no count by themselves.
+    pairs = zip(old.claims, sendings, strict=True)
+    if logged := [(old.first, each) for each, sent in pairs if each.final or sent is best]:
+        new.outcomes = Outcomes(logged)
     return new
 
 
@@ -135,6 +98,25 @@ def recall_runs(db: Database) -> None:
     write_accounts(db, gateways)
     if all(each.run.number != FORGOTTEN for each in accounts):
         db.execute("UPDATE usage_accounts SET settled = 0")
+
+
+def await_gateways(db: Database) -> None:
+    """An earlier migration took killed gateways for idle, even those whose logs never came."""
+    gateways = [each for each in all_accounts(db) if each.run.role == "gateway"]
+    lost = [
+        each
+        for each in gateways
+        if each.run.idle_since < NEVER
+        and not (each.whole or any(_has_closed(other.run, each.run) for other in gateways))
+    ]
+    for each in lost:
+        each.run = msgspec.structs.replace(each.run, idle_since=NEVER)
+    write_accounts(db, lost)
+
+
+def _has_closed(later: Run, run: Run) -> bool:
+    is_next = later.name == run.name and later.since > run.since
+    return is_next and later.since <= run.ended_at <= later.since + CLOSING_S
 
 
 def _from_format_1(db: Database) -> list[Account]:

@@ -14,7 +14,7 @@ from ringserve.usage import older
 from ringserve.usage.accounting import Attempt, Request
 from ringserve.usage.runs import all_accounts
 
-VERSION = 5
+VERSION = 6
 DETAILS_VERSION = 3
 HOUR_S = 3600
 DAY_S = 24 * HOUR_S
@@ -177,11 +177,14 @@ def create(db: Database, found_version: int = 0) -> None:
             db.execute(f"CREATE TABLE usage_{name} ({columns})")
     if found_version < 4:
         _reach_format_4(db, found_version)
-    # When a resend began to count after all, or `NEVER`. An older release did not note it.
-    db.execute(f"ALTER TABLE usage_orphans ADD COLUMN resumed_at {TIME}")
-    db.execute("CREATE INDEX usage_orphans_since ON usage_orphans (since)")
+    if found_version < 5:
+        # When a resend began to count after all, or `NEVER`. An older release did not note it.
+        db.execute(f"ALTER TABLE usage_orphans ADD COLUMN resumed_at {TIME}")
+        db.execute("CREATE INDEX usage_orphans_since ON usage_orphans (since)")
+        older.recall_runs(db)
+    if found_version > 2:
+        older.await_gateways(db)
     db.execute("UPDATE usage_ledger SET version = ?", (VERSION,))
-    older.recall_runs(db)
 
 
 def _reach_format_4(db: Database, found_version: int) -> None:
