@@ -9,8 +9,15 @@ one. On real processes that gave a needless gap for a gateway that 0.5.0 itself 
 **Test.** `test_a_killed_gateway_of_0_5_0_is_a_gap_unless_its_log_was_booked`. On real processes, a gateway that was stopped, or
 came back before or after the upgrade, leaves no gap, and one that stays away leaves one.
 
-**Cost.** One `--accept` for each gateway that was lost for good under 0.5.0. A ledger that an earlier release has already migrated is
-left as it is, since it may have closed those periods. Speed was not measured.
+**Cost.** One `--accept` for each gateway that was lost for good under 0.5.0. Speed was not measured.
 
-**Still open** for such a ledger, whose accounts no longer say whether the gateway's whole log was booked.
-`test_a_gateway_of_0_5_0_that_never_returns_is_a_gap_in_any_ledger` shows it, and is expected to fail.
+**A ledger that an earlier release had migrated** no longer says whether a gateway's whole log was booked. But it has the time at which
+the run was closed. The step to format 6 awaits each such run, unless a later one of its name began just before that time.
+`test_a_gateway_of_0_5_0_that_never_returns_is_a_gap_in_any_ledger` shows it. On real processes, through 0.5.0, 0.6.0 and 325b3d3, a gateway that
+stayed away became a gap, which ended when it was started. One that 0.5.0 had restarted left none.
+
+That costs a needless `--accept` for a gateway that came back under 0.5.0 with a new name, or after more than ten minutes.
+
+**Still open** is one that came back in time, but had lost the end of its log. Its account is the same as that of one which was only killed,
+so only a gap for every killed gateway would show it. I chose not to reopen the bills of all those.
+`test_a_gateway_of_0_5_0_that_came_back_with_part_of_its_log_is_a_gap_in_any_ledger` is expected to fail.

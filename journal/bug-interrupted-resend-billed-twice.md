@@ -20,3 +20,9 @@ lost its disk. A sending that a rebuilt ledger lacks is not in its totals, so no
 
 **Cost.** Once a generation's oldest details have expired, a resend by id whose first gateway's log is lost for good is a gap, and is
 not billed. Speed was not measured.
+
+**Still open,** where no gateway calls it a resend: one that has not been upgraded, or whose log is lost with the head's. The ledger then
+has the same facts as for a new request, so it can tell them apart only by remembering each request that has expired. I built that
+(`experiments/expired_ids.patch`), and the three cases in `tests/usage/test_known_issues.py` passed with it. But a completion's id can be resent
+for as long as its load lives, so no id can go. With `--keep 1000` and 200,000 requests, the ledger grew steadily to 12 MB, where it had stayed at 2 MB.
+That ends the bound on its size, by which a full ledger recovers. With a limit on the ids, the bug returns past it, as with a higher `--keep`. I did not keep it.

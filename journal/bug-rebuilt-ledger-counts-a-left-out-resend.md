@@ -19,6 +19,7 @@ after a loss of the ledger, a loss of the loader's disk, and a restore. The test
 
 **What remains.** A report by request gave the resend a line with its own date, which a rebuilt ledger knows to be a later
 sending. It is still refused, as it is anyway once details expire. So is a period whose resends an earlier release left
-out, or one before the last 1,000.
+out, or one before the last 1,000. Both have a test in `tests/usage/test_known_issues.py` that is expected to fail. No fix was tried: the line's
+result is that of the resend alone, which the details drop once the first sending implies it, and no total is wrong.
 
 **Cost.** The ledger's format is 5. The notes add up to about 100 KB to the assignments of gateways and eight hosts. Speed was not measured.

@@ -1,15 +1,22 @@
 """What a report may call complete after a rebuild or an upgrade, and with which bytes."""
 
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
 import pytest
 
 from ringserve.proof.simulator.books import InMemory
+from ringserve.sql import Database, StoreError
 from ringserve.usage import exports, search
+from ringserve.usage.tables import put_ring
+from tests.postgres import postgres  # noqa: F401
 from tests.usage.books import NOW, Books
+from tests.usage.model import RINGS, ring_id
 from tests.usage.test_ledger import restore
 from tests.usage.test_rebuilt import accept_all
+
+# ruff: noqa: F811
 
 
 def test_a_rebuilt_ledger_lists_the_accepted_gaps_that_an_export_had():
@@ -77,3 +84,21 @@ def test_a_killed_gateway_of_0_5_0_is_a_gap_unless_its_log_was_booked(log_is_boo
     books = Books(db, nodes=())
     books.now = 2e9
     assert ("gw1" in books.gaps()) != log_is_booked
+
+
+@pytest.mark.parametrize("table", ["exports", "rings"])
+def test_a_table_that_a_dump_has_yet_to_index_takes_no_row_twice(postgres, table):
+    def write():
+        with db.transaction():
+            exports._put(db, [(2, "query", NOW, NOW)])
+            put_ring(db, ring_id("solo"), RINGS["solo"])
+
+    with closing(Database(postgres.database(), "ledger")) as db:
+        books = Books(db, nodes=())
+        books.share()
+        write()
+        with db.transaction():
+            db.execute(f"ALTER TABLE usage_{table} DROP CONSTRAINT usage_{table}_pkey")
+        with suppress(StoreError):
+            write()
+        assert books.size(table) == 1

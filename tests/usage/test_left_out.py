@@ -146,3 +146,18 @@ def test_a_restored_backup_does_not_have_a_resend_billed_in_a_second_period(was_
     exports.append(close_hour(books))
     assert [books.export(**period)[0] for period, _ in exports] == [e[0] for _, e in exports]
     assert sum(line["rows"] for _, (lines, _) in exports[1:] for line in lines) == 10
+
+
+def test_a_ledger_takes_the_earlier_date_that_a_note_s_other_copy_has(books):
+    send(books, 1)
+    pass_minutes(books, 20)
+    send(books, 2, first_sent=NOW)
+    close_hour(books)
+    books.now += 100
+    books.lose_ledger()
+    (note,) = filter(left_out.is_note, books.journal.values())
+    books.journal[note.number] = replace(note, ended_at=books.now - 50)
+    books.share()
+    books.checkpoint(1)
+    (line,) = books.ask("tenant", tenant="acme", until=books.now - 40)[0]
+    assert line["repeated_rows"] == 10
