@@ -112,6 +112,7 @@ ONCE_BROKEN = {
     "a stage on two hosts": 844101770200,
     "an unreported request in two generations": 76768331103,
     "a load that failed on an earlier load's bad read": 861661030458,
+    "a new head's copy in a period that had closed without it": 911725859459,
 }
 
 

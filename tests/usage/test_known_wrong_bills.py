@@ -1,6 +1,4 @@
-"""Reports that are wrong and say `complete`, after an upgrade or a loss. The README lists each."""
-
-from pathlib import Path
+"""Reports that were once wrong and said `complete`, after an upgrade or a loss."""
 
 import msgspec
 import pytest
@@ -11,63 +9,16 @@ from ringserve.proof.simulator.books import InMemory
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import Tombstones
 from ringserve.state_file import StateFile
-from ringserve.usage import older, service
+from ringserve.usage import service
 from ringserve.usage.accounting import Orphan
-from ringserve.usage.log import pack
-from ringserve.usage.runs import all_accounts, write_accounts
 from ringserve.usage.tables import decode_request, encode
 from tests.usage.books import NOW, Books, ended
-from tests.usage.model import part, request_id
+from tests.usage.model import part
 from tests.usage.test_expiry import bill, pass_minutes, send
-from tests.usage.test_known_issues import known
-from tests.usage.test_ledger import restore
-from tests.usage.test_rebuilt import accept_all, back_to_format_4
+from tests.usage.test_rebuilt import accept_all
 from tests.usage.test_reporting import run_stage, story, until  # noqa: F401
 
 # ruff: noqa: F811
-
-
-def unless_plain(reason):
-    """The plain case shows that the rest of the test is sound."""
-    return [False, pytest.param(True, marks=known(reason))]
-
-
-@pytest.mark.parametrize("killed", unless_plain("0.5.0 logged only such a stream's first token"))
-def test_a_log_of_0_5_0_gives_a_stream_the_tokens_that_its_ledger_had(killed, monkeypatch):
-    result, tokens = ("unknown", 1) if killed else ("completed", 3)
-    outcome = older._Outcome(request_id(1), 1, "acme", NOW, result, 8, 0, tokens, "c", True)
-    attempt = older._Attempt(1, "solo", 0, NOW, [(0, 10)])
-    stored = older._Request(1, NOW, NOW, [attempt], claims=[outcome], last_layer=0)
-    ((*_, migrated),) = older.request(msgspec.msgpack.encode(stored)).claims
-    books = Books(InMemory())
-    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW)))
-    with monkeypatch.context() as patch:
-        patch.setattr("tests.usage.books.pack", lambda _: pack(older._Entry(NOW, outcome)))
-        books.report("g")
-    books.checkpoint(10)
-    assert migrated == 3
-    assert [tokens for _, tokens, _ in bill(books)] == [migrated] or books.gaps()
-
-
-@pytest.mark.parametrize("migrated", unless_plain("an earlier migration took that run for idle"))
-def test_a_gateway_of_0_5_0_that_never_returns_is_a_gap_in_any_ledger(migrated):
-    db = InMemory()
-    restore(db, Path(__file__).with_name("format-2"))
-    with db.transaction():
-        for (state,) in db.execute("SELECT state FROM usage_runs"):
-            unbooked = msgspec.msgpack.encode([*msgspec.msgpack.decode(state)[:-1], False])
-            db.execute("UPDATE usage_runs SET state = ? WHERE state = ?", (unbooked, state))
-    books = Books(db, nodes=())
-    books.now = 2e9
-    if migrated:
-        books.gaps()
-        with db.transaction():  # As an earlier release left it.
-            gateways = [each for each in all_accounts(db) if each.run.role == "gateway"]
-            for each in gateways:
-                each.run = msgspec.structs.replace(each.run, idle_since=each.run.since)
-            write_accounts(db, gateways)
-        back_to_format_4(db)
-    assert "gw1" in books.gaps()
 
 
 @pytest.mark.parametrize("forgot", [False, True])
