@@ -1,12 +1,12 @@
-"""Which hosts a load may take for standbys, beside the generation before it."""
+"""Which hosts may stand in, beside another generation or an operator's move."""
 
 import pytest
 from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
-from tests.loader.test_moves import in_force, lose
+from tests.loader.test_moves import in_force, loaded, lose
 from tests.loader.test_succession import begin
-from tests.loader.world import World, plan
+from tests.loader.world import World, plan, why
 
 
 @pytest.mark.parametrize("east_hosts", ["h1", "h1 h3"])
@@ -69,3 +69,34 @@ def test_a_ring_that_waits_for_room_moves_together_with_the_one_that_drains():
     world["g1"].busy = False
     world.run(20)
     assert in_force(world, 2) == (1, "h1 h7")
+
+
+def replacing_slowly(standby="h7"):
+    world = loaded(standby)
+    world["h8"].slow_starts.add("a")
+    replacing = world.begin(op.Replace("h2", "h8"))
+    world.run(2)
+    return world, replacing
+
+
+def test_a_replace_gives_way_to_the_standby_when_another_host_is_lost():
+    world, replacing = replacing_slowly()
+    lose(world, "h3")
+    assert in_force(world) == (1, "h1 h2 h2 h7")
+    assert "a standby must take over first" in why(world.answer(replacing))
+
+
+@pytest.mark.parametrize(("standby", "away_s"), [("h7", 0.8), ("", 9), ("h8", 9)])
+def test_it_goes_on_after_a_short_pause_or_if_no_standby_is_free(standby, away_s):
+    world, replacing = replacing_slowly(standby)
+    lose(world, "h3", away_s)
+    world["h3"].up = True
+    world["h8"].slow_starts.clear()
+    assert world.answer(replacing) == op.Done()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the operator has named its heir")
+def test_a_standby_takes_over_from_a_host_that_dies_while_it_is_being_replaced():
+    world, _ = replacing_slowly()
+    lose(world, "h2")
+    assert in_force(world) == (1, "h1 h7 h7 h3")

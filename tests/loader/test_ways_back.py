@@ -253,3 +253,33 @@ def test_an_amendment_answers_for_its_own_generation_when_another_load_comes(sha
         assert ("a", "h2") in serving(world)
     else:
         assert "generation 1 was" in why(world.answer(amending))
+
+
+def test_a_rollback_under_swap_keeps_to_its_turns_until_a_ring_takes_requests():
+    world = loaded("ab", {"east": "h1", "west": "h2", "north": "h3"}, strategy="swap")
+    world.ask(op.Drain((), rings=("north",)))
+    world["h1"].slow_starts.add("a")
+    roll_back(world)
+    assert (3, "north") in world.routes() and serving(world) == {("b", "h2")}
+    world["h1"].slow_starts.clear()
+    assert world.ask(op.Wait(3)) == op.Settled(3)
+
+
+@pytest.mark.parametrize(("drained", "busy"), [(False, True), (True, True), (True, False)])
+def test_a_rollback_keeps_the_ring_that_an_amendment_is_swapping(drained, busy):
+    world = loaded("ab", {"east": "h1", "west": "h2"}, strategy="swap")
+    if drained:
+        world.ask(op.Drain((), rings=("west",)))
+    world["g1"].busy = busy
+    world["h3"].slow_starts.add("b")
+    world.ask(op.Amend(plan("b", {"north": "h1 h3", "west": "h2"}, strategy="swap"), PIN))
+    world.run(3)
+    roll_back(world, 1)
+    world["g1"].busy = False
+    world.run(10)
+    assert ("a", "h1") in serving(world)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its hosts may be what is wrong")
+def test_a_rollback_keeps_a_swapped_ring_that_has_gone_beside_one_that_answers():
+    test_a_rollback_keeps_the_ring_that_an_amendment_is_swapping(drained=False, busy=False)

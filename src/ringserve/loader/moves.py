@@ -10,7 +10,7 @@ comes between the two, and lets the running answers finish where they are.
 - It is made only once the standby and its new neighbours hear each other.
 - If rows still get through, it is a live move, like an operator's.
 - An operator's move waits until all the new links have been dialled, and while one is down, so that
-  it cannot break a ring that works.
+  it cannot break a ring that works. It is called off if a standby is needed for another host.
 """
 
 from collections.abc import Iterator
@@ -48,7 +48,7 @@ def advance(review: Review) -> None:
             for host in missed_hosts(review, ring):
                 review.waited("missed", ring.id, host)  # A drain will ask for how long.
             if ring.move and not ring.move.automatic:
-                _follow_operator(review, live, ring, ring.move)
+                _follow_operator(review, live, ring, ring.move, standbys)
             elif ring.move or ring.ring.standby:
                 _fail_over(review, live, ring, standbys)
             if ring.outgoing and (
@@ -175,7 +175,7 @@ def _standby_obstacle(review: Review, live: LiveLoad, ring: LiveRing) -> str:
 
 
 def _follow_operator(
-    review: Review, live: LiveLoad, ring: LiveRing, move: records.MoveBegan
+    review: Review, live: LiveLoad, ring: LiveRing, move: records.MoveBegan, standbys: Standbys
 ) -> None:
     load = live.load
     # With no stages to load, nothing else would show that the new host lacks the weights.
@@ -184,6 +184,7 @@ def _follow_operator(
     plan = replace(load.plan, rings=(ring.ring.placed_on(move.hosts),))
     findings = preflight.ask(review, purpose, plan, load.pin, weights=weights)
     error = findings.error or drained_target(review, ring, move.hosts)
+    error = error or _holds_up_a_standby(review, live, ring, standbys)
     lost = review.fleet.silent(ring.substitutions().values())
     if lost and missed_hosts(review, ring) and review.waited(*purpose, "lost") >= TARGET_LOST_S:
         error = f"no contact with {listed('host', lost)}"
@@ -213,6 +214,18 @@ def _follow_operator(
         review.move_progress[ring.id] = obstacle
     else:
         _finish(review, live, ring, move, gently=not missed_hosts(review, ring))
+
+
+def _holds_up_a_standby(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standbys) -> str:
+    """Why an operator's move must give way: it does not mend the ring, and a standby would."""
+    missed = list(missed_hosts(review, ring)) if ring.state >= RingState.SERVING else []
+    if not missed or not ring.substitutions().keys().isdisjoint(missed):
+        return ""
+    lost_s = live.load.plan.limits.lost_s
+    overdue = [review.waited("suspected", ring.id, host) >= lost_s for host in missed]
+    if not (all(overdue) and standbys.choose(ring, missed)):
+        return ""
+    return f"the ring has lost {listed('host', missed)}, and a standby must take over first"
 
 
 def described_move(ring: LiveRing, move: records.MoveBegan) -> str:

@@ -114,7 +114,7 @@ class _Rollout:
         # The rings that a rollback replaces take no request. Those that an amendment removes do.
         amended = any(o.served for o in self.old if o.id.generation == live.generation)
         hurries = live.load.rolls_back and not amended
-        if hurries and (not self.swap or live.within(RingState.SERVING)):
+        if hurries and (not self.swap or any(map(self._in_service, self.rings))):
             # Safeguard: a rollback moves all rings
             self.width = len(self.rings)
         self.together = not self.swap and self.width >= len(self.rings)

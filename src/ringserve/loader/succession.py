@@ -144,12 +144,30 @@ def before_amendment(load: LiveLoad) -> list[LiveRing]:
     return [ring for name, ring in load.rings.items() if name in names]
 
 
+def _making_room(state: State, load: LiveLoad, others: list[LiveRing]) -> list[LiveRing]:
+    """Rings that an amendment's swap has stopped for others, which have yet to serve.
+
+    One that has gone counts only if nothing else would answer: its hosts may be what is wrong.
+    """
+    awaited = {host for ring in load.planned() if not ring.served for host in ring.hosts}
+    taken = {host for r in others if r.id.ring not in load.served_last for host in r.hosts}
+    nothing_else = all(map(state.rests, others))
+    return [
+        ring
+        for name, ring in load.rings.items()
+        if name in load.served_last and name not in load.ring_names
+        if ring.state == RingState.DRAINING or (ring.state == RingState.RETIRED and nothing_else)
+        if not awaited.isdisjoint(ring.hosts) and taken.isdisjoint(ring.hosts)
+    ]
+
+
 def in_service(state: State, load: LiveLoad) -> tuple[Ring, ...]:
     """The rings that the load has, or had last, on the hosts that do their work now."""
     whole = load.completion.plan.rings if load.completion else load.load.plan.rings
     names = set() if load.in_part else {ring.name for ring in whole}
     rings = [ring for ring in load.planned() if ring.served or ring.id.ring in names]
     rings += (r for r in load.within(RingState.SERVING) if r.id.ring not in load.ring_names)
+    rings += _making_room(state, load, rings)
     if load.restores == load.generation:  # An amendment failed, so its removals are undone.
         rings = before_amendment(load)
     # A retired ring has missed the moves since. One within this load is another ring's.
