@@ -17,4 +17,7 @@ A whole fix has the head report a hash of the answer as the client will send it 
 
 **Test.** `test_conversations_with_one_opening_stay_on_their_own_sides_of_a_canary` is expected to fail.
 
+**Few-shot traffic.** For the same cause, requests that share a few-shot opening go to a canary all or none (`few-shot-traffic-ignores-the-share.py`). Their text is that of
+later turns, and drawing each anew would move real conversations. No fix was tried. `test_requests_with_one_few_shot_opening_are_shared_with_a_canary` is expected to fail.
+
 **Cost.** None, as nothing changed.

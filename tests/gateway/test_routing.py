@@ -535,6 +535,13 @@ def test_conversations_with_one_opening_stay_on_their_own_sides_of_a_canary(shar
     assert later == began
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like one conversation")
+def test_requests_with_one_few_shot_opening_are_shared_with_a_canary():
+    rig = Rig(load(1, a=SERVING), load(2, share=0.5, b=SERVING))
+    asked = [route(rig, "an example", "its answer", f"question {n}") for n in range(40)]
+    assert {ring.generation for ring in asked} == {1, 2}
+
+
 def test_a_canary_takes_no_conversation_of_a_retired_generation():
     rig = Rig(load(1, a=SERVING))
     route(rig, "a topic")

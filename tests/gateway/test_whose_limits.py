@@ -11,7 +11,7 @@ from ringserve.head.closing import ROLLED_BACK, WHY
 from ringserve.plan.schema import Limits
 from ringserve.protocol.control import Current
 from ringserve.protocol.sessions import Ended, Share
-from tests.gateway.rig import DRAINING, LIMITS, SERVING, Client, Rig, load, ring_id
+from tests.gateway.rig import DRAINING, LIMITS, SERVING, WAITING, Client, Rig, load, ring_id
 from tests.safeguards.rig import retirement
 
 
@@ -138,6 +138,18 @@ def test_a_gateway_that_stays_for_resends_lets_the_drain_end(why):
     else:
         rig.report(1, "a", healthy=why != "it is broken", running=why != "it is empty")
     assert rig.status.drained == (ring_id(1, "a"),)
+
+
+def test_a_new_request_that_names_its_generation_keeps_no_empty_ring_draining():
+    rig = Rig(load(1, a=SERVING))
+    rig.ask()
+    rig.assign(load(1, a=DRAINING, b=WAITING))
+    named = rig.ask(generation=1)
+    [running] = rig.opens
+    rig.give(running, 0, finish=Finish.LENGTH)
+    assert rig.status.drained == (ring_id(1, "a"),)
+    rig.assign(load(1, b=SERVING))
+    assert named.error is None and rig.opens[1].ring == ring_id(1, "b")
 
 
 def test_a_gateway_that_missed_a_move_finishes_its_answers_and_is_unhealthy():

@@ -185,6 +185,8 @@ class Request:
     @property
     def wanted(self) -> int | None:
         """The generation that it must have, or would lose tokens by leaving."""
+        if not (self.draft or self.begun):
+            return None  # No leaving ring would take it, so it must keep none from its successor.
         if self.fixed is None and self.draft and self.draft.tokens:
             return self.draft.generation.number
         return self.fixed
