@@ -53,6 +53,22 @@ The same command, before (`c28f8e1`) and after (`ab50415`) senders began to [che
 
 Their cost is lost in the differences between runs. The stages took less CPU time afterwards, and I did not find out why.
 
+## Chat through a reload, with nearly all the fixes
+
+The first command again, before the fixes (`325b3d3`) and after nearly all of them (`fe5d07a`).
+
+| Seed | Commit | Offered | Delivered | Good, % | First token p99, ms | Gap p99, ms | Reload, s | CPU a row, µs |
+|---|---|---|---|---|---|---|---|---|
+| 84100801 | `325b3d3` | 2,805 | 2,703 | 100 | 1,593 | 193 | 254 | 374 |
+| | `fe5d07a` | 2,806 | 2,701 | 100 | 1,682 | 188 | 254 | 434 |
+| 84100802 | `325b3d3` | 2,924 | 2,696 | 100 | 1,764 | 196 | 239 | 391 |
+| | `fe5d07a` | 2,925 | 2,694 | 100 | 1,746 | 188 | 241 | 442 |
+| 84100803 | `325b3d3` | 2,921 | 2,718 | 100 | 1,937 | 191 | 243 | 361 |
+| | `fe5d07a` | 2,912 | 2,708 | 99.2 | 2,176 | 192 | 246 | 511 |
+
+The whole run took 16% more CPU time (medians of 1,580 and 1,827 s), most of it in the stages. In the third pair, 16 of 1,984 requests had
+their first token late, and the worst 10 s were 91.2% good. Every process took more CPU time in that run, and I did not find out why.
+
 ## What went wrong
 
 A first attempt stopped every chat run at 190 s, before it had printed anything. A run lasts until its reload has ended, however short
