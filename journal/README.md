@@ -127,9 +127,11 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 
 - [Accepting a clock's gap later looked like a restored backup](bug-accepted-clock-gap-faked-a-restore.md)
 - [An agent that crashed in a callback logged nothing](bug-agent-crash-not-logged.md)
+- [An amendment of a rollback ignored `rings_at_a_time`](bug-amended-rollback-stops-all-rings.md)
 - [An amendment did not stop a move that it contradicted](bug-amendment-ignores-a-move.md)
 - [`--amend --keep-hosts` moved a canary](bug-amendment-moves-canary.md)
 - [An amendment from another folder could not move off a dead host](bug-amendment-needs-dead-host.md)
+- [`load --amend` reported success with another load's generation](bug-amendment-reports-another-load.md)
 - [`load --amend` succeeded for a ring that could not start](bug-amendment-reports-success.md)
 - [An amendment changed the model's folder unchecked](bug-amendment-to-wrong-folder.md)
 - [The check for an archiver missed one, and refused a safe quorum](bug-archiver-check-misjudges.md)
@@ -154,7 +156,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A full btrfs still killed stages in a compressed folder](bug-compressed-btrfs-killed-a-stage.md)
 - [One generation number named two sets of weights after every disk was put back](bug-copied-disks-reuse-generation.md)
 - [Four kinds of copy passed for the store itself](bug-copies-that-passed-for-the-store.md)
-- [A copy of a killed 0.6.0 loader's folder, put back in place, is not noticed](bug-copy-of-a-killed-loader-s-folder.md)
+- [A copy of a killed 0.6.0 loader's folder, put back in place, was not noticed](bug-copy-of-a-killed-loader-s-folder.md)
 - [A costly pattern failed in one attempt and passed in another](bug-costly-pattern-depends-on-attempt.md)
 - [A reload of a crowded ring refused every new request](bug-crowded-reload-refuses-everyone.md)
 - [A cut body was billed for more than the piece that had begun](bug-cut-body-billed-ahead.md)
@@ -176,6 +178,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [After a lost journal, `drain` refused a real host](bug-drain-refuses-real-host.md)
 - [`drain` returned while the host still answered](bug-drain-returns-too-early.md)
 - [The hosts of a drained ring were problems in `status`](bug-drained-ring-hosts-are-problems.md)
+- [A rollback under `swap` stopped every ring in use if one was drained](bug-drained-ring-hurries-a-rollback.md)
 - [A drained ring that was switched off counted as recovering](bug-drained-ring-recovers-for-ever.md)
 - [A dump under a running leader left every loader crashing](bug-dump-doubles-the-ledger.md)
 - [A dump that was restored under a running leader went unnoticed](bug-dump-restored-under-a-leader.md)
@@ -192,6 +195,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A failed swap by amendment was not undone beside a drained or dead ring](bug-failed-amendment-beside-an-idle-ring.md)
 - [A ring that an amendment added failed a generation that served](bug-failed-amendment-fails-the-generation.md)
 - [A failed amendment guessed which rings had served last](bug-failed-amendment-guesses-who-served.md)
+- [After a failed load, a failed amendment retired the generation and loaded nothing](bug-failed-load-hides-a-restoration.md)
 - [A failed load stranded the generation that served](bug-failed-load-strands-serving-generation.md)
 - [A failed load that had all traffic was passed over](bug-failed-load-with-all-traffic.md)
 - [A failed `replace` moved a ring that waited](bug-failed-replace-moves-waiting-ring.md)
@@ -218,6 +222,8 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [`load --hold` gave the new weights all traffic](bug-hold-joins-a-full-load.md)
 - [After a fast clock was set right, all new usage was dropped](bug-horizon-of-a-fast-clock.md)
 - [A store that hung before it was lost left a needless gap](bug-hung-store-needless-gap.md)
+- [A host that had no ring logged a request into a period that had closed without it](bug-idle-host-logs-into-a-closed-period.md)
+- [A failed amendment was neither finished nor undone beside a drained or dead ring](bug-idle-ring-holds-up-a-failed-swap.md)
 - [A ring that was taken for idle still took requests](bug-idle-ring-takes-requests.md)
 - [A schema's impossible optional part ended an answer in 500](bug-impossible-optional-part.md)
 - [An interrupted resend passed for a first sending that had expired](bug-interrupted-resend-billed-twice.md)
@@ -229,8 +235,10 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [`--keep-hosts` threw the ring's spare away](bug-keep-hosts-drops-the-spare.md)
 - [`load --keep-hosts` waited for ever for a loader of an earlier release](bug-keep-hosts-waits-for-an-older-loader.md)
 - [`usage --keep` could not relieve a full ledger](bug-keep-on-full-ledger.md)
+- [A removed ring was retired at once if it shared a host with a kept one](bug-kept-ring-replaces-a-removed-one.md)
 - [A loader's restart left a hole in a gateway's copy of the keys](bug-key-copy-cut-off.md)
 - [A key that was lost with the store and the only gateway got a second answer](bug-key-lost-with-the-only-gateway.md)
+- [A resend by key got 429 in a swap](bug-keyed-resend-in-a-swap-gets-429.md)
 - [A step of the loader's clock billed keyed requests twice, or not at all](bug-keys-dated-on-another-clock.md)
 - [A revoked key worked while any process had the keys file open for writing](bug-keys-file-held-open.md)
 - [A gateway that did not own its keys file took a writer's pause for its end](bug-keys-file-of-another-user.md)
@@ -263,6 +271,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [The longest silence cut and refused sound requests](bug-longest-silence-cuts-sound-requests.md)
 - [A lookahead or a recursive definition still led into a dead end](bug-lookahead-and-recursion-dead-ends.md)
 - [Three formats took invalid text](bug-loose-formats.md)
+- [A failed amendment was not undone if the journal was lost in its swap](bug-lost-journal-forgets-the-way-back.md)
 - [A lost journal gave a complete report without the runs that it had known](bug-lost-journal-forgot-runs.md)
 - [A lost journal lost a move that had only begun](bug-lost-journal-loses-a-begun-move.md)
 - [A lost journal lost the history and the plans of ended loads](bug-lost-journal-loses-history.md)
@@ -285,7 +294,9 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A move onto a drained host took the last ring out](bug-move-onto-drained-host.md)
 - [An upgrade was taken for a restore if the folder had once been moved](bug-moved-folder-taken-for-a-restore.md)
 - [A store that was only moved refused an older release's exports](bug-moved-store-doubted-old-exports.md)
+- [A copy that named a canary drew a conversation there after its share had fallen](bug-named-copy-draws-to-a-smaller-canary.md)
 - [A copy that named the main generation took a conversation off a canary](bug-named-copy-takes-turn-off-canary.md)
+- [Requests that named their generation kept an empty ring draining](bug-named-requests-hold-a-drain.md)
 - [A new loader forgets an older gateway for a moment (open)](bug-new-loader-forgets-an-older-gateway-briefly.md)
 - [A new loader forgot an older gateway that was restarting](bug-new-loader-forgets-an-older-gateway.md)
 - [A new loader's drains waited for a gateway that had long been dead](bug-new-loader-waits-for-a-dead-gateway.md)
@@ -328,13 +339,14 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Reasoning did not reach templates that call it thinking](bug-reasoning-as-thinking.md)
 - [A rebuilt ledger changed periods that had been complete](bug-rebuilt-ledger-changed-complete-periods.md)
 - [A rebuilt ledger refused a period that had left a late resend out](bug-rebuilt-ledger-counts-a-left-out-resend.md)
-- [A rebuilt ledger drops the tokens of a stream whose 0.5.0 gateway was killed (open)](bug-rebuilt-ledger-drops-a-killed-050-stream.md)
+- [A rebuilt ledger dropped the tokens of a stream whose 0.5.0 gateway was killed](bug-rebuilt-ledger-drops-a-killed-050-stream.md)
 - [A rebuilt ledger called 0.5.0's usage complete without a gateway's tokens](bug-rebuilt-ledger-ignored-050-gateways.md)
 - [A refused request stayed `unknown` in usage](bug-refused-stays-unknown.md)
 - [After all hosts had slowed, a reload moved one of them](bug-reload-singles-out-a-host.md)
 - [A request that was repeated often froze the head later](bug-repeated-request-freezes-head.md)
 - [A failed rollback, repeated, went one load further back](bug-repeated-rollback-goes-further.md)
 - [`replace` cut the answer of a gateway that was cut off from the loader](bug-replace-cuts-unheard-gateway.md)
+- [While a `replace` loaded its stages, a lost host got no standby](bug-replace-holds-up-a-standby.md)
 - [`load` succeeded while a replaced gateway still served the old generation](bug-replaced-gateway-not-fenced.md)
 - [A host that an operator had replaced became the standby of a plan that left it out](bug-replaced-host-becomes-a-spare.md)
 - [A spare that an operator had replaced stayed a standby](bug-replaced-spare-stays-a-standby.md)
@@ -363,6 +375,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Two rings passed a prompt to and fro for ever](bug-rings-pass-a-prompt-round.md)
 - [After a restore, `rollback` loaded weights that had been unloaded](bug-rollback-after-a-missed-unload.md)
 - [After a restore, a rollback skipped a load](bug-rollback-after-restore.md)
+- [A rollback during an amendment under `swap` dropped the ring that was being swapped](bug-rollback-drops-a-swapped-ring.md)
 - [On an upgraded journal, a rollback loaded the current weights again](bug-rollback-on-upgraded-journal.md)
 - [A rollback did not use the rings that run](bug-rollback-on-wrong-rings.md)
 - [A rollback onto drained hosts stopped all service](bug-rollback-onto-drained-hosts.md)
@@ -372,6 +385,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Logits drifted from transformers at long contexts](bug-rotary-rates.md)
 - [A number's bound above 2^53 was rounded outwards](bug-rounded-bounds.md)
 - [A stopping agent could give up rows that it had not logged](bug-rows-after-the-last-entry.md)
+- [Conversations with the same opening cross to or from a canary together (open)](bug-same-opening-crosses-a-canary.md)
 - [Plain traffic got a healthy last host moved](bug-sampling-counts-as-slowness.md)
 - [The search for impossible parts had a sound schema refused](bug-schema-checks-pass-time-limit.md)
 - [One schema could crash, block or exhaust a gateway](bug-schema-takes-the-gateway.md)
@@ -396,6 +410,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [In a drain, a standby that was in use got a second host's stages](bug-standby-in-use-taken-again.md)
 - [A load that never had all traffic for good counted as the standing one](bug-standing-load-that-never-stood.md)
 - [`status --check` exited 3 when no gateway could answer](bug-status-misses-no-service.md)
+- [A steady reader of about 2 KB/s is dropped (open)](bug-steady-reader-looks-idle.md)
 - [A schema's mask steers some valid answers](bug-steered-answers.md)
 - [SIGTERM cut answers that clients were still reading](bug-stop-cuts-unsent-answers.md)
 - [SIGTERM to a host that was checking weights failed a load](bug-stopping-agent-blames-weights.md)
@@ -409,6 +424,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A swap stopped a ring for one whose link had failed meanwhile](bug-swap-checks-links-once.md)
 - [A swap ended the finished streams of the only gateway](bug-swap-cuts-the-only-gateway-s-streams.md)
 - [After 50 loads, a failed swap was not undone](bug-swap-not-restored-after-50-loads.md)
+- [Under `swap`, a draining ring moved onto a host of the new generation](bug-swap-shares-a-standby.md)
 - [A swap stopped the only ring that answered, and its failure was not undone](bug-swap-stops-the-only-ring.md)
 - [A swap beside a dead ring answered nothing for a minute](bug-swap-waits-beside-a-dead-ring.md)
 - [A takeover and a stage's restart read the model's folder](bug-takeover-reads-the-folder.md)
@@ -431,9 +447,11 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [An `unload` or `undrain` that no node had heard was lost with the journal](bug-unheard-command-lost-with-the-journal.md)
 - [The loader restored weights that were unloaded](bug-unloaded-weights-restored.md)
 - [A request that waited to be parsed had no time limit](bug-unparsed-body-waits.md)
+- [A new load took a host that had just been given up for a spare](bug-unproven-host-becomes-a-spare.md)
 - [Tokens in the gateway's socket were billed at an answer's end, a kill or a half-close](bug-unsent-ends-billed.md)
 - [Tokens that never left the gateway's machine were billed](bug-unsent-tokens-billed.md)
 - [After an upgrade, the same `up` brought back replaced weights](bug-up-after-an-upgrade.md)
+- [`up` after `recover` loaded its old plan over the weights that served](bug-up-after-recover-loads-the-old-plan.md)
 - [`up` never served again once its folder had moved](bug-up-in-a-moved-folder.md)
 - [`up` put the old weights back after the upgrade from 0.5.0](bug-up-reloads-after-upgrade.md)
 - [`up v7.toml` served v8 after an interrupted `up v8.toml`](bug-up-serves-interrupted-plan.md)
@@ -448,6 +466,6 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [`status` could not tell upgraded nodes from those of 0.6.0](bug-version-hides-an-upgrade.md)
 - [An answer that waited for its turn got short prompts refused](bug-waiting-turn-refuses-short-prompts.md)
 - [A request's wait followed rings that could not answer it](bug-waits-by-other-rings.md)
-- [A node that lost its assignment vouches for a lost journal (open)](bug-witness-that-lost-its-assignment.md)
+- [A node that had lost its assignment vouched for a lost journal](bug-witness-that-lost-its-assignment.md)
 - [A node that could not store its assignments vouched for a lost journal](bug-witness-with-a-full-disk.md)
 - [A gateway that was paused through a reload said that no model was loaded](bug-woken-gateway-says-no-model.md)
