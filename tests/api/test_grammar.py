@@ -568,3 +568,34 @@ def test_a_part_that_nothing_fits_is_found_after_hundreds_that_need_a_check():
     sound = {f"k{n}": TEXT | {"pattern": "^x+$", "maxLength": n + 1} for n in range(400)}
     properties = sound | {"abc": TEXT | {"pattern": "^x$", "minLength": 2}}
     assert not meets_a_dead_end(compiled({"properties": properties}), '{"abc":')
+
+
+NUMBER = {"type": "number"}
+
+
+@pytest.mark.xfail(strict=True, reason="see journal/bug-numbers-and-calls-under-a-mask.md")
+@pytest.mark.parametrize(
+    ("schema", "text", "right"),
+    [
+        (WHOLE | {"multipleOf": 500000000}, "100000000", False),
+        (WHOLE | {"enum": [4]}, "4.0", False),
+        (NUMBER | {"minimum": 0}, "0.5e-3", True),
+        (NUMBER | {"exclusiveMinimum": 0}, "0.50", True),
+        (NUMBER | {"exclusiveMinimum": 0, "multipleOf": 0.25}, "0.5", True),
+        (TEXT | {"pattern": r"^[a-z\s-']+$"}, '"a-b"', True),
+    ],
+)
+def test_a_mask_takes_just_what_is_valid(schema, text, right):
+    assert takes(compiled(schema), text) == right
+
+
+@pytest.mark.xfail(strict=True, reason="white space there can only begin another call")
+def test_an_answer_may_end_with_a_line_break_after_a_call():
+    matcher = compiled(None, "hermes", functions=(Function("f", closed()),), must_call=True)
+    assert takes(matcher, '<tool_call>{"name": "f", "arguments": {}}</tool_call>\n')
+
+
+@pytest.mark.xfail(strict=True, reason="llguidance refuses it after the lenient reading")
+def test_a_tool_that_is_not_strict_may_have_any_step():
+    loose = Function("f", closed(a=NUMBER | {"multipleOf": 0.07}))
+    compiled(None, "hermes", functions=(loose,), must_call=True)
