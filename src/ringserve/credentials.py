@@ -92,6 +92,7 @@ def export(
     for file, data in files.items():
         _write(folder / file, data)
     cluster.settings.write(target)
+    _leave_to_owner(target / SETTINGS_FILE)
 
 
 def _bound_name(path: Path) -> str | None:
@@ -185,6 +186,10 @@ def _private(data: bytes) -> Ed25519PrivateKey:
 
 def _write(path: Path, data: bytes) -> None:
     write_durably(path, data)
+    _leave_to_owner(path)
+
+
+def _leave_to_owner(path: Path) -> None:
     if os.geteuid() == 0:
         # Or a rotation by root would lock out the nodes, which run as the folder's owner.
         owner = path.parent.stat()

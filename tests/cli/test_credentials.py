@@ -221,3 +221,15 @@ def test_a_rotation_by_root_leaves_the_files_to_the_user_that_nodes_run_as(tmp_p
     for _ in range(3):
         credentials.rotate(Cluster(tmp_path))
     assert {path.stat().st_uid for path in (tmp_path / "credentials").iterdir()} == {4242}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write in another user's folder")
+def test_an_export_by_root_leaves_the_settings_to_the_user_that_nodes_run_as(tmp_path):
+    credentials.issue(tmp_path)
+    Settings("id", ("127.0.0.1:1",)).write(tmp_path)
+    target = tmp_path / "node"
+    credentials.export(Cluster(tmp_path), ["agent"], target)
+    for path in target, *target.rglob("*"):
+        os.chown(path, 4242, 4242)
+    credentials.export(Cluster(tmp_path), ["agent"], target)
+    assert {path.stat().st_uid for path in target.rglob("*")} == {4242}

@@ -185,3 +185,11 @@ class PeriodsWithLostLogs(Periods):
 
 TestPeriodsWithLostLogs = PeriodsWithLostLogs.TestCase
 TestPeriodsWithLostLogs.settings = TestPeriods.settings
+
+
+def test_a_period_that_has_not_begun_is_not_complete():
+    with closing(InMemory()) as db:
+        books = Books(db)
+        books.checkpoint(10)
+        assert books.gaps(since=books.now) == ""
+        assert books.gaps(since=books.now + 60) == "the period has not ended"

@@ -171,11 +171,24 @@ class Ledger:
             db.execute("DELETE FROM usage_limits")
             db.execute("INSERT INTO usage_limits VALUES (?)", (requests,))
 
+    def _awaited(self, now: float) -> list[Account]:
+        """The runs whose logs may yet come. Even one that has ended may have its log intact."""
+        behind = gaps.behind(self._db, now)
+        forgot_at = last_restart(self._db)
+        silent = [each for each, gap in behind if gap.cause == each.silence]
+        # A node that has restarted has yet to send what its earlier runs logged.
+        starting = {each.node for each in silent if not each.through}
+        return silent + [
+            each
+            for each, _ in behind
+            if each.node in starting or max(each.booked_through, now - AWAITED_S) < forgot_at
+        ]
+
     def _expires_before(self, now: float) -> float:
         db = self._db
         catching_up = last_restart(db) > now - CATCH_UP_S
-        silent = (a for a, gap in gaps.behind(db, now) if gap.cause == a.silence)
-        heard = max(min((each.booked_through for each in silent), default=now), now - AWAITED_S)
+        awaited = (each.booked_through for each in self._awaited(now))
+        heard = max(min(awaited, default=now), now - AWAITED_S)
         latest = heard - MIN_RETENTION_S
         before = 0 if catching_up else now - RETENTION_S
         ((count,),) = db.execute("SELECT requests FROM usage_ledger")

@@ -146,6 +146,8 @@ class Search:
         # Safeguard: a period that has not ended is not complete
         if query.until is not None and self._until > until:
             self._gaps.append(make_gap("future", "the period has not ended", until, self._until))
+        elif self._since > collected.through:
+            self._gaps.append(make_gap("future", "the period has not ended", until, self._since))
         asked = -FOR_EVER if query.since is None else query.since, query.until
         if query.until is not None and (self._since, self._until) != asked:
             cause = "the period's details have expired, so only whole hours can be reported exactly"
