@@ -18,3 +18,10 @@ written from its description, on processes, resends by key and by id got 410 bef
 **Cost.** A drain ends up to one report of the head later: `load` returned 0.7 s after the last stream, against 0.5 s, in one run each. Resends and
 costly later turns from any gateway can now prolong a drain, as those from one with a stream could. A gateway that falls silent in a drain with
 requests on the new generation alone can hold it up for `stall_s`.
+
+**Two more ways.** Another independent tester, a model, found them (`u-gate`, `early-410.py` and its `--restart`).
+
+- A resend with its own key and `Ringserve-Generation` was refused as a new request before its key was looked up. The key now comes first, so such a 410 costs one commit.
+  `test_a_key_is_looked_up_though_its_header_names_a_draining_generation` shows it.
+- A gateway that started in a drain was done with the ring before the head's first report. Beside a successor it now waits up to 10 s for that and for the tokenizer, which
+  can hold up a dead ring's drain for as long. `test_a_gateway_that_starts_in_a_drain_takes_its_resends` shows it.

@@ -151,7 +151,7 @@ def test_a_rebuilt_ledger_gives_a_period_whose_note_has_gone(monkeypatch):
     assert books.export(**period) == export
 
 
-@known("before a token, nobody is told of a resend by key, nor of any by an older gateway")
+@known("before a token, an older gateway tells nobody of a resend")
 def test_the_rows_of_a_late_resend_that_nobody_called_one_are_not_counted_anew():
     books = Books(InMemory())
     send(books, 1)

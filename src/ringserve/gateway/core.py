@@ -326,7 +326,9 @@ class Gateway:
         if not self.answers.emptied:
             return
         self.answers.emptied = False
-        wanted = {request.wanted for request in self.answers.waiting.values()}
+        waiting = self.answers.waiting.values()
+        wanted = {request.wanted for request in waiting if request.is_placed}
+        awaited = {request.wanted for request in waiting}
         # An outgoing placement's answers need the next one if it breaks, and so do their resends.
         in_use = {view.id.unplaced for view in self.rings.views.values() if view.sessions}
         for view in self.rings.views.values():
@@ -334,6 +336,8 @@ class Gateway:
                 unused = not view.sessions
             else:
                 unused = view.id.unplaced not in in_use and view.id.generation not in wanted
+                if view.id.generation in awaited and self.router.may_await(now, view):
+                    continue
             if view.leaving and unused and not self.router.may_use(now, view):
                 view.drained = True
         self._send_status(now, only_news=True)

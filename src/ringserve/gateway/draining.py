@@ -3,7 +3,7 @@
 - Beside a successor, it keeps a conversation whose history would be costly to compute again just
   now, and takes resends of its own answers. Both stop after `LINGER_S`, so every drain ends.
 - With no successor up, as in a swap, it takes what will end before its longest running answer does.
-  That never prolongs the drain.
+  That holds for resends too, so nothing prolongs the drain.
 - Under a plan's `drain_s`, it takes only what will end before that cuts it.
 - Weights that were rolled back take no new request at all.
 """
@@ -18,6 +18,8 @@ from ringserve.protocol.control import RingState
 
 LINGER_S = 120.0
 """About four turns of a conversation, which few outlast."""
+FIRST_WORD_S = 10.0
+"""How long a gateway that starts in a drain may take to hear the head and load the tokenizer."""
 BUSY_SHARE = 0.7
 """A ring whose gap between tokens is this near its target has no time to spare for moves."""
 
@@ -72,21 +74,37 @@ class Drains:
         longest_s = start_s + (ask.max_tokens or math.inf) * ring.slow_gap_s
         return _lingers(now, ring) and now + min(shortest_s, longest_s) <= self._cut_at(ring)
 
+    def delays_swap(self, now: float, request: Request, ring: RingView) -> bool:
+        """Whether the answer could outlast a drain whose end another ring is waiting for."""
+        if ring.state != RingState.DRAINING or self.fits_in_drain(now, request, ring):
+            return False
+        return any(view.state == RingState.WAITING for view in self._rings.views.values())
+
     def is_wanted(self, now: float, ring: RingView, *, successor_up: bool) -> bool:
         """Whether this gateway may yet send the ring a request, though it has none there now.
 
         With many gateways each often has none, while the ring is full of the others' requests.
         It stays until those have ended, since no other generation can answer a resend.
         """
+        is_replaced = self._is_replaced(ring, successor_up=successor_up)
         if not _is_serving_out(ring):
-            return False
+            return is_replaced and _is_unknown(now, ring)
         in_use = ring.report.running + ring.report.waiting > 0
         in_time = now + ring.generation.limits.queue_s < self._cut_at(ring)
-        is_replaced = successor_up or any(each.begun for each in self._newer(ring))
         if is_replaced and in_use and in_time and _lingers(now, ring):
             return True
         has_time = now < ring.ends_by and ring.report.tokens_left > _tokens_until_start(ring)
         return has_time and not successor_up and self._is_open(ring)
+
+    def is_awaited(self, now: float, ring: RingView, *, successor_up: bool) -> bool:
+        """Whether the ring is kept for resends that wait for it to come back.
+
+        They may never stop coming, so it is only for a while, and never through a swap's outage.
+        """
+        return self._is_replaced(ring, successor_up=successor_up) and _lingers(now, ring)
+
+    def _is_replaced(self, ring: RingView, *, successor_up: bool) -> bool:
+        return successor_up or any(each.begun for each in self._newer(ring))
 
     def _may_take(self, request: Request, ring: RingView) -> bool:
         return self._is_open(ring) and ring.generation.is_named(request.arrival.ask.model)
@@ -106,10 +124,22 @@ class Drains:
         return ring.draining_since + min(plan.reload.drain_limit_s for plan in plans)
 
 
+def has_lingered(now: float, generation: Generation) -> bool:
+    """Whether none of its rings would take a resend, even if it were healthy."""
+    return generation.ending and not any(_lingers(now, ring) for ring in generation.rings)
+
+
 def _is_serving_out(ring: RingView) -> bool:
     """Whether it drains, and could still take a request."""
     is_barred = ring.resting or ring.generation.rolled_back
     return ring.state == RingState.DRAINING and ring.usable and not is_barred
+
+
+def _is_unknown(now: float, ring: RingView) -> bool:
+    """Whether this gateway has just learnt of the ring, and cannot tell yet if it is in use."""
+    is_barred = ring.resting or ring.outgoing or ring.generation.rolled_back
+    is_ready = ring.report.asked_at and ring.generation.tokenizer
+    return not (is_barred or is_ready) and now < ring.draining_since + FIRST_WORD_S
 
 
 def _lingers(now: float, ring: RingView) -> bool:

@@ -183,6 +183,16 @@ class Request:
         return bool(self.made or self.origin or (self.announced and self.draft))
 
     @property
+    def may_be_resend(self) -> bool:
+        """Whether it has a key that has yet to be looked up for the first time."""
+        return self.must_bind and not (self.looked_up or self.held or self.draft)
+
+    @property
+    def is_placed(self) -> bool:
+        """Whether it has been on a ring, or has found one and is about to be sent there."""
+        return bool(self.draft or self.tokenizing or self.paced)
+
+    @property
     def wanted(self) -> int | None:
         """The generation that it must have, or would lose tokens by leaving."""
         if not (self.draft or self.begun):

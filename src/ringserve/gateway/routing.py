@@ -15,7 +15,7 @@ from random import Random
 from ringserve.api.errors import ApiError
 from ringserve.backends.interface import Tokenizer
 from ringserve.gateway.balance import Homes, Pool, soonest
-from ringserve.gateway.draining import Drains
+from ringserve.gateway.draining import Drains, has_lingered
 from ringserve.gateway.requests import Request
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.protocol.control import RingState
@@ -66,6 +66,10 @@ class Router:
     def may_use(self, now: float, ring: RingView) -> bool:
         """Whether a leaving ring, on which this gateway has no session, may yet be sent one."""
         return self._drains.is_wanted(now, ring, successor_up=self.can_answer)
+
+    def may_await(self, now: float, ring: RingView) -> bool:
+        """Whether a leaving ring is kept for resends that wait for it to come back."""
+        return self._drains.is_awaited(now, ring, successor_up=self.can_answer)
 
     def tokenizer_for(self, model: str | None, number: int | None) -> tuple[Generation, Tokenizer]:
         """The generation that would answer a new chat, whether or not its rings are up."""
@@ -118,7 +122,15 @@ class Router:
             # It was not drawn, so it must take no other request with its opening along.
             request.conversation = request.conversation.apart(number)
         ring = self._within(now, request, generation) if generation else None
-        if ring and not request.draft and not self._drains.takes_resend(now, request, ring):
+        if request.draft or not generation:
+            return ring
+        if ring and not self.can_answer and self._drains.delays_swap(now, request, ring):
+            if generation.ending:
+                raise _retired(number)
+            return None  # Another ring of its generation is to come.
+        if ring and not self._drains.takes_resend(now, request, ring):
+            raise _retired(number)
+        if not ring and has_lingered(now, generation):
             raise _retired(number)
         return ring
 
@@ -148,7 +160,8 @@ class Router:
         if generation and request.origin and not request.origin.matches(generation.load):
             message = f"the load that first answered this request as generation {number} is gone"
             raise ApiError("generation_retired", message)
-        if generation is None or generation.ended or (generation.closed and not request.begun):
+        is_new = not (request.begun or request.may_be_resend)
+        if generation is None or generation.ended or (generation.closed and is_new):
             raise _retired(number)
         is_rejected = generation.rolled_back or any(
             ring.rejected and ring.id in request.avoid for ring in generation.rings
