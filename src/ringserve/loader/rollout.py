@@ -526,8 +526,9 @@ class _Rollout:
             self.review.waited(self.live.generation, "start", ring.id)
             # Safeguard: a ring serves only after its trials
             return self._passes_trials(ring) and self._standbys_ready(ring)
+        relieved = ring.substitutions() if self.last_resort else {}
         for index, stage in enumerate(self.fleet.stages(ring)):
-            if stage and cannot_start(stage):
+            if stage and cannot_start(stage) and ring.ring.stage_hosts[index] not in relieved:
                 self._fail(f"{place(ring, index)} failed: {stage.error}", ring.id, index)
         self._wait(trouble(self.fleet, ring), "start", ring.id)
         return False

@@ -10,6 +10,8 @@
 - Gateways are a head's neighbours too. One that does not hear a healthy ring dials its head and
   another host. If only the head fails, it is the head that must move, since a gateway cannot.
 - A host that holds one ring up does the same to its other rings, even if they are idle.
+- A stage that cannot start fails a new load. But nothing comes after a rollback or a restoration,
+  so there a standby is tried first.
 """
 
 from dataclasses import replace
@@ -19,7 +21,7 @@ from ringserve.health.judge import Evidence, Judge, Suspicion
 from ringserve.health.links import Link, links
 from ringserve.loader import preflight
 from ringserve.loader.fleet import Fleet
-from ringserve.loader.review import Review, listed
+from ringserve.loader.review import Review, cannot_start, listed
 from ringserve.loader.state import LiveLoad, LiveRing
 from ringserve.protocol.control import STATUS_S, RingState
 from ringserve.protocol.health import RESTART_S
@@ -42,6 +44,8 @@ def find(review: Review) -> None:
             who = "no gateway can" if stops else f"{listed('gateway', cut)} cannot"
             reason = f"{who} reach it"
             review.suspicions[ring.id].append(Suspicion((ring.ring.head,), reason, stops))
+        if not review.suspicions[ring.id]:
+            review.suspicions[ring.id] = _ends_the_way_back(review, ring)
     lasting = [each for found in review.suspicions.values() for each in found if not each.stops]
     for suspicion in lasting:
         for ring in rings:
@@ -91,6 +95,21 @@ def _evidence(review: Review, ring: LiveRing) -> Evidence:
     ]
     stages = fleet.stages(ring) if ring.state >= RingState.SERVING else []
     return Evidence(ring.ring, gone if gone and _is_broken(fleet, ring) else (), words, stages)
+
+
+def _ends_the_way_back(review: Review, ring: LiveRing) -> list[Suspicion]:
+    """The one host where weights that have served cannot start, while nothing else serves."""
+    goes_back = review.state.live[ring.id.generation].load.rolls_back
+    if not goes_back or ring.state != RingState.PLACING or review.state.answering():
+        return []
+    failed = {
+        host: f"stage {stage.index} cannot start: {stage.error}"
+        for host, stage in zip(ring.ring.stage_hosts, review.fleet.stages(ring), strict=True)
+        if stage and cannot_start(stage)
+    }
+    if len(failed) > 1:
+        return []
+    return [Suspicion((host,), reason, stops=True) for host, reason in failed.items()]
 
 
 def _gateways_cut_off(review: Review, ring: LiveRing) -> list[str]:
