@@ -12,7 +12,7 @@ link had yet to tell it the time, or if it still had a record of an earlier ring
 **What I rejected.** The ledger could move the dates by the same times. But a run keeps only its last such stretch, so a rebuilt
 ledger would date older entries otherwise.
 
-**Tests.** `tests/usage/test_idle_hosts.py`, and the seed. The simulator's checks are unchanged. Its agents now give the scribe their
+**Tests.** `tests/usage/test_idle_hosts.py`. The seed shows the bug on `fe5d07a`, but later changes have given it another run. The simulator's checks are unchanged. Its agents now give the scribe their
 assignment before a delivery, as real ones do.
 
 **Cost.** One log entry when a host is given its first ring. Speed was not measured.

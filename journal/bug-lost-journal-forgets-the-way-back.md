@@ -13,5 +13,8 @@ come back. Gateways remember those.
 **Tests.** `test_a_failed_amendment_is_undone_though_the_journal_was_lost_in_its_swap` in `tests/loader/test_ways_back.py` failed
 without the fix. The next test shows that an amendment which starts after all is left alone.
 
-**Cost.** If an amendment in between never completed, the rings that come back are older than those that served last. By the code,
-a kept ring that is dead or drained still hides the way back after a lost journal.
+**Cost.** If an amendment in between never completed, the rings that come back are older than those that served last.
+
+**Still open.** A kept ring that is dead or drained still counts as serving, and so hides the way back after a lost journal. A reviewer, a model,
+showed it on the core, and not on processes. No fix has been tried.
+`test_a_failed_amendment_is_undone_beside_a_kept_ring_that_takes_no_request` is expected to fail where the journal is lost.

@@ -11,3 +11,4 @@ Found by an independent tester, a model: part `u-gate`, script `keyed-resend-pro
 **Tests.** `test_a_swap_s_drain_takes_only_the_resends_that_end_in_it` and the one after it. `test_a_full_backlog_refuses_only_a_key_that_is_free` expected such a resend to be taken, and now expects 410.
 
 **Cost.** In a swap, a resend with a large `max_tokens`, or none, gets 410, also by id, where it used to be answered.
+The README lists that, and `test_the_draining_ring_takes_a_resend_past_a_full_backlog` is expected to fail with no `max_tokens`.

@@ -168,3 +168,31 @@ One replacement hid a bug.
 | `unsent-tokens-billed.py --pipelined`, a tester's | It took the one cancelled bill for the second request's, which now never begins | Yes, with the same bound. It fails on `c28f8e1`. Now 386 tokens arrive and 387 are billed |
 
 **Without their fixes.** On their parents' source, all nine new cases of `1669a25` and both of `8167e12` fail on an assertion.
+
+## A fourth review
+
+A model that wrote none of the changes read what `346f4f6..db7fbee` changed in existing tests and in `proof/`, commit by commit.
+`scripts/safeguards` did not change. Three changes had dropped a check, and all are back. One of them is expected to fail.
+
+| Test or check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The simulator's agents follow their assignment before a delivery | Yes. A real agent gives it to the scribe first | Yes. On `fe5d07a` the bug's seed still fails with this change alone, and passes with the fix alone |
+| That seed, in `test_rare_runs` | It is new | **It no longer shows the bug**: today it passes without the fix. Both cases of `test_idle_hosts.py` fail without it |
+| A killed stream in a log of 0.5.0 | Yes. Its rows were in a log of today's format, which 0.5.0's ledger cannot have read. That form still fails | It has more histories, but **no longer compared a migration with a rebuild. That is back**, and passes |
+| A gateway of 0.5.0 that never returns | No. The old form passes | Stricter: two formats and both stores. One that came back with part of its log is expected to fail |
+| A witness that lost its assignment | Its stub of a journal lacked the new flag, and it asked before the old log was booked | Yes. It fails with the flag off. It sets the flag by hand, and `test_blank_witness.py` shows that the loader does |
+| A resend by own key, in `test_first_sent.py` | Yes. Its rig called a bound key free, so the third review's test of the gateway showed no bug | Yes. It has the same assertion, and passes on the source of `a1b9562` too |
+| An older gateway through a restart of all others | Yes. Its stub had no disk, so no stored name could pass it | Stricter: a real core and file, and the names must expire. A narrower case is expected to fail |
+| A stopped server's copy | No | Stricter: it must pass. It now waits 1.1 s, since the server gives times in seconds. Under a plain role it is still expected to fail |
+| A killed loader's `-wal` file; `as_an_earlier_release_wrote_it` | No | Stricter: the old case is the first of four. The helper's default is as it was |
+| A second amendment of a load that is not complete | In part. One of its two cases passed without the fix | Both fail without it now. **It no longer checked that the load was incomplete. That is back** |
+| A resend past a full backlog, in `test_key_lookup.py` | It demanded a resend that can lengthen a swap's outage, but its 410 is an early one | **No: nothing showed any more that a resend gets past the backlog. That is back** for a short one, and is expected to fail with no `max_tokens` |
+| A spare that is replaced, in `test_returned_hosts.py` | No | Stricter: three more histories |
+| Other marks of an expected failure that went | No | Stricter: the same assertions must pass |
+| `test_routing.py`, `test_expiry.py`, the list of shells | No | The first two only gained cases. The new shell, `gateway/older.py`, reads and writes a file |
+
+**Known issues.** Every row has a test that is expected to fail, and every such test has a row. One bug had neither: a kept ring that is
+dead or drained [hides the way back](bug-lost-journal-forgets-the-way-back.md) after a lost journal. It has both now.
+
+**Promises.** Three became weaker: a client may no longer read "as slowly as it likes", a late resend through an older head
+is safe only while its gateway's log survives, and a long resend gets 410 early in a swap's drain. The README listed the first two as open bugs, and now lists the third.

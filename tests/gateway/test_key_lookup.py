@@ -60,6 +60,24 @@ def test_a_full_backlog_refuses_only_a_key_that_is_free(bound_to, code):
     assert client.code == code and not rig.opens
 
 
+LONG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it could make the swap's outage longer"
+)
+
+
+@pytest.mark.parametrize("max_tokens", [50, pytest.param(None, marks=LONG)])
+def test_the_draining_ring_takes_a_resend_past_a_full_backlog(max_tokens):
+    rig = swapping()
+    while not rig.ask("x" * 9000).error:
+        pass
+    rig.report(2, "a", running=1, tokens_left=200)
+    rig.keys_are_free = False
+    client = rig.ask(key="k", max_tokens=max_tokens)
+    look_up(rig, 2)
+    assert client.code is None
+    assert [each.ring.generation for each in rig.opens] == [2]
+
+
 def test_a_key_that_was_free_is_looked_up_again_after_its_wait_for_a_ring():
     rig = swapping()
     rig.keys_are_free = False

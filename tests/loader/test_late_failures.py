@@ -238,6 +238,7 @@ def test_a_second_amendment_keeps_the_way_back_of_a_load_that_is_not_complete(fi
     world["h2"].slow_starts.add("b")
     world.ask(op.Amend(plan("b", first, strategy="swap"), PIN))
     world.run(5)
+    assert not world.core.state.live[2].complete
     world["h2"].slow_starts.clear()
     world["h2"].crashing_models.add("b")
     amend(world, {"north": "h1 h2"}, "b")

@@ -95,6 +95,31 @@ def test_a_failed_amendment_is_undone_though_the_journal_was_lost_in_its_swap(dr
     assert serving(world) == {("a", "h1")}
 
 
+HIDDEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the kept ring counts as serving, so none was lost"
+)
+
+
+@pytest.mark.parametrize("journal", ["kept", pytest.param("lost", marks=HIDDEN)])
+@pytest.mark.parametrize("north", ["drained", "dead"])
+def test_a_failed_amendment_is_undone_beside_a_kept_ring_that_takes_no_request(north, journal):
+    world = loaded("a", {"east": "h1", "north": "h3"}, strategy="swap")
+    if north == "drained":
+        world.ask(op.Drain((), rings=("north",)))
+    else:
+        lose(world, "h3")
+    world["h2"].slow_starts.add("a")
+    world.ask(op.Amend(plan("a", {"west": "h1 h2", "north": "h3"}, strategy="swap"), PIN))
+    world.run(3)
+    assert ("a", "h1") not in serving(world)
+    if journal == "lost":
+        world.lose_journal()
+    world.run(1)
+    world["h2"].crashing_models.add("a")
+    world.run(200)
+    assert ("a", "h1") in serving(world)
+
+
 def test_a_lost_journal_undoes_no_amendment_whose_ring_starts_after_all():
     world = loaded("a", strategy="swap")
     world["h2"].slow_starts.add("a")

@@ -79,6 +79,17 @@ def test_a_log_of_0_5_0_gives_a_request_the_tokens_that_its_ledger_had(of_gatewa
         assert sole_line(books) == billed and not books.gaps()
 
 
+@pytest.mark.parametrize("outcome", [FIRST, later(FIRST, "completed", 5, final=True)])
+def test_a_migration_and_a_rebuild_give_a_stream_the_same_tokens(outcome):
+    attempt = older._Attempt(1, "solo", 0, NOW, [(0, 12)])
+    stored = older._Request(1, NOW, NOW, [attempt], claims=[outcome], last_layer=0)
+    ((*_, migrated),) = older.request(msgspec.msgpack.encode(stored)).claims
+    books = Books(InMemory())
+    books.ledger.book([old_arrival(books, "g", outcome), old_arrival(books, "h6", ROWS)])
+    books.checkpoint(10)
+    assert migrated == 5 and sole_line(books) == (outcome.result, migrated)
+
+
 def test_only_the_last_stage_s_rows_in_a_log_of_0_5_0_are_tokens():
     books = Books(InMemory())
     books.ledger.book([old_arrival(books, "g", FIRST)])
