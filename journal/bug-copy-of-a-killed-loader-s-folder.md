@@ -14,4 +14,7 @@ an idle 0.6.0 loader, the ledger's log had changed 4.6 s after its last write, s
 **Test.** `test_a_killed_loader_s_folder_from_before_the_upgrade_is_known_by_its_wal_files` in `tests/loader/test_restored_databases.py`.
 On real processes of 0.6.0 and 325b3d3 the restore is noticed, and no upgrade is taken for one: after a stop, a kill, two kills, or a backup and a kill.
 
-**Cost.** A look at up to two more files, once, at the upgrade.
+**Cost.** A look at up to two more files, once, at the upgrade, and a new, milder bug. An independent tester, a model, found that any other
+program of root's that opens the ledger moves the time of `-shm` too (store and ledger: `reader-then-kill-is-a-restore.py`). If the loader is then
+killed, the upgrade counts as a restore. The times are the same as a copy's, so no rule about them can tell the two apart. The fix stays: a false
+restore costs a wait and a jump in the numbers, and a missed one serves older weights. That case of the test is expected to fail.

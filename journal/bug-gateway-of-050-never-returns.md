@@ -16,7 +16,10 @@ the run was closed. The step to format 6 awaits each such run, unless a later on
 `test_a_gateway_of_0_5_0_that_never_returns_is_a_gap_in_any_ledger` shows it. On real processes, through 0.5.0, 0.6.0 and 325b3d3, a gateway that
 stayed away became a gap, which ended when it was started. One that 0.5.0 had restarted left none.
 
-That costs a needless `--accept` for a gateway that came back under 0.5.0 with a new name, or after more than ten minutes.
+That costs a needless `--accept` for a gateway that came back under 0.5.0 with a new name, or after more than ten minutes. An independent tester, a
+model, showed that this reopens periods that 0.6.0 had exported (store and ledger: `upgrade-reopens-old-bills.py`). The earlier migration kept
+nothing that tells such a gateway from one that came back on an empty disk. The step stays, since a needless gap is better than a bill that is
+wrong and complete. `test_a_gateway_of_0_5_0_that_came_back_late_with_its_whole_log_is_no_gap` is expected to fail.
 
 **Still open** is one that came back in time, but had lost the end of its log. Its account is the same as that of one which was only killed,
 so only a gap for every killed gateway would show it. I chose not to reopen the bills of all those.

@@ -432,6 +432,13 @@ def test_the_ledger_makes_no_tables_while_a_dump_is_restored_under_its_leader(ur
         ([], ["-wal", "-shm"], True),
         (["-wal", "-shm"], [], False),
         pytest.param(["-shm"], ["-wal"], False, id="root took a backup"),
+        pytest.param(
+            [],
+            ["-wal", "-shm"],
+            False,
+            id="another program of root's read the ledger",
+            marks=pytest.mark.xfail(strict=True, reason="it leaves the times that a copy does"),
+        ),
     ],
 )
 def test_a_killed_loader_s_folder_from_before_the_upgrade_is_known_by_its_wal_files(

@@ -126,7 +126,7 @@ def test_a_head_s_log_adds_nothing_to_a_last_word_that_was_migrated():
     assert [line["completion_tokens"] for line in books.ask("generation")[0]] == [2]
 
 
-def migrated_earlier(db, to_format, *, came_back):
+def migrated_earlier(db, to_format, *, came_back, away_s=5):
     """Its gateway gw1 was killed under 0.5.0."""
     restore(db, Path(__file__).with_name("format-2"))
     books = Books(db, nodes=())
@@ -134,9 +134,9 @@ def migrated_earlier(db, to_format, *, came_back):
     books.gaps()
     with db.transaction():
         (lost,) = (each for each in all_accounts(db) if each.run.role == "gateway")
-        back_at = lost.through + 5
+        back_at = lost.through + away_s
         idle_since = lost.run.since if to_format == 4 else lost.through
-        ended_at = back_at + 0.1 if came_back else NEVER
+        ended_at = min(back_at + 0.1, lost.through + older.GONE_S) if came_back else NEVER
         following = Account(replace(lost.run, number=1, since=back_at), whole=True)
         lost.run = replace(lost.run, idle_since=idle_since, ended_at=ended_at)
         write_accounts(db, [lost, following])
@@ -158,3 +158,8 @@ def test_a_gateway_of_0_5_0_that_never_returns_is_a_gap_in_any_ledger(db, to_for
 @known("an earlier migration dropped the field that told it from a gateway that was only killed")
 def test_a_gateway_of_0_5_0_that_came_back_with_part_of_its_log_is_a_gap_in_any_ledger():
     assert "gw1" in migrated_earlier(InMemory(), 4, came_back=True).gaps()
+
+
+@known("an earlier migration dropped the time at which its whole log was booked")
+def test_a_gateway_of_0_5_0_that_came_back_late_with_its_whole_log_is_no_gap():
+    assert not migrated_earlier(InMemory(), 4, came_back=True, away_s=720).gaps()
