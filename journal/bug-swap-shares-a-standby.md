@@ -9,9 +9,12 @@ too.
 
 **Cause.** A standby counted as idle if its own generation did not use it.
 
-**Fix.** If the newer of two generations has `swap`, a ring with stages passes over the hosts on which the other has stages. A
-ring that still waits for room may move there, or it could not follow the ring that it replaces.
+**Fix.** A ring with stages passes over the hosts on which a newer generation with `swap` has stages.
 
-**Tests.** The last three in `tests/loader/test_swaps_and_standbys.py`. Three cases failed without the fix.
+**Open.** A new ring still moves onto a host of the old generation. Forbidding that too was tried and undone, since it left
+[nothing to answer](bug-standby-waits-for-a-drain.md) for as long as the drain took.
 
-**Cost.** With no other standby, the draining ring's answers are lost as if it had none, and a new ring waits for the drain's end.
+**Tests.** `test_a_swap_moves_no_draining_ring_to_a_host_of_the_new_generation` in `tests/loader/test_swaps_and_standbys.py` failed
+without the fix. The test after it is expected to fail.
+
+**Cost.** With no other standby, the draining ring's answers are lost as if it had none.

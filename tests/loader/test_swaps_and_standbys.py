@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from ringserve.protocol import operator as op
 from tests.loader.test_moves import in_force, loaded, lose
 from tests.loader.test_succession import begin
-from tests.loader.world import World, plan, why
+from tests.loader.world import PIN, World, plan, why
 
 
 @pytest.mark.parametrize("east_hosts", ["h1", "h1 h3"])
@@ -49,6 +49,7 @@ def test_a_swap_moves_no_draining_ring_to_a_host_of_the_new_generation(strategy,
     assert in_force(world) == expected
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing would answer in the drain")
 def test_a_new_ring_takes_a_host_of_the_draining_generation_only_once_that_has_left():
     new = plan("b", {"east": "h2"}, "h1", strategy="swap")
     world = swapping(plan("a", {"east": "h1"}), new)
@@ -57,6 +58,20 @@ def test_a_new_ring_takes_a_host_of_the_draining_generation_only_once_that_has_l
     world["g1"].busy = False
     world.run(5)
     assert in_force(world, 2) == (1, "h1")
+
+
+def test_a_drain_on_the_standby_does_not_keep_the_new_ring_down():
+    new = plan("b", {"east": "h2"}, "h1", strategy="swap")
+    world = swapping(plan("a", {"east": "h1"}), new)
+    lose(world, "h2")
+    assert in_force(world, 2) == (1, "h1")
+
+
+def test_generations_that_share_a_lost_host_both_leave_it_after_a_change_to_swap():
+    world = swapping(plan("a", {"east": "h2"}, "h1"), plan("b", {"east": "h2"}, "h1"))
+    world.ask(op.Amend(plan("b", {"east": "h2"}, "h1", strategy="swap"), PIN))
+    lose(world, "h2")
+    assert in_force(world, 1) == in_force(world, 2) == (1, "h1")
 
 
 def test_a_ring_that_waits_for_room_moves_together_with_the_one_that_drains():

@@ -308,3 +308,64 @@ def test_a_rollback_keeps_the_ring_that_an_amendment_is_swapping(drained, busy):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its hosts may be what is wrong")
 def test_a_rollback_keeps_a_swapped_ring_that_has_gone_beside_one_that_answers():
     test_a_rollback_keeps_the_ring_that_an_amendment_is_swapping(drained=False, busy=False)
+
+
+def test_weights_that_a_failed_rollback_rejected_are_not_restored():
+    world = loaded("ab", strategy="swap")
+    world["h2"].slow_starts.add("b")
+    world.ask(op.Amend(plan("b", {"west": "h1 h2"}, strategy="swap"), PIN))
+    world.run(3)
+    world["h1"].bad_models.add("a")
+    roll_back(world, 1)
+    assert "generation 3 failed" in why(world.ask(op.Wait(3)))
+    world["h2"].crashing_models.add("b")
+    world.run(200)
+    assert not serving(world)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its weights were rejected")
+def test_a_failed_amendment_is_undone_in_a_generation_that_outlived_a_failed_rollback():
+    world = loaded("ab", strategy="swap")
+    world["h1"].bad_models.add("a")
+    roll_back(world, 1)
+    world["h2"].crashing_models.add("b")
+    amend(world, {"west": "h1 h2"}, "b")
+    assert serving(world) == {("b", "h1")}
+
+
+def test_a_repeated_rollback_joins_the_first_after_the_swapped_ring_has_gone():
+    world = loaded("ab", {"east": "h1", "west": "h2"}, strategy="swap")
+    world["g1"].busy = True
+    world["h3"].slow_starts.add("b")
+    world.ask(op.Amend(plan("b", {"north": "h1 h3", "west": "h2"}, strategy="swap"), PIN))
+    world.run(3)
+    for host in "h1", "h2":
+        world[host].slow_models.add("a")
+    first = roll_back(world)
+    world["g1"].busy = False
+    world.run(3)
+    assert roll_back(world) == op.Saved(first.generation, joined=True)
+
+
+def failed_beside_a_canary(share, lost):
+    world = loaded("a", strategy="swap")
+    world["h2"].slow_starts.add("a")
+    world.ask(op.Amend(plan("a", {"west": "h1 h2"}, strategy="swap"), PIN))
+    world["g1"].busy = True
+    begin(world, plan("b", {"east": "h3"}), share=share)
+    world["g1"].busy = False
+    world[lost].up = False
+    world.run(200)
+    return world
+
+
+@pytest.mark.parametrize(("share", "lost"), [(1.0, "h1"), (1.0, "h2"), (0.0, "h1")])
+def test_a_failed_amendment_spares_a_canary_that_has_a_share_or_is_all_that_is_left(share, lost):
+    world = failed_beside_a_canary(share, lost)
+    assert world.ask(op.Promote(2)) == op.Saved(2)
+    assert serving(world) == {("b", "h3")}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that would withdraw the canary")
+def test_a_failed_amendment_is_undone_beside_a_canary_with_a_small_share():
+    assert ("a", "h1") in serving(failed_beside_a_canary(0.05, "h2"))

@@ -68,7 +68,7 @@ def _last_word(state: State) -> LiveLoad | None:
     """The load that says what is owed: the newest, or an amended one that outlived the later."""
     unheld = [each for each in state.kept() if not each.held]
     for each in unheld:
-        if each.restores == each.generation:
+        if each.restores == each.generation and not each.rejected_by:
             return each
         ended = each.generation not in state.live or state.stopped(each)
         if each.took_over or each.restores or not ended:

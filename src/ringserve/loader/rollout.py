@@ -223,13 +223,22 @@ class _Rollout:
         swapped |= self._swapped_unseen()
         if not (self.swap and added and swapped) or live.settled:
             return False
-        serves = any(map(self._answered_lately, self.state.answering()))
+        serves = any(map(self._answered_lately, self.state.answering())) or self._spares_canary()
         unknown = self.state.undescribed(live) or live.last_whole()[1]
         doubted = live.generation in self.state.doubted
         # After an error no room is made, so a ring that still needs some will never be tried.
         tried = [r for r in added if r.id in self.errors or r.state.has_stages or self._is_free(r)]
         failed = bool(tried) and all(ring.id in self.errors for ring in tried)
         return failed and not (serves or unknown or doubted or self.only_drained)
+
+    def _spares_canary(self) -> bool:
+        """A restoration withdraws a canary. That must cost no traffic, and bring a ring back."""
+        return any(
+            held.load.share or not restoration.could_answer(self.review, self.live.generation)
+            for held in self.state.live.values()
+            if held.held
+            if any(self._in_service(r) and self._answered_lately(r) for r in held.rings.values())
+        )
 
     def _swapped_unseen(self) -> bool:
         """After a lost journal, only the last completion may tell of the rings that have gone."""

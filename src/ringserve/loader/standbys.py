@@ -4,7 +4,8 @@
 - A standby's weights and links are checked as soon as a load names it. A spare with the wrong
   files or address is then found on a quiet day, and not when it is needed.
 - A standby stands in for one host at a time, since it has one host's memory.
-- Under `swap`, a device has room for one generation, so a host that runs another is no standby.
+- Under `swap`, a device has room for one generation, so a host that runs a newer one is no
+  standby. One that runs an older one is, since a drain can be long, and nothing else may answer.
 """
 
 from msgspec.structs import replace
@@ -72,12 +73,13 @@ class Standbys:
         return chosen
 
     def _excludes(self, ring: LiveRing, other: LiveRing) -> bool:
-        """Whether a swap keeps the two apart. One that has no stages yet will wait for its room."""
-        older, newer = sorted((ring.id.generation, other.id.generation))
-        swap = self._review.state.live[newer].load.plan.reload.strategy == "swap"
+        """Whether a swap keeps the ring off the hosts of the other, newer one."""
+        newer = ring.id.generation < other.id.generation
+        swap = self._review.state.live[other.id.generation].load.plan.reload.strategy == "swap"
         running = ring.state.has_stages and other.state.has_stages
         # Rings that were placed under `overlap` may share the lost host, and must both leave it.
-        return older < newer and swap and running and set(ring.hosts).isdisjoint(other.all_hosts)
+        apart = set(ring.hosts).isdisjoint(other.all_hosts + other.first_hosts)
+        return newer and swap and running and apart
 
     def _is_fit(self, host: str) -> bool:
         available = (

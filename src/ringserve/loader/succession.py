@@ -148,15 +148,20 @@ def _making_room(state: State, load: LiveLoad, others: list[LiveRing]) -> list[L
     """Rings that an amendment's swap has stopped for others, which have yet to serve.
 
     One that has gone counts only if nothing else would answer: its hosts may be what is wrong.
+    It also counts while a rollback that has it is under way, so that a repeated one joins that.
     """
     awaited = {host for ring in load.planned() if not ring.served for host in ring.hosts}
     taken = {host for r in others if r.id.ring not in load.served_last for host in r.hosts}
     nothing_else = all(map(state.rests, others))
+    rollbacks = (each for each in state.live.values() if each.load.rolls_back)
+    later = (each for each in rollbacks if each.generation > load.generation)
+    kept = {name for each in later if not state.stopped(each) for name in each.ring_names}
     return [
         ring
         for name, ring in load.rings.items()
         if name in load.served_last and name not in load.ring_names
-        if ring.state == RingState.DRAINING or (ring.state == RingState.RETIRED and nothing_else)
+        if ring.state >= RingState.DRAINING
+        if ring.state == RingState.DRAINING or nothing_else or name in kept
         if not awaited.isdisjoint(ring.hosts) and taken.isdisjoint(ring.hosts)
     ]
 
