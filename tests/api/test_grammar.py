@@ -573,7 +573,6 @@ def test_a_part_that_nothing_fits_is_found_after_hundreds_that_need_a_check():
 NUMBER = {"type": "number"}
 
 
-@pytest.mark.xfail(strict=True, reason="see journal/bug-numbers-and-calls-under-a-mask.md")
 @pytest.mark.parametrize(
     ("schema", "text", "right"),
     [
@@ -589,13 +588,38 @@ def test_a_mask_takes_just_what_is_valid(schema, text, right):
     assert takes(compiled(schema), text) == right
 
 
-@pytest.mark.xfail(strict=True, reason="white space there can only begin another call")
 def test_an_answer_may_end_with_a_line_break_after_a_call():
     matcher = compiled(None, "hermes", functions=(Function("f", closed()),), must_call=True)
     assert takes(matcher, '<tool_call>{"name": "f", "arguments": {}}</tool_call>\n')
 
 
-@pytest.mark.xfail(strict=True, reason="llguidance refuses it after the lenient reading")
 def test_a_tool_that_is_not_strict_may_have_any_step():
     loose = Function("f", closed(a=NUMBER | {"multipleOf": 0.07}))
     compiled(None, "hermes", functions=(loose,), must_call=True)
+
+
+@pytest.mark.parametrize("how", [{"must_call": True}, {}])
+@pytest.mark.parametrize(
+    ("call_format", "call", "end"),
+    [
+        ("hermes", '<tool_call>{"name": "f", "arguments": {}}</tool_call>', ""),
+        ("mistral_args", "[TOOL_CALLS]f[ARGS]{}", ""),
+        ("mistral", '[TOOL_CALLS][{"name": "f", "arguments": {}}', "]"),
+    ],
+)
+def test_white_space_after_a_call_commits_to_no_other(call_format, call, end, how):
+    constraint = Constraint(functions=(Function("f", closed(), strict=True),), **how)
+    for version in (4, 5):
+        matcher = llg.compiled(BYTES, write(encode(constraint), call_format, False, version))
+        assert takes(matcher, call + end)
+        assert takes(matcher, f"{call}\n{end}") == bool(end or version > 4)
+        assert end or takes(matcher, f"{call}\n{call}")
+
+
+def test_a_hyphen_after_white_space_in_a_class_is_itself():
+    pattern = r"^[a-z\s-']+[\\s-u]$"
+    matcher = compiled(TEXT | {"pattern": pattern})
+    for text, right in {"o'b-c dt": True, "a\\": True, "a&t": False, "a-": False}.items():
+        assert takes(matcher, json.dumps(text)) == matches(pattern, text) == right
+    with pytest.raises(PromptError, match="range"):
+        write(encode(Constraint(schema=TEXT | {"pattern": pattern})), None, False, 4)

@@ -10,7 +10,7 @@ from ringserve.rows import TokenIds
 CallFormat = Literal["hermes", "llama3", "mistral", "mistral_args"]
 """How a model writes a tool call. `api.tool_calls` describes each."""
 
-NEWEST = 4
+NEWEST = 5
 """The version of the rules for grammars and calls. `Features` may name an earlier `version`."""
 UNDER_RULES = " under the rules of version "
 """In a pin, what follows this in a digest or the arithmetic is only that version."""

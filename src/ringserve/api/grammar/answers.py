@@ -73,6 +73,8 @@ def write(
             rules.define(name, body)
         calls = [_call(rules, function, call_format) for function in constraint.functions]
         rules.define("call", "|".join(calls))
+        if more.startswith("(SPACE? " + opener) and version > 4:
+            more += " SPACE?"  # Or white space after a call would commit the model to another.
         rules.define("calls", rest.format(more="" if constraint.one_call else more))
         if constraint.from_first_token:
             starts.append(f"{opener} calls")

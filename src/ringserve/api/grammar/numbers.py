@@ -1,22 +1,26 @@
 """Rules for the numbers between two bounds.
 
-llguidance writes those for decimal fractions and for multiples. Whole numbers are written here,
-exactly at any size, and so are exponents: without them, a model that means `1e-05` would give `1`.
+They are exact, and take exponents: without those, a model that means `1e-05` would give `1`.
+llguidance writes only the multiples that are too many to list, and the decimals of versions 1 to 4.
 """
 
 import json
 import math
-from dataclasses import dataclass
-from decimal import Decimal
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from decimal import MAX_PREC, Decimal, localcontext
 from fractions import Fraction
 from itertools import groupby
 
-from ringserve.api.grammar.rules import Rules, either, numerals
+from ringserve.api.grammar import decimals
+from ringserve.api.grammar.rules import Rules, SchemaError, either
 from ringserve.api.grammar.schemas import Node
 
 _LARGEST_FRACTION = 10**18
 """llguidance takes no larger bound. Larger numbers need an exponent."""
 _LONGEST_WHOLE = 10**40 - 1
+_LONGEST_MULTIPLES = _LONGEST_WHOLE, 10**20 - 1
+"""The first of these under which a step's multiples can be listed."""
 _EXPONENTS = range(-99, 100)
 _ANY_NUMBER = r"/-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]+)?/"
 _INFINITY = Decimal("Infinity")
@@ -58,15 +62,29 @@ class Span:
     def empty(self) -> bool:
         return self.low > self.high or (self.low == self.high and (self.low_open or self.high_open))
 
+    def sides(self) -> list[tuple[str, "Span"]]:
+        """Each sign that its numbers have, with their sizes."""
+        low, high = self.high.copy_negate(), self.low.copy_negate()
+        sides = [("", self)]
+        if self.low < 0:
+            sides.append(('"-" ', Span(low, high, self.high_open, self.low_open, self.step)))
+        sizes = ((sign, side.meet(Span(Decimal(0)))) for sign, side in sides)
+        return [(sign, size) for sign, size in sizes if not size.empty]
+
     def holds(self, number: float) -> bool:
         exact = _exact(number)
         off_step = self.step and Fraction(exact) % self.step
         return not (off_step or self.meet(Span(exact, exact)).empty)
 
 
+_DECADE = Span(Decimal(1), Decimal(10), high_open=True)
+
+
 def number_rule(rules: Rules, span: Span, whole: bool) -> str | None:
     if span.empty:
         return None
+    if span.step and rules.version > 4:
+        return _multiples(rules, span, Fraction(span.step.numerator) if whole else span.step, whole)
     if span.step:
         return _decimals(rules, span, "integer" if whole else "number")
     if whole:
@@ -74,12 +92,21 @@ def number_rule(rules: Rules, span: Span, whole: bool) -> str | None:
     if span == Span():
         return rules.terminal(_ANY_NUMBER)
     rules.spend(len(_EXPONENTS))
-    options = [_decimals(rules, span), *_with_exponents(rules, span)]
+    if rules.version > 4:
+        with localcontext(prec=MAX_PREC):
+            found = [sign + each for sign, size in span.sides() for each in _sized(rules, size)]
+        return rules.terminal("|".join(found)) if found else None
+    options = [_decimals(rules, span)]
+    for decade in (_DECADE, Span(-_DECADE.high, -_DECADE.low, low_open=True)):
+        for first, exponent in _exponents(span, decade):
+            options.append(f"{_decimals(rules, first)} {rules.terminal(exponent)}")
     return rules.rule("|".join(filter(None, options))) if any(options) else None
 
 
-def exactly(rules: Rules, number: float) -> str:
-    """The number with any zeros after it, or as Python writes it."""
+def exactly(rules: Rules, number: float, whole: bool) -> str:
+    """An integer's digits, or else the number with any zeros after it or as Python writes it."""
+    if whole and rules.version > 4:
+        return rules.terminal(f"/{int(_exact(number))}/")
     digits = format(_exact(number), "f").removesuffix(".0")
     plain = digits + ("0*" if "." in digits else "(.0+)?")
     written = repr(number).replace("+", "[+]?").replace("e-0", "e-0?")
@@ -124,23 +151,68 @@ def _inward(bound: Decimal, side: int) -> float:
     return near
 
 
-def _with_exponents(rules: Rules, span: Span) -> list[str]:
-    """Numbers such as `2.5e-7`. Most exponents allow any first part, or none."""
-    options = []
-    one, ten = Decimal(1), Decimal(10)
-    for decade in (Span(one, ten, high_open=True), Span(-ten, -one, low_open=True)):
-        scaled = (
-            Span(span.low.scaleb(-power), span.high.scaleb(-power), span.low_open, span.high_open)
-            for power in _EXPONENTS
-        )
-        firsts = zip(map(decade.meet, scaled), _EXPONENTS, strict=True)
-        for first, group in groupby(firsts, lambda pair: pair[0]):
-            if first.empty:
-                continue
+def _exponents(span: Span, decade: Span) -> Iterator[tuple[Span, str]]:
+    """The two parts of numbers such as `2.5e-7`. Most exponents allow any first part, or none."""
+    scaled = (
+        Span(span.low.scaleb(-power), span.high.scaleb(-power), span.low_open, span.high_open)
+        for power in _EXPONENTS
+    )
+    firsts = zip(map(decade.meet, scaled), _EXPONENTS, strict=True)
+    for first, group in groupby(firsts, lambda pair: pair[0]):
+        if not first.empty:
             powers = [power for _, power in group]
-            exponent = _signed(powers[0], powers[-1], plus="[+]?0*", minus="-0*")
-            options.append(f"{_decimals(rules, first)} {rules.terminal(f'/[eE]{exponent}/')}")
-    return options
+            yield first, _exponent(powers[0], powers[-1])
+
+
+def _exponent(low: int, high: int) -> str:
+    return f"/[eE]{_signed(low, high, plus='[+]?0*', minus='-0*')}/"
+
+
+def _sized(rules: Rules, size: Span) -> Iterator[str]:
+    """The ways to write a number after its sign.
+
+    A first part is in [1, 10) or itself within the bounds. With any other, a model that began a
+    number too large would be led on to an exponent.
+    """
+    parts = [(size, ""), *_exponents(size, _DECADE)]
+    least = _EXPONENTS[0] if size.low == 0 else 0
+    parts.append((size, _exponent(least, 0 if size.high.is_finite() else _EXPONENTS[-1])))
+    for first, exponent in parts:
+        high = Fraction(first.high) if first.high.is_finite() else None
+        if plain := decimals.between(Fraction(first.low), high, first.low_open, first.high_open):
+            yield f"{rules.terminal(f'/{plain}/')} {exponent and rules.terminal(exponent)}"
+
+
+def _multiples(rules: Rules, span: Span, step: Fraction, whole: bool) -> str | None:
+    for longest in _LONGEST_MULTIPLES:
+        runs = []
+        for sign, size in span.sides():
+            size = size.meet(Span(high=Decimal(longest)))
+            low, high = Fraction(size.low) / step, Fraction(size.high) / step
+            first = math.floor(low) + 1 if size.low_open else math.ceil(low)
+            last = math.ceil(high) - 1 if size.high_open else math.floor(high)
+            if first <= last:
+                runs.append((sign, first, last))
+        if not runs and longest == _LONGEST_WHOLE:
+            return None
+        if runs and all(decimals.can_list(step, first, last) for _, first, last in runs):
+            options = (sign + decimals.multiples(rules, step, a, b, whole) for sign, a, b in runs)
+            return rules.terminal("|".join(options))
+    if not _llguidance_can_divide(step):
+        raise SchemaError("a `multipleOf` has too many digits for so wide a range")
+    return _decimals(rules, replace(span, step=step), "integer" if whole else "number")
+
+
+def _llguidance_can_divide(step: Fraction) -> bool:
+    """It finds a step's digits by multiplying a float, and keeps remainders in 32 bits."""
+    places = decimals.places_of(step)
+    stride = step * 10**places
+    if stride * 10 + 9 * 10**places >= 2**32:
+        return False
+    found = float(step)
+    for _ in range(places):
+        found *= 10
+    return bool(found == stride)
 
 
 def _integers(rules: Rules, span: Span) -> str | None:
@@ -155,17 +227,7 @@ def _integers(rules: Rules, span: Span) -> str | None:
 def _signed(low: int, high: int, plus: str, minus: str) -> str:
     options = []
     if high >= 0:
-        options.append(plus + _unsigned(max(low, 0), high))
+        options.append(plus + decimals.whole_numbers(max(low, 0), high))
     if low < 0:
-        options.append(minus + _unsigned(max(-high, 1), -low))
-    return either(options)
-
-
-def _unsigned(low: int, high: int) -> str:
-    shortest, longest = len(str(low)), len(str(high))
-    options = [numerals(low, min(high, 10**shortest - 1), shortest, 10)]
-    if longest > shortest + 1:
-        options.append(f"[1-9][0-9]{{{shortest},{longest - 2}}}")
-    if longest > shortest:
-        options.append(numerals(10 ** (longest - 1), high, longest, 10))
+        options.append(minus + decimals.whole_numbers(max(-high, 1), -low))
     return either(options)

@@ -15,6 +15,7 @@ import regex
 
 from ringserve.api.grammar.rules import Rules, SchemaError, either, times
 from ringserve.api.grammar.spellings import Ranges, any_text, is_unspellable, one_of
+from ringserve.backends.features import NEWEST
 
 _CLASS_STEPS = 500
 """What a class costs of a grammar's budget, since it may be tried on every character there is."""
@@ -24,6 +25,7 @@ _TOKEN = re.compile(
     r"|\(\?(?:P?<\w+>|[a-z]*[:)]|<?.)|(?:[*+?]|\{\d+,?\d*\})\??|.",
     re.DOTALL,
 )
+_SPACE_AND_HYPHEN = re.compile(rf"(\\s-)(?!-|(?:{_ESCAPE}|.)-[^]])|{_ESCAPE}", re.DOTALL)
 _REPEAT = re.compile(r"([*+?]|\{(\d+)(,?)(\d*)\})\??")
 _GROUP = re.compile(r"\((?:\?(?:P?<\w+>|([isu]*):|([=!])))?")
 _FLAGS = re.compile(r"\(\?([isu]+)\)")
@@ -63,11 +65,11 @@ def translate(rules: Rules, pattern: str) -> str:
         raise SchemaError(f"the pattern {pattern[:100]!r} has {error}") from None
 
 
-def matches(pattern: str, text: str, first_version: bool = False) -> bool:
+def matches(pattern: str, text: str, version: int = NEWEST) -> bool:
     """Say what the pattern's terminal would. The caller's process bounds the cost."""
     flags = [""]
     source = ""
-    for token in _TOKEN.findall(pattern):
+    for token in _tokens(pattern, version):
         if setting := _FLAGS.fullmatch(token):
             flags[-1] += setting[1]
         elif opening := _GROUP.fullmatch(token):
@@ -76,11 +78,21 @@ def matches(pattern: str, text: str, first_version: bool = False) -> bool:
             flags.pop()
         source += r"\Z" if token == "$" else _source(token, flags[-1])
     try:
-        if first_version:
+        if version == 1:
             return bool(regex.search(pattern, text, regex.ASCII * ("\\p" not in pattern)))
         return bool(regex.search(source, text, regex.V0))
     except regex.error as error:
         raise SchemaError(f"the pattern {pattern[:100]!r} has {error}") from None
+
+
+def _tokens(pattern: str, version: int) -> list[str]:
+    """In a class, a hyphen after `\\s` is itself, and makes no range with the last space."""
+    return [
+        _SPACE_AND_HYPHEN.sub(lambda found: r"\s\-" if found[1] else found[0], token)
+        if token[0] == "[" and version > 4
+        else token
+        for token in _TOKEN.findall(pattern)
+    ]
 
 
 class _Translation:
@@ -90,7 +102,7 @@ class _Translation:
         rules.spend(len(pattern))
         self._rules = rules
         self._pattern = pattern
-        self._tokens: list[str] = _TOKEN.findall(pattern)[::-1]
+        self._tokens: list[str] = _tokens(pattern, rules.version)[::-1]
 
     def terminal(self) -> str:
         whole = _Group(self._options(""))

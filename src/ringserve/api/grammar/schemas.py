@@ -134,8 +134,8 @@ class Reader:
         matching = set()
         for table in shape.all("patternProperties"):
             self._rules.spend(len(table))
-            first = self._rules.first_version
-            matching |= {pattern for pattern in table if patterns.matches(pattern, name, first)}
+            version = self._rules.version
+            matching |= {pattern for pattern in table if patterns.matches(pattern, name, version)}
         return self.member_matching(shape, matching, name)
 
     def member_matching(self, shape: Shape, matching: set[str], name: str | None = None) -> Shape:

@@ -73,13 +73,18 @@ class _Values:
         if "integer" in kinds:
             wanted = Span.of(shape.nodes), "number" not in kinds
             if wanted not in self._numbers:
-                self._numbers[wanted] = number_rule(self._rules, *wanted)
+                self._numbers[wanted] = self._number(*wanted)
             options.append(self._numbers[wanted])
         if "array" in kinds:
             options.append(self._array(shape))
         if "object" in kinds:
             options.append(self._object(shape))
         return options
+
+    def _number(self, span: Span, whole: bool) -> str | None:
+        with self._reader.if_possible():
+            return number_rule(self._rules, span, whole)
+        return number_rule(self._rules, replace(span, step=None), whole)
 
     def _branches(self, shape: Shape) -> list[Shape]:
         branches = self._reader.branches(shape)
@@ -99,7 +104,8 @@ class _Values:
             same = {"prefixItems": items, "minItems": len(items), "items": False}
             return self._array(self._reader.shape([same], shape))
         if kind in ("integer", "number"):
-            return exactly(self._rules, value) if span.holds(value) else None
+            whole = "number" not in shape.types()
+            return exactly(self._rules, value, whole) if span.holds(value) else None
         return None if kind == "string" else f'"{json.dumps(value)}"'
 
     def _text(self, shape: Shape) -> str | None:
