@@ -83,15 +83,11 @@ def test_just_the_valid_decimals_can_be_written(steps, seed):
             assert is_valid(schema, text), (schema, text)
 
 
-@pytest.mark.parametrize("step", [1024, 86400, 1000003, 399999999, 0.333, 1.2345, 0.12345678])
+@pytest.mark.parametrize("step", [97, 1024, 3600, 9973, 86400, 0.333, 1.2345, 9.03125, 0.12345678])
 @pytest.mark.parametrize("bounds", [{}, {"exclusiveMinimum": 0}, {"minimum": -7, "maximum": 1e12}])
 def test_a_step_with_many_digits_lets_nothing_invalid_through(step, bounds):
     schema, random = NUMBER | bounds | {"multipleOf": step}, Random(0)
-    try:
-        matcher = compiled(schema)
-    except PromptError as error:
-        assert "multipleOf" in str(error) and step % 1
-        return
+    matcher = compiled(schema)
     assert takes(matcher, str(Decimal(repr(step)) * 7))
     for text in near(schema, random):
         assert is_valid(schema, text) or not takes(matcher, text), text
@@ -99,7 +95,7 @@ def test_a_step_with_many_digits_lets_nothing_invalid_through(step, bounds):
         assert is_valid(schema, text), text
 
 
-@pytest.mark.parametrize("step", [500000003, 1.234567e-10, 1e-300])
+@pytest.mark.parametrize("step", [20011, 1000003, 399999999, 12345.67, 1.234567e-10, 1e-300])
 def test_a_step_that_cannot_be_enforced_is_refused_unless_a_tool_is_not_strict(step):
     schema = closed("a", a=NUMBER | {"multipleOf": step, "minimum": 0})
     with pytest.raises(PromptError, match="multipleOf"):
@@ -127,6 +123,15 @@ def test_how_a_number_may_be_spelled(schema, right, wrong):
     matcher = compiled(schema)
     for text in right + wrong:
         assert takes(matcher, text) == (text in right), text
+
+
+@pytest.mark.parametrize("step", [0.01, 0.05, 0.25, 0.5, 5, 10, 15, 60, 100, 1000, 1024, 86400])
+@pytest.mark.parametrize("bounds", [{}, {"minimum": 0}, {"exclusiveMinimum": 0, "maximum": 1e7}])
+def test_an_ordinary_step_is_exact(step, bounds):
+    schema = NUMBER | bounds | {"multipleOf": step}
+    matcher = compiled(schema)
+    for text in near(schema, Random(0)):
+        assert takes(matcher, text) == is_valid(schema, text), text
 
 
 def test_an_optional_number_with_no_multiple_in_its_range_is_left_out():
@@ -160,7 +165,7 @@ def test_version_4_keeps_its_numbers(schema, text):
         ({"minimum": 1, "maximum": 1000}, "0.5e2"),
         ({"minimum": 0}, "1e100"),
         ({"multipleOf": 5}, "5e3"),
-        ({"multipleOf": 1000003}, "1000003.0"),
+        ({"multipleOf": 97}, "97.0"),
     ],
 )
 def test_every_valid_number_can_be_written(schema, text):

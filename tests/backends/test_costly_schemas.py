@@ -53,7 +53,7 @@ def limit(monkeypatch, **limits):
     ("schema", "limits"),
     [
         ({"const": list(range(5000))}, {}),
-        ({"type": "integer", "multipleOf": 1 << 30}, {"seconds": 0.5}),
+        ({"anyOf": [{"multipleOf": step} for step in range(9001, 9999)]}, {"seconds": 0.5}),
         ({"properties": {"x": {}}, "patternProperties": {"^a{6000000}$": {}}}, {"seconds": 60}),
     ],
     ids=["stack", "time", "memory"],
@@ -179,7 +179,7 @@ def test_a_costly_grammar_waits_only_so_long_and_stops_once_nobody_waits_for_it(
     monkeypatch.setattr(grammar, "CLAIM_S", 3600)
     grammars = grammar.Grammars([b"1", b"2"])
     first, second = (
-        answers.grammar(Constraint(schema={"type": "integer", "multipleOf": step}), None, False)
+        answers.grammar(Constraint(schema={"type": "integer", "multipleOf": step}), None, False, 4)
         for step in (1 << 30, 1 << 29)
     )
     for text in (first, second):

@@ -21,6 +21,9 @@ _LARGEST_FRACTION = 10**18
 _LONGEST_WHOLE = 10**40 - 1
 _LONGEST_MULTIPLES = _LONGEST_WHOLE, 10**20 - 1
 """The first of these under which a step's multiples can be listed."""
+_MAX_REMAINDERS = 2**16
+_MAX_BEYOND_TENS = 10_000
+"""Past these, with and without a step's factors 2 and 5, llguidance runs out of time or fuel."""
 _EXPONENTS = range(-99, 100)
 _ANY_NUMBER = r"/-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]+)?/"
 _INFINITY = Decimal("Infinity")
@@ -204,7 +207,14 @@ def _multiples(rules: Rules, span: Span, step: Fraction, whole: bool) -> str | N
 
 
 def _llguidance_can_divide(step: Fraction) -> bool:
-    """It finds a step's digits by multiplying a float, and keeps remainders in 32 bits."""
+    """It finds a step's digits by multiplying a float, and keeps remainders in 32 bits.
+
+    For each mask it searches the remainders of whole parts, until one is near a multiple.
+    """
+    remainders = step.numerator
+    beyond_tens = remainders // math.gcd(remainders, 10**16)
+    if step > 10 and (remainders > _MAX_REMAINDERS or beyond_tens > _MAX_BEYOND_TENS):
+        return False
     places = decimals.places_of(step)
     stride = step * 10**places
     if stride * 10 + 9 * 10**places >= 2**32:
