@@ -69,7 +69,7 @@ class Span:
         """Each sign that its numbers have, with their sizes."""
         low, high = self.high.copy_negate(), self.low.copy_negate()
         sides = [("", self)]
-        if self.low < 0:
+        if self.low <= 0:
             sides.append(('"-" ', Span(low, high, self.high_open, self.low_open, self.step)))
         sizes = ((sign, side.meet(Span(Decimal(0)))) for sign, side in sides)
         return [(sign, size) for sign, size in sizes if not size.empty]
@@ -194,7 +194,7 @@ def _multiples(rules: Rules, span: Span, step: Fraction, whole: bool) -> str | N
             low, high = Fraction(size.low) / step, Fraction(size.high) / step
             first = math.floor(low) + 1 if size.low_open else math.ceil(low)
             last = math.ceil(high) - 1 if size.high_open else math.floor(high)
-            if first <= last:
+            if first <= last and not (whole and sign and span.low == 0):  # No unsigned `-0`.
                 runs.append((sign, first, last))
         if not runs and longest == _LONGEST_WHOLE:
             return None
