@@ -15,3 +15,6 @@ A new load still fails at once, since its weights may be at fault.
 **Not built.** Moving every waiting ring off a host that is given up. So a rollback first crashes there three times.
 
 **Cost.** A rollback that can start nowhere fails later, by one try of each standby.
+
+**A ring that was dead counted as serving.** Another independent tester, a model, found that the rollback then still failed (`v-mixed`, `rollback-crash.py`).
+Only a healthy ring counts now. `test_a_rollback_takes_the_standby_while_the_serving_ring_is_dead` shows it.

@@ -25,3 +25,6 @@ requests on the new generation alone can hold it up for `stall_s`.
   `test_a_key_is_looked_up_though_its_header_names_a_draining_generation` shows it.
 - A gateway that started in a drain was done with the ring before the head's first report. Beside a successor it now waits up to 10 s for that and for the tokenizer, which
   can hold up a dead ring's drain for as long. `test_a_gateway_that_starts_in_a_drain_takes_its_resends` shows it.
+
+**Still open.** Those 10 s count from the gateway's start, so they are over if the loader was away for longer (a third tester, a model: `v-mixed`, `late-gateway-410.py`).
+No fix was tried. `test_a_gateway_whose_first_assignment_is_late_takes_the_resends_of_a_drain` is expected to fail.

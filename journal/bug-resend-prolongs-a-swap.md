@@ -12,3 +12,7 @@ Found by an independent tester, a model: part `u-gate`, script `keyed-resend-pro
 
 **Cost.** In a swap, a resend with a large `max_tokens`, or none, gets 410, also by id, where it used to be answered.
 The README lists that, and `test_the_draining_ring_takes_a_resend_past_a_full_backlog` is expected to fail with no `max_tokens`.
+
+**The first form refused in an overlap too.** It took any waiting ring for a swap's, so resends got 410 while a third load waited and the second failed over.
+Another independent tester, a model, found that (`v-mixed`, `overlap-resend-410.py`). The waiting ring's plan must now say `swap`, and so must the plans in three tests.
+`test_a_long_resend_is_taken_in_an_overlap_while_a_third_load_waits_and_the_second_is_down` shows it.

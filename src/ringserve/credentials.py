@@ -88,7 +88,9 @@ def export(
         bound = name or _bound_name(folder / file)
         files[file] = _bind(source, role, bound) if bound else (source / file).read_bytes()
     make_folder(target)
-    make_folder(folder)
+    if not folder.exists():
+        make_folder(folder)
+        _leave_to_owner(folder)
     for file, data in files.items():
         _write(folder / file, data)
     cluster.settings.write(target)

@@ -233,3 +233,13 @@ def test_an_export_by_root_leaves_the_settings_to_the_user_that_nodes_run_as(tmp
         os.chown(path, 4242, 4242)
     credentials.export(Cluster(tmp_path), ["agent"], target)
     assert {path.stat().st_uid for path in target.rglob("*")} == {4242}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write in another user's folder")
+def test_a_first_export_by_root_belongs_to_the_owner_of_its_folder(tmp_path):
+    credentials.issue(tmp_path)
+    Settings("id", ("127.0.0.1:1",)).write(tmp_path)
+    (target := tmp_path / "node").mkdir()
+    os.chown(target, 4242, 4242)
+    credentials.export(Cluster(tmp_path), ["agent"], target)
+    assert {path.stat().st_uid for path in target.rglob("*")} == {4242}

@@ -47,10 +47,14 @@ def ring_id(generation, name):
     return RingId(generation, 1000 + generation, name)
 
 
-def load(generation, *, share=None, resting=(), name="m", drain_s=180, on_trial=(), **states):
+def load(
+    generation, *, share=None, resting=(), name="m", drain_s=180, on_trial=(), swap=False, **states
+):
     """A load whose ring `a` has its head on host `a`, and so on."""
     rings = tuple(Ring(ring, (Stage(ring, 0, 0),)) for ring in states)
-    plan = Plan(name, "/model", rings, Reload(drain_s=drain_s))
+    plan = Plan(
+        name, "/model", rings, Reload(strategy="swap" if swap else "overlap", drain_s=drain_s)
+    )
     pin = Pin("stand-in", "1", 1, 16384, {})
     described = Load(generation, 1000 + generation, plan, pin, share=share)
     return AssignedLoad(

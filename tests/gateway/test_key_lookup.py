@@ -36,7 +36,7 @@ def swapping():
     """Generation 1 has gone, and 2 has a long answer left. 3 waits for its room."""
     rig = Rig(load(2, a=SERVING))
     begun(rig)
-    rig.assign(load(2, a=DRAINING), load(3, a=WAITING), retired=[1])
+    rig.assign(load(2, a=DRAINING), load(3, a=WAITING, swap=True), retired=[1])
     rig.opens.clear()
     return rig
 

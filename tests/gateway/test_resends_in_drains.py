@@ -4,7 +4,9 @@ import pytest
 
 from ringserve.answer import Finish
 from ringserve.gateway.draining import LINGER_S
-from tests.gateway.rig import DRAINING, SERVING, WAITING, Rig, load, ring_id
+from ringserve.protocol.control import Assignment
+from ringserve.protocol.fence import Tombstones
+from tests.gateway.rig import DRAINING, SERVING, SIGNER, WAITING, Rig, load, ring_id
 from tests.gateway.test_key_lookup import look_up
 
 OLD = ring_id(1, "a")
@@ -30,7 +32,7 @@ def test_a_resend_keeps_no_dead_ring_from_its_swap():
     rig, key = answered()
     rig.report(1, "a", healthy=False)
     again = rig.ask("Hi", key=key)
-    rig.assign(load(1, a=DRAINING), load(2, a=WAITING))
+    rig.assign(load(1, a=DRAINING), load(2, a=WAITING, swap=True))
     rig.wait(1)
     assert rig.status.drained == (OLD,) and again.code == "generation_retired"
 
@@ -75,7 +77,7 @@ def test_a_late_resend_gets_410_though_a_stream_still_waits_for_the_broken_ring(
 def test_a_swap_s_drain_takes_only_the_resends_that_end_in_it(by_id, max_tokens, code):
     rig, key = answered(max_tokens=max_tokens)
     rig.ask()
-    rig.assign(load(1, a=DRAINING), load(2, a=WAITING))
+    rig.assign(load(1, a=DRAINING), load(2, a=WAITING, swap=True))
     rig.report(1, "a", running=1, tokens_left=200)
     rig.keys_are_free = False
     again = rig.ask("Hi", key=key if by_id else "k", max_tokens=max_tokens)
@@ -87,7 +89,7 @@ def test_a_long_resend_waits_for_the_ring_that_an_amendment_swaps_in():
     rig, key = answered(max_tokens=900)
     rig.ask()
     running = rig.opens.pop()
-    rig.assign(load(1, a=DRAINING, b=WAITING))
+    rig.assign(load(1, a=DRAINING, b=WAITING, swap=True))
     again = rig.ask("Hi", key=key, max_tokens=900)
     rig.give(running, 0, finish=Finish.LENGTH)
     assert rig.status.drained == (OLD,)
@@ -123,3 +125,29 @@ def test_a_gateway_that_starts_in_a_dead_ring_s_drain_lets_it_end(successor, wai
     rig = restarted(load(1, a=DRAINING), load(2, b=successor))
     rig.wait(wait_s)
     assert rig.status.drained == (OLD,)
+
+
+def test_a_long_resend_is_taken_in_an_overlap_while_a_third_load_waits_and_the_second_is_down():
+    rig, key = answered(max_tokens=900)
+    rig.ask()
+    rig.assign(load(1, a=DRAINING), load(2, b=SERVING), load(3, c=WAITING))
+    rig.report(1, "a", running=1, tokens_left=200)
+    rig.report(2, "b", healthy=False)
+    assert rig.ask("Hi", key=key, max_tokens=900).error is None
+    assert [each.ring for each in rig.opens] == [OLD, OLD]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its wait counts from its start")
+def test_a_gateway_whose_first_assignment_is_late_takes_the_resends_of_a_drain():
+    _, key = answered()
+    rig = Rig()
+    rig.silence(1, "a")
+    rig.wait(11)
+    hosts = {"a": "a:1", "b": "b:1"}
+    loads = load(1, a=DRAINING), load(2, b=SERVING)
+    # Not `assign`, which says first that an earlier assignment was in force until now.
+    rig.call("from_loader", SIGNER.sign(Assignment(1, 1, 2, loads, Tombstones(), hosts)))
+    rig.report(2, "b")
+    rig.wait(1)
+    rig.report(1, "a", running=1)
+    assert rig.ask("Hi", key=key).error is None

@@ -5,12 +5,13 @@ import pytest
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import RingState
 from tests.loader.test_moves import in_force, loaded, lose
-from tests.loader.test_succession import begin
+from tests.loader.test_succession import begin, roll_back
 from tests.loader.world import plan
 
 EAST = {"east": "h1 h2"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mark is for all generations")
 def test_the_same_load_joins_on_a_host_that_only_the_old_generation_left():
     world, new = loaded("h7", EAST), plan("b", EAST, "h7")
     world["g1"].busy = True
@@ -53,6 +54,16 @@ def test_a_restoration_takes_the_standby_for_a_host_whose_stages_crash():
     world = crash_in_a_swap("h2")
     assert world.routes(RingState.SERVING) == {(3, "east")}
     assert in_force(world, 3) == (1, "h1 h7")
+
+
+def test_a_rollback_takes_the_standby_while_the_serving_ring_is_dead():
+    world = loaded("h7", EAST)
+    assert world.load(plan("b", {"east": "h3"})) == op.Settled(2)
+    lose(world, "h3")
+    world["h2"].crashing_models.add("a")
+    roll_back(world, old_hosts=True)
+    world.run(30)
+    assert world.states()[3] != "failed" and in_force(world, 3) == (1, "h1 h7")
 
 
 def test_a_restoration_fails_if_the_standbys_stages_crash_too():

@@ -78,7 +78,8 @@ class Drains:
         """Whether the answer could outlast a drain whose end another ring is waiting for."""
         if ring.state != RingState.DRAINING or self.fits_in_drain(now, request, ring):
             return False
-        return any(view.state == RingState.WAITING for view in self._rings.views.values())
+        waiting = (view for view in self._rings.views.values() if view.state == RingState.WAITING)
+        return any(view.generation.load.plan.reload.strategy == "swap" for view in waiting)
 
     def is_wanted(self, now: float, ring: RingView, *, successor_up: bool) -> bool:
         """Whether this gateway may yet send the ring a request, though it has none there now.

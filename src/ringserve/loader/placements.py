@@ -26,8 +26,6 @@ def reconcile(review: Review, plan: Plan) -> tuple[Plan, tuple[str, ...]]:
         substitutions: dict[str, str] = {}
         for old in (host for host in ring.hosts if host in replaced):
             new = replaced[old]
-            if _stays_on(review, ring.name, old, new):
-                continue
             # A host of the plan may have come back as the standby, and then taken these stages.
             named = ring.standby if new in ring.hosts else {new}.intersection(ring.standby)
             taken = {*ring.hosts, *substitutions.values(), *review.state.resting_hosts}
@@ -61,17 +59,6 @@ def reconcile(review: Review, plan: Plan) -> tuple[Plan, tuple[str, ...]]:
         spares = tuple(host for host in proven if host in freed and host not in ring.standby)
         rings.append(replace(placed, standby=ring.standby + spares))
     return replace(plan, rings=tuple(rings)), tuple(notes.values())
-
-
-def _stays_on(review: Review, name: str, host: str, replacement: str) -> bool:
-    """Whether the newest ring of this name works on the host, though it could have moved too."""
-    namesakes = (each for each in review.state.rings() if each.id.ring == name)
-    ring = max(namesakes, key=lambda each: each.id.generation, default=None)
-    if not ring or ring.state != RingState.SERVING or ring.move or review.state.rests(ring):
-        return False
-    could_move = replacement in ring.ring.standby and replacement not in ring.hosts
-    works = host in review.fleet.agents and review.fleet.healthy(ring)
-    return host in ring.hosts and could_move and works
 
 
 def stranded_answers(review: Review, plan: Plan) -> tuple[str, ...]:

@@ -100,7 +100,9 @@ def _evidence(review: Review, ring: LiveRing) -> Evidence:
 def _ends_the_way_back(review: Review, ring: LiveRing) -> list[Suspicion]:
     """The one host where weights that have served cannot start, while nothing else serves."""
     goes_back = review.state.live[ring.id.generation].load.rolls_back
-    if not goes_back or ring.state != RingState.PLACING or review.state.answering():
+    if not goes_back or ring.state != RingState.PLACING:
+        return []
+    if any(map(review.fleet.healthy, review.state.answering())):
         return []
     failed = {
         host: f"stage {stage.index} cannot start: {stage.error}"
