@@ -146,18 +146,21 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A base backup under another loader passed for a crash](bug-base-backup-on-a-new-machine.md)
 - [A restored base backup lacked usage and said complete](bug-base-backup-with-no-later-load.md)
 - [A plug-in's big-endian weights changed their values in a stage](bug-big-endian-weights.md)
+- [A number with bounds lost its exponent](bug-bounded-number-loses-its-exponent.md)
 - [A brief drain made a failed load the standing one for good](bug-brief-drain-made-a-failed-load-standing.md)
 - [A canary was placed on a drained ring](bug-canary-on-drained-ring.md)
 - [Conversations under way crossed between a canary and the main generation](bug-canary-share-moves-conversations.md)
 - [`load --hold` changed a share past its guard, with no history](bug-canary-share-unguarded.md)
 - [A canary took conversations that were under way](bug-canary-takes-old-conversations.md)
 - [After an upgrade, `check --hosts` predicted no goodput](bug-check-ignores-costs-after-an-upgrade.md)
+- [A class such as `[\s-']` was refused](bug-class-with-space-and-hyphen.md)
 - [Ordinary schemas timed out once each had a process of its own](bug-cold-schemas.md)
 - [A full btrfs still killed stages in a compressed folder](bug-compressed-btrfs-killed-a-stage.md)
 - [One generation number named two sets of weights after every disk was put back](bug-copied-disks-reuse-generation.md)
 - [Four kinds of copy passed for the store itself](bug-copies-that-passed-for-the-store.md)
 - [A copy of a killed 0.6.0 loader's folder, put back in place, was not noticed](bug-copy-of-a-killed-loader-s-folder.md)
 - [A costly pattern failed in one attempt and passed in another](bug-costly-pattern-depends-on-attempt.md)
+- [A host whose stages crashed in a swap left nothing serving](bug-crashing-host-ends-swap.md)
 - [A reload of a crowded ring refused every new request](bug-crowded-reload-refuses-everyone.md)
 - [A cut body was billed for more than the piece that had begun](bug-cut-body-billed-ahead.md)
 - [A gateway that is cut off together with a ring goes on using weights that were rolled back or unloaded](bug-cut-off-gateway-old-weights.md)
@@ -179,6 +182,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [`drain` returned while the host still answered](bug-drain-returns-too-early.md)
 - [The hosts of a drained ring were problems in `status`](bug-drained-ring-hosts-are-problems.md)
 - [A rollback under `swap` stopped every ring in use if one was drained](bug-drained-ring-hurries-a-rollback.md)
+- [A host that dies while a drain waits loses the last ring's streams (open)](bug-drained-ring-loses-streams.md)
 - [A drained ring that was switched off counted as recovering](bug-drained-ring-recovers-for-ever.md)
 - [A dump under a running leader left every loader crashing](bug-dump-doubles-the-ledger.md)
 - [A dump that was restored under a running leader went unnoticed](bug-dump-restored-under-a-leader.md)
@@ -190,6 +194,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [After a loss of the store, an expired key could beat a later binding of the same key](bug-expired-key-beats-its-successor.md)
 - [Expiry dropped the usage of long answers, and of a paused loader](bug-expiry-dropped-live-usage.md)
 - [Expiry read every request while a run was silent](bug-expiry-read-every-request.md)
+- [An export by root left `cluster.json` unreadable to the nodes](bug-export-by-root-locked-out-nodes.md)
 - [An exported period changed when its digest was lost with the store and the only gateway's disk](bug-export-digest-lost-everywhere.md)
 - [A rebuilt ledger listed other accepted gaps for an exported period](bug-export-lists-other-accepted-gaps.md)
 - [A failed swap by amendment was not undone beside a drained or dead ring](bug-failed-amendment-beside-an-idle-ring.md)
@@ -207,12 +212,14 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Complete periods gained gaps that had nothing to do with them](bug-final-periods-reopened.md)
 - [48 strict tools with a `uri` field were refused](bug-formats-in-many-tools.md)
 - [A full btrfs killed a stage](bug-full-btrfs-killed-a-stage.md)
+- [A period that had not begun was complete](bug-future-period-was-complete.md)
 - [A gateway's credential could book rows, or end a host's log](bug-gateway-could-book-rows.md)
 - [Limits of gateways and credentials that stay](bug-gateway-is-trusted.md)
 - [A paused gateway gave new requests to rejected weights](bug-gateway-misses-rollback.md)
 - [A gateway of 0.5.0 that never returned left no gap](bug-gateway-of-050-never-returns.md)
 - [One gateway's read of a new keys file hid its writer from another](bug-gateways-hide-a-keys-file-s-writer.md)
 - [A host that was given up before `recover` never became a spare](bug-given-up-host-forgotten.md)
+- [A host that served the newest generation was treated as given up (open)](bug-given-up-host-that-serves.md)
 - [A client that closed only its sending half got tokens that were not billed](bug-half-close-gets-unbilled-tokens.md)
 - [A rollback that failed on its second ring could not be repeated](bug-half-failed-rollback.md)
 - [A resend by completion id ignored `Ringserve-Generation`](bug-header-ignored-in-resend.md)
@@ -226,6 +233,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A failed amendment was neither finished nor undone beside a drained or dead ring](bug-idle-ring-holds-up-a-failed-swap.md)
 - [A ring that was taken for idle still took requests](bug-idle-ring-takes-requests.md)
 - [A schema's impossible optional part ended an answer in 500](bug-impossible-optional-part.md)
+- [An `integer` with `enum` or `const` could be written `4.0`](bug-integer-constant-with-a-fraction.md)
 - [An interrupted resend passed for a first sending that had expired](bug-interrupted-resend-billed-twice.md)
 - [A loader that was cut off in a drain cut answers that had never paused](bug-isolated-loader-cuts-drain.md)
 - [A flipped bit in the journal was believed](bug-journal-flipped-bit.md)
@@ -238,6 +246,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A removed ring was retired at once if it shared a host with a kept one](bug-kept-ring-replaces-a-removed-one.md)
 - [A loader's restart left a hole in a gateway's copy of the keys](bug-key-copy-cut-off.md)
 - [A key that was lost with the store and the only gateway got a second answer](bug-key-lost-with-the-only-gateway.md)
+- [A key that is used again after a week has two bills (open)](bug-key-used-again-after-a-week.md)
 - [A resend by key got 429 in a swap](bug-keyed-resend-in-a-swap-gets-429.md)
 - [A step of the loader's clock billed keyed requests twice, or not at all](bug-keys-dated-on-another-clock.md)
 - [A revoked key worked while any process had the keys file open for writing](bug-keys-file-held-open.md)
@@ -271,6 +280,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [The longest silence cut and refused sound requests](bug-longest-silence-cuts-sound-requests.md)
 - [A lookahead or a recursive definition still led into a dead end](bug-lookahead-and-recursion-dead-ends.md)
 - [Three formats took invalid text](bug-loose-formats.md)
+- [A tool that is not strict got 400 for sound numeric keywords](bug-loose-tool-refused-for-a-number.md)
 - [A failed amendment was not undone if the journal was lost in its swap](bug-lost-journal-forgets-the-way-back.md)
 - [A lost journal gave a complete report without the runs that it had known](bug-lost-journal-forgot-runs.md)
 - [A lost journal lost a move that had only begun](bug-lost-journal-loses-a-begun-move.md)
@@ -294,6 +304,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A move onto a drained host took the last ring out](bug-move-onto-drained-host.md)
 - [An upgrade was taken for a restore if the folder had once been moved](bug-moved-folder-taken-for-a-restore.md)
 - [A store that was only moved refused an older release's exports](bug-moved-store-doubted-old-exports.md)
+- [`multipleOf` let invalid numbers through](bug-multiple-of-lets-invalid-numbers-through.md)
 - [A copy that named a canary drew a conversation there after its share had fallen](bug-named-copy-draws-to-a-smaller-canary.md)
 - [A copy that named the main generation took a conversation off a canary](bug-named-copy-takes-turn-off-canary.md)
 - [Requests that named their generation kept an empty ring draining](bug-named-requests-hold-a-drain.md)
@@ -306,6 +317,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A stage could not start on a full disk once the spare records were used](bug-no-spare-record-on-a-full-disk.md)
 - [A tokenizer's normalizer could make a control token of a user's text](bug-normalizer-makes-a-token.md)
 - [Parameters that may be null escaped a strict tool's schema](bug-nullable-parameters.md)
+- [A number near a bound gained a digit](bug-number-near-a-bound-gains-a-digit.md)
 - [Beside an old gateway that was cut off, a reload never ended](bug-old-gateway-holds-a-drain.md)
 - [After `rollback --old-hosts`, a standby that the plan named was struck from it](bug-old-hosts-rollback-loses-a-standby.md)
 - [After a restore, a generation that had been replaced answered again](bug-old-journal-revives-generation.md)
@@ -339,11 +351,14 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Reasoning did not reach templates that call it thinking](bug-reasoning-as-thinking.md)
 - [A rebuilt ledger changed periods that had been complete](bug-rebuilt-ledger-changed-complete-periods.md)
 - [A rebuilt ledger refused a period that had left a late resend out](bug-rebuilt-ledger-counts-a-left-out-resend.md)
+- [A rebuilt ledger dropped the log of a stopped host that returned days later](bug-rebuilt-ledger-dropped-a-stopped-hosts-log.md)
 - [A rebuilt ledger dropped the tokens of a stream whose 0.5.0 gateway was killed](bug-rebuilt-ledger-drops-a-killed-050-stream.md)
 - [A rebuilt ledger called 0.5.0's usage complete without a gateway's tokens](bug-rebuilt-ledger-ignored-050-gateways.md)
 - [A refused request stayed `unknown` in usage](bug-refused-stays-unknown.md)
+- [After a failed rollback, the loader loaded the rejected weights again](bug-rejected-weights-are-restored.md)
 - [After all hosts had slowed, a reload moved one of them](bug-reload-singles-out-a-host.md)
 - [A request that was repeated often froze the head later](bug-repeated-request-freezes-head.md)
+- [A repeated rollback did not join the first, and dropped a ring](bug-repeated-rollback-drops-a-ring.md)
 - [A failed rollback, repeated, went one load further back](bug-repeated-rollback-goes-further.md)
 - [`replace` cut the answer of a gateway that was cut off from the loader](bug-replace-cuts-unheard-gateway.md)
 - [While a `replace` loaded its stages, a lost host got no standby](bug-replace-holds-up-a-standby.md)
@@ -355,11 +370,13 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A resend after a rollback got 429, or the rejected weights](bug-resend-after-rollback.md)
 - [A resend was counted twice once its first sending was forgotten](bug-resend-counted-twice.md)
 - [A resend drew other requests to a canary](bug-resend-draws-others-to-a-canary.md)
+- [One resend kept a swap silent for its whole length](bug-resend-prolongs-a-swap.md)
 - [A resend by the client's own key first ran on the newer generation](bug-resend-runs-on-newer-generation.md)
 - [In an upgrade, an older gateway that had been restarting refused a true resend](bug-resend-to-a-restarting-older-gateway.md)
 - [A resend under a loader with a slower clock took the first sending's bill back](bug-resend-under-slower-clock-unbilled.md)
 - [A resend with another label or `model` was answered](bug-resend-with-another-label.md)
 - [A resend with another `cache_salt` was answered](bug-resend-with-another-salt.md)
+- [Resends kept the drain of a dead ring open](bug-resends-hold-a-dead-drain.md)
 - [A waiting amendment was made again after a loader's restart](bug-resent-change-is-made-twice.md)
 - [Across the upgrade, a resend with a name or several text parts got 422](bug-resent-chat-refused-across-the-upgrade.md)
 - [Other writers could use up the journal's reserve](bug-reserve-taken.md)
@@ -408,6 +425,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Stages moved to a host that the plan did not name](bug-spare-that-no-plan-names.md)
 - [A standby's fault ended a restoration](bug-standby-ends-restoration.md)
 - [In a drain, a standby that was in use got a second host's stages](bug-standby-in-use-taken-again.md)
+- [A standby was refused while an old answer drained there, and nothing answered](bug-standby-waits-for-a-drain.md)
 - [A load that never had all traffic for good counted as the standing one](bug-standing-load-that-never-stood.md)
 - [`status --check` exited 3 when no gateway could answer](bug-status-misses-no-service.md)
 - [A steady reader of about 2 KB/s is dropped (open)](bug-steady-reader-looks-idle.md)
@@ -443,6 +461,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [`unload` did not name a host whose former machine still had the stages](bug-two-machines-one-name.md)
 - [Two restarts of PostgreSQL were taken for a restore](bug-two-restarts-taken-for-a-restore.md)
 - [A key that was never answered got 410](bug-unanswered-key-gets-410.md)
+- [The undo of an amendment withdrew a canary that answered everything](bug-undo-destroys-a-canary.md)
 - [Two loads were undone needlessly, and one was not](bug-undone-for-the-wrong-reason.md)
 - [An `unload` or `undrain` that no node had heard was lost with the journal](bug-unheard-command-lost-with-the-journal.md)
 - [The loader restored weights that were unloaded](bug-unloaded-weights-restored.md)
@@ -466,6 +485,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [`status` could not tell upgraded nodes from those of 0.6.0](bug-version-hides-an-upgrade.md)
 - [An answer that waited for its turn got short prompts refused](bug-waiting-turn-refuses-short-prompts.md)
 - [A request's wait followed rings that could not answer it](bug-waits-by-other-rings.md)
+- [A line break after a call forced another call](bug-white-space-forces-another-call.md)
 - [A node that had lost its assignment vouched for a lost journal](bug-witness-that-lost-its-assignment.md)
 - [A node that could not store its assignments vouched for a lost journal](bug-witness-with-a-full-disk.md)
 - [A gateway that was paused through a reload said that no model was loaded](bug-woken-gateway-says-no-model.md)
