@@ -92,3 +92,62 @@ def test_a_gateway_that_loses_its_assignment_after_it_has_vouched_opens_no_perio
         come_back(books, "g", blank=blank)
         assert is_vouched_for(books)
         books.now += 1
+
+
+@pytest.mark.parametrize("until", [NOW + 25, NOW + 41])
+def test_a_gateway_that_was_written_off_and_returns_blank_opens_no_exported_period(until):
+    books = after_a_loss("h1", "g")
+    books.silent.add("g")
+    books.checkpoint()
+    for gap in books.ask()[1].gaps:
+        books.ledger.accept(gap.id, books.now)
+    assert not books.gaps(until=until)
+    books.now += 1
+    books.restart("g", closing=True)
+    number = books.runs["g"]
+    books.journal[number] = replace(books.journal[number], came_blank=True)
+    books.checkpoint()
+    assert not books.gaps(until=until)
+    assert (LOST in books.gaps()) == (until < NOW + 40)
+
+
+@pytest.mark.xfail(strict=True, reason="the ledger cannot tell which memory a run came with")
+def test_a_gateway_that_started_once_on_an_empty_folder_vouches_when_its_own_is_back():
+    books = after_a_loss("h1", "g")
+    come_back(books, "h1", blank=False)
+    old = books.runs["g"]
+    number = max(books.runs.values()) + 1
+    books.runs["elsewhere"] = number
+    books.journal[number] = replace(
+        books.journal[old], number=number, since=books.now, came_blank=True
+    )
+    books.share()
+    books.now += 1
+    come_back(books, "g", blank=False)
+    assert is_vouched_for(books)
+
+
+@pytest.mark.parametrize(
+    "fast_s",
+    [
+        0,
+        pytest.param(
+            6 * 3600, marks=pytest.mark.xfail(strict=True, reason="the loss keeps its future time")
+        ),
+    ],
+)
+def test_a_run_that_began_after_a_loss_does_not_vouch_for_it_under_any_clock(fast_s):
+    books = Books(InMemory(), ["g"])
+    remembered = dict(books.journal)
+    books.checkpoint(2)
+    books.silent.add("g")
+    books.begin("h6")
+    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW + 10)))
+    books.journal = remembered
+    books.now = NOW + 40 + fast_s
+    books.lose_ledger(forgetting=True, journal_at=0)
+    books.now = NOW + 50
+    books.ledger.follow_clock(lambda: books.now)
+    books.restart("g", closing=True)
+    books.share()
+    assert not is_vouched_for(books)

@@ -51,3 +51,26 @@ def test_a_new_head_s_copy_of_a_request_that_waited_changes_no_closed_period(tmp
         book(scribe)
     assert books.export(**period) == ([], [])
     assert [line["completed"] for line in books.ask("tenant")[0]] == [1]
+
+
+@pytest.mark.parametrize("others_reported", [True, False])
+def test_a_ring_given_under_a_fast_clock_hides_no_gap_once_the_clock_is_right(others_reported):
+    books = Books(InMemory(), ["g", "h6"])
+    books.checkpoint(10)
+    books.leave("h6")
+    books.silent.add("h6")
+    number = books.runs["h6"]
+    books.now += 6 * 3600
+    rest = NOW + 10, books.now
+    busy = replace(books.journal[number], idle_since=NEVER, revised_at=books.now, rest=rest)
+    books.journal[number] = busy
+    books.share()
+    if others_reported:
+        books.checkpoint()
+    books.now = NOW + 20
+    books.ledger.follow_clock(lambda: books.now)
+    books.checkpoint(10)
+    assert books.gaps() == "host h6 did not report"
+    assert books.only_gap().since == NOW + 20
+    # A node's memory must not bring the old time back.
+    assert busy.merge(books.journal[number]).rest == (NOW + 10, NOW + 20)

@@ -114,7 +114,8 @@ class Ledger:
                     account = accounts.setdefault(number, Account(run))
                     account.run = account.run.merge(run)
                     changed.append(account)
-            write_accounts(db, changed + vouching.weigh(accounts.values()))
+            ((closed,),) = db.execute("SELECT closed FROM usage_ledger")
+            write_accounts(db, changed + vouching.weigh(accounts.values(), closed))
             forgot_at = last_restart(db)
             ended = {n for n, a in accounts.items() if a.whole or a.is_written_off(forgot_at)}
             ended.discard(FORGOTTEN)

@@ -5,6 +5,8 @@ then. Nobody here knows which clock was right, so closed periods stay closed, an
 begins or ends in the time that comes twice is in doubt, until an operator accepts that.
 """
 
+import math
+
 from msgspec.structs import replace
 
 from ringserve.protocol.usage import NEVER, SKEW_S
@@ -15,18 +17,22 @@ from ringserve.usage.tables import add_gap
 
 
 def follow(db: Database, now: float) -> float:
-    """Return the latest time that any run is still booked through, or began at."""
+    """Return the latest time that any run is still booked through, began at or rested until."""
     accounts = [each for each in read_accounts(db).values() if each.run.since < NEVER]
     ((closed, latest),) = db.execute("SELECT closed, gateways_through FROM usage_ledger")
     if not db.execute(
         "SELECT 1 FROM usage_gaps WHERE cause = ? AND until >= ?", (gaps.CLOCK, closed)
     ):
         latest = max(latest, closed)
-    latest = max([latest, *(each.booked_through for each in accounts)])
+    latest = max([latest, *(max(each.booked_through, each.run.rest[1]) for each in accounts)])
     if latest <= now + SKEW_S:
         return latest
     for account in accounts:
         run = account.run
+        if run.rest[1] > now:
+            # This outranks the run's other copies, but no change that the journal makes meanwhile.
+            revised_at = math.nextafter(run.revised_at, math.inf)
+            run = replace(run, rest=(min(run.rest[0], now), now), revised_at=revised_at)
         cuts = (
             replace(cut, resumed_at=now) if now < cut.resumed_at < NEVER else cut
             for cut in run.cuts
