@@ -35,7 +35,7 @@ class Books:
 
     def begin(self, node):
         self.runs[node] = number = max(self.runs.values(), default=0) + 1
-        self.journal[number] = Run(number, "gateway" if node == "g" else "agent", node, self.now)
+        self.journal[number] = Run(number, role_of(node), node, self.now)
         self.share()
 
     def leave(self, node):
@@ -55,7 +55,7 @@ class Books:
         packed = pack(Entry(self.now, parts=parts, **fields))
         self.positions[run] += skip + LENGTH.size + len(packed)
         report = Report(run, after, after + skip, self.positions[run], [packed])
-        return Arrival("gateway" if node == "g" else "agent", node, self.now, report)
+        return Arrival(role_of(node), node, self.now, report)
 
     def report(self, node, *parts, **fields):
         arrival = self.arrival(node, *parts, **fields)
@@ -143,3 +143,7 @@ class Books:
 
 def replace_time(arrival, at):
     return Arrival(arrival.role, arrival.node, at, arrival.report)
+
+
+def role_of(node):
+    return "gateway" if node in ("g", "g2") else "agent"

@@ -69,4 +69,4 @@ def test_a_key_that_is_used_again_after_a_week_has_the_same_bill_in_a_rebuilt_le
     books.now += 1
     books.lose_ledger()
     books.checkpoint(1)
-    assert bill(books) == live or books.gaps()
+    assert bill(books) == live

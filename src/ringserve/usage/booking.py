@@ -21,6 +21,7 @@ import numpy.typing as npt
 from msgspec.structs import replace
 
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.keys import RETENTION_S as KEY_LIFETIME_S
 from ringserve.protocol.usage import (
     NEVER,
     RANGE,
@@ -65,6 +66,7 @@ MAX_ATTEMPTS = 8
 MAX_ENTRY_BYTES = 4 << 20
 FACTS_AT_ONCE = 1000
 """Few enough that their objects stay in the processor's cache, and die before a collection."""
+KEY_USED_AGAIN = "an expired key was used again, and an earlier ledger may have billed that anew"
 _DATED = np.dtype([*RANGE.descr, ("at", "<f8"), ("layer", "<u4"), ("ring", "<u4")])
 """A range with its date. `ring` is a place in `Booking._rings`."""
 _FIRST_ARRAY_BYTE = 0x90
@@ -105,6 +107,8 @@ class _News(msgspec.Struct, gc=False):
     """When its key was bound, if a resend says so. Later work is no first sending's."""
     has_first_sending: bool = False
     """By its gateway's own word, a sending that was no resend has passed on a token."""
+    first_sendings: tuple[tuple[float, float], ...] = ()
+    """When each of those arrived, and its date, if an earlier ledger may have billed it."""
 
 
 class _Dating(NamedTuple):
@@ -301,6 +305,8 @@ class Booking:
                 news.bound_at = min(news.bound_at, delivery.first_sent)
         elif not is_copy:  # An older head's copy calls nothing a resend.
             news.has_first_sending |= delivery.completion_tokens > 0
+            if at < self._forgot_at and delivery.completion_tokens:
+                news.first_sendings += ((began, at),)
         news.completion_id = delivery.completion_id
 
     def _about(self, key: Key, tenant: int, began: float, at: float) -> _News:
@@ -382,6 +388,8 @@ class Booking:
             # Safeguard: a report that is older than its details is not booked
             if news.began <= self._horizon and not self._drop_aged(key, request, news):
                 continue
+            if self._forgot_at:
+                self._doubt_reused_key(key, request, news)
             self._apply(key, request, news)
             if not request.claims and key in self._unwitnessed:
                 add_gap(db, "", NO_OUTCOMES, key[1], news.first, news.latest)
@@ -436,6 +444,18 @@ class Booking:
             cause = "a node reported requests after their details had expired"
             add_gap(self._db, "", cause, key[1], news.first, news.latest)
         return bool(news.ranges or news.claims)
+
+    def _doubt_reused_key(self, key: Key, request: Request, news: _News) -> None:
+        """A key that is bound anew gives the same id. No log says whether the details were gone."""
+        expired_at = min(request.first, news.first) + KEY_LIFETIME_S
+        dates = [at for began, at in news.first_sendings if began > expired_at]
+        is_no_resend = not (request.orphan or request.presumed_at)
+        # The later sending's log may have come first.
+        if expired_at < request.first < self._forgot_at and is_no_resend and _has_tokens(request):
+            dates.append(request.first)
+        if dates:
+            until = max(request.latest, news.latest)
+            add_gap(self._db, "", KEY_USED_AGAIN, key[1], min(dates), until)
 
     def _apply(self, key: Key, request: Request, news: _News) -> None:
         if delays := self._delays.get(key):
