@@ -30,12 +30,12 @@ def rebuild(books, order=()):
     books.checkpoint(1)
 
 
-def send_through_two_gateways(books, later_s, **resend):
+def send_through_two_gateways(books, later_s, tokens=3, **resend):
     books.report("h1", part("east", 3, (1, 1, 0, 10, NOW)))
     books.deliver(ended(1, "completed"))
     books.checkpoint(later_s)
     books.report("h2", part("east", 3, (1, 2, 0, 10, books.now)))
-    word = replace(ended(1, "completed", began=books.now), **resend)
+    word = replace(ended(1, "cancelled", began=books.now, tokens=tokens), **resend)
     books.deliver(word, node="h2")
     books.begin("g2")
     books.deliver(word, node="g2")
@@ -58,9 +58,10 @@ def test_only_the_later_sendings_time_has_the_gap_and_it_can_be_accepted(books):
 
 
 @pytest.mark.parametrize("order", ORDERS, ids="-".join)
-def test_the_gap_comes_in_any_order_of_the_logs(order):
+@pytest.mark.parametrize("tokens", [0, 3])
+def test_the_gap_comes_in_any_order_of_the_logs(order, tokens):
     books = Books(InMemory())
-    send_through_two_gateways(books, 8 * DAY_S)
+    send_through_two_gateways(books, 8 * DAY_S, tokens)
     rebuild(books, order)
     assert DOUBT in books.gaps()
 

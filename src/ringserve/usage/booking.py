@@ -108,7 +108,7 @@ class _News(msgspec.Struct, gc=False):
     has_first_sending: bool = False
     """By its gateway's own word, a sending that was no resend has passed on a token."""
     first_sendings: tuple[tuple[float, float], ...] = ()
-    """When each of those arrived, and its date, if an earlier ledger may have billed it."""
+    """The arrival and date of each that is called no resend, if an earlier ledger may have it."""
 
 
 class _Dating(NamedTuple):
@@ -305,7 +305,7 @@ class Booking:
                 news.bound_at = min(news.bound_at, delivery.first_sent)
         elif not is_copy:  # An older head's copy calls nothing a resend.
             news.has_first_sending |= delivery.completion_tokens > 0
-            if at < self._forgot_at and delivery.completion_tokens:
+            if at < self._forgot_at:
                 news.first_sendings += ((began, at),)
         news.completion_id = delivery.completion_id
 
@@ -449,9 +449,8 @@ class Booking:
         """A key that is bound anew gives the same id. No log says whether the details were gone."""
         expired_at = min(request.first, news.first) + KEY_LIFETIME_S
         dates = [at for began, at in news.first_sendings if began > expired_at]
-        is_no_resend = not (request.orphan or request.presumed_at)
         # The later sending's log may have come first.
-        if expired_at < request.first < self._forgot_at and is_no_resend and _has_tokens(request):
+        if expired_at < request.first < self._forgot_at and request.claims and not request.orphan:
             dates.append(request.first)
         if dates:
             until = max(request.latest, news.latest)
