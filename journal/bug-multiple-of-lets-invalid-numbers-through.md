@@ -10,7 +10,7 @@ Found by an independent tester, a model: part `t-clients`, `schema-numbers.py`.
 
 **Test.** `test_just_the_valid_decimals_can_be_written`.
 
-**Cost.** Only under version 5 of the rules, so a running generation needs a new load. Steps such as 20011 or 604800 over a wide range are refused now. A grammar with a step can take 100 kB, where it took 100 bytes.
+**Cost.** Only under version 5 of the rules, so a running generation needs a new load. Steps such as 1000003 over a wide range are refused now. A running generation still takes them, and its answers are not checked against them. A grammar with a step can take 100 kB, where it took 100 bytes.
 
 **Wrong guess.** The first attempt guarded only the 32 bits. With a step of 1000003, a test grew to 17 GB inside llguidance.
-The limits on remainders come from trying steps. Under them, 65536 with a `maximum` of 1e12 can still prove too costly within an answer.
+The limits on remainders come from trying steps. The first limits were [too strict](bug-large-steps-refused.md).

@@ -47,6 +47,18 @@ def is_valid(schema, text):
     return all(CHECKS[name](Fraction(text), Fraction(repr(schema[name]))) for name in given)
 
 
+def may_be_written(schema, text):
+    """No zeros may follow the last place of a step, or of an outer bound with a fraction."""
+    if not is_valid(schema, text):
+        return False
+    value = Decimal(text)
+    outer = schema.get("maximum" if value > 0 else "minimum", 0)
+    last = schema.get("multipleOf", outer if outer % 1 and value == Decimal(repr(outer)) else None)
+    if last is None:
+        return True
+    return value.as_tuple().exponent >= min(0, Decimal(repr(last)).normalize().as_tuple().exponent)
+
+
 def drawn(random, steps):
     schema = {"type": random.choice(["number", "number", "integer"])}
     ends = sorted(random.choice(BOUNDS) * random.choice([1, 1, -1]) for _ in range(2))
@@ -78,7 +90,7 @@ def test_just_the_valid_decimals_can_be_written(steps, seed):
         schema = drawn(random, steps)
         matcher = compiled({"anyOf": [schema, {"type": "null"}]})
         for text in near(schema, random):
-            assert takes(matcher, text) == is_valid(schema, text), (schema, text)
+            assert takes(matcher, text) == may_be_written(schema, text), (schema, text)
         for text in {wandered(matcher, random) for _ in range(10)} - {"null"}:
             assert is_valid(schema, text), (schema, text)
 
@@ -95,7 +107,7 @@ def test_a_step_with_many_digits_lets_nothing_invalid_through(step, bounds):
         assert is_valid(schema, text), text
 
 
-@pytest.mark.parametrize("step", [20011, 1000003, 399999999, 12345.67, 1.234567e-10, 1e-300])
+@pytest.mark.parametrize("step", [1000003, 399999999, 500000003, 1.234567e-10, 1e-300])
 def test_a_step_that_cannot_be_enforced_is_refused_unless_a_tool_is_not_strict(step):
     schema = closed("a", a=NUMBER | {"multipleOf": step, "minimum": 0})
     with pytest.raises(PromptError, match="multipleOf"):
@@ -113,7 +125,7 @@ def test_a_step_that_cannot_be_enforced_is_refused_unless_a_tool_is_not_strict(s
         (NUMBER | {"enum": [4]}, ["4", "4.0"], ["40"]),
         (NUMBER | {"minimum": 0}, ["0.5e-3", "12e3", "0e0", "-0", "-0.0"], ["-0.5e-3"]),
         (NUMBER | {"minimum": -1, "maximum": 1}, ["-0.5e-3", "5e-1"], ["0.5e1", "12e-1"]),
-        (NUMBER | {"minimum": 0, "multipleOf": 5}, ["-0", "5.0"], ["-5"]),
+        (NUMBER | {"minimum": 0, "multipleOf": 5}, ["-0", "5"], ["-5", "5.0"]),
         (WHOLE | {"minimum": 0, "multipleOf": 5}, ["0", "5"], ["-0", "5.0"]),
         (NUMBER | {"minimum": 20}, ["25e3", "2e1"], ["25e-1"]),
         (NUMBER | {"minimum": 5e-324}, ["0.001", "1e-99"], ["0", "0.0"]),
@@ -133,7 +145,40 @@ def test_an_ordinary_step_is_exact(step, bounds):
     schema = NUMBER | bounds | {"multipleOf": step}
     matcher = compiled(schema)
     for text in near(schema, Random(0)):
-        assert takes(matcher, text) == is_valid(schema, text), text
+        assert takes(matcher, text) == may_be_written(schema, text), text
+
+
+@pytest.mark.parametrize(
+    ("schema", "text"),
+    [
+        ({"multipleOf": 0.01}, "19.98"),
+        ({"multipleOf": 0.25, "minimum": 0}, "0.50"),
+        ({"multipleOf": 0.5}, "2.5"),
+        ({"maximum": 0.5}, "0.5"),
+        ({"minimum": -2.25}, "-2.25"),
+        pytest.param(
+            {"maximum": 1},
+            "1." + "0" * 50,
+            marks=pytest.mark.xfail(strict=True, reason="any zeros may follow a whole bound"),
+        ),
+    ],
+)
+def test_a_model_that_wants_another_digit_is_not_led_into_zeros(schema, text):
+    matcher = compiled(NUMBER | schema)
+    assert takes(matcher, text) and not takes(matcher, text + "0")
+
+
+@pytest.mark.parametrize("step", [20011, 131072, 604800, 2**20, 31536000])
+def test_a_large_step_that_version_4_enforced_is_enforced(step):
+    matcher = compiled(WHOLE | {"minimum": 0, "multipleOf": step})
+    assert takes(matcher, str(step * 2)) and not takes(matcher, str(step * 2 + 10))
+
+
+@pytest.mark.parametrize("step", [65536, 2**20])
+@pytest.mark.parametrize("maximum", [2**36, 2**53 - 1])
+def test_a_step_that_would_fail_within_the_answer_is_refused(step, maximum):
+    with pytest.raises(PromptError, match="multipleOf"):
+        text_of(WHOLE | {"minimum": 0, "maximum": maximum, "multipleOf": step})
 
 
 def test_an_optional_number_with_no_multiple_in_its_range_is_left_out():
@@ -173,3 +218,8 @@ def test_version_4_keeps_its_numbers(schema, text):
 )
 def test_every_valid_number_can_be_written(schema, text):
     assert takes(compiled(NUMBER | schema), text)
+
+
+@pytest.mark.xfail(strict=True, reason="an older generation keeps its grammar for such a step")
+def test_version_4_enforces_a_step_past_32_bits():
+    assert takes(compiled(WHOLE | {"minimum": 0, "multipleOf": 469762048}, 4), "469762048")

@@ -252,6 +252,17 @@ def test_a_gateway_that_lacks_a_generation_s_rules_refuses_it(tmp_path, monkeypa
         Llama().tokenizer(tmp_path, pin)
 
 
+@pytest.mark.parametrize("version", [1, 4])
+def test_a_generation_of_an_earlier_release_keeps_taking_its_steps(tmp_path, version):
+    scripted(tmp_path, ["<:>", '{"a":', "null", "}"])
+    size = {"type": "integer", "minimum": 0, "multipleOf": 2**26 * 7}
+    form = {"type": "json_schema", "schema": {"type": "object", "properties": {"size": size}}}
+    found = choice(of_version_1(tmp_path, version), response_format=form)
+    assert (found["message"]["content"], found["finish_reason"]) == ('{"a":null}', "stop")
+    with pytest.raises(ApiError, match="multipleOf"):
+        choice(Reference(tmp_path), response_format=form)
+
+
 def test_a_generation_of_an_earlier_release_keeps_its_prompts(tmp_path):
     names = ("reasoning_content", "thinking", "reasoning")
     printed = "|".join(f"{{{{ messages[-1].{name} }}}}" for name in names)

@@ -184,8 +184,15 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
     pinned = None
     with blaming("tools" if constraint.schema is None else "response_format"):
         shape = constraint, features.call_format, bool(calling and calling.thinking)
-        in_force = newest = grammar(*shape, NEWEST, knows_thinking)
-        if (version := getattr(features, "version", NEWEST)) < NEWEST:
+        version = getattr(features, "version", NEWEST)
+        try:
+            in_force = newest = grammar(*shape, NEWEST, knows_thinking)
+        except PromptError:
+            if version > 4:
+                raise
+            # Version 5 refuses some steps that a running generation has been taking.
+            in_force = newest = grammar(*shape, 4, knows_thinking)
+        if version < NEWEST:
             in_force = grammar(*shape, version, knows_thinking)
             if calling or in_force != newest:
                 pinned = Pinned(version, in_force, newest)

@@ -1,4 +1,8 @@
-"""Exact patterns for decimals with no sign and no exponent. Each may have any zeros at its end."""
+"""Exact patterns for decimals with no sign and no exponent.
+
+A number ends at the last place of a step, or of an upper bound with a fraction. If zeros could
+follow, a model that wanted one more digit would write them without end.
+"""
 
 import functools
 import math
@@ -11,7 +15,7 @@ PLACES = 40
 """A bound counts to so many digits on each side of the point, and is moved inwards to fit."""
 _MAX_STATES = 1000
 """Bounds the terminals for one range of multiples: about one for each place and remainder."""
-_ONLY_ZEROS = r"(\.0+)?"
+_ONLY_ZEROS = "0+"
 
 _State = tuple[int, int, int]
 """The least and the greatest value that the remaining digits may have, and how many remain."""
@@ -70,11 +74,11 @@ def _fraction(low: Fraction, high: Fraction, low_open: bool, high_open: bool) ->
     """One or more digits after the point, and whether there may also be none."""
     may_end = not (low or low_open)
     if not high:
-        return "0+", may_end
+        return _ONLY_ZEROS, may_end
     if not low and high == 1:
         return "0*[1-9][0-9]*" if low_open else "[0-9]+", may_end
     options = [
-        f"[{first}-{last}]({digits}){'?' * ends}"
+        f"[{first}-{last}]" + ("" if digits == _ONLY_ZEROS else f"({digits}){'?' * ends}")
         for first, last, (digits, ends) in _split(low * 10, high * 10, low_open, high_open)
     ]
     return either(options), may_end
@@ -91,7 +95,7 @@ def can_list(step: Fraction, first: int, last: int) -> bool:
     return _automaton(step, first, last) is not None
 
 
-def multiples(rules: Rules, step: Fraction, first: int, last: int, whole: bool) -> str:
+def multiples(rules: Rules, step: Fraction, first: int, last: int) -> str:
     """A terminal for `first` to `last` times the step, if `can_list` says that there is one."""
     starts, moves = _automaton(step, first, last) or ([], {})
     places = places_of(step)
@@ -103,7 +107,7 @@ def multiples(rules: Rules, step: Fraction, first: int, last: int, whole: bool) 
             digits = [digit for digit, _ in run]
             options.append(f"/[{''.join(map(str, digits))}]/ {names[then]}")
         if not width:
-            names[state] = "" if whole else rules.terminal("/0*/" if places else f"/{_ONLY_ZEROS}/")
+            names[state] = ""
             continue
         point = '"." ' * (width == places)
         may_end = width <= places and not least

@@ -21,9 +21,10 @@ _LARGEST_FRACTION = 10**18
 _LONGEST_WHOLE = 10**40 - 1
 _LONGEST_MULTIPLES = _LONGEST_WHOLE, 10**20 - 1
 """The first of these under which a step's multiples can be listed."""
-_MAX_REMAINDERS = 2**16
-_MAX_BEYOND_TENS = 10_000
-"""Past these, with and without a step's factors 2 and 5, llguidance runs out of time or fuel."""
+_MAX_BEYOND_TENS = 2**18
+"""Past this, without a step's factors 2 and 5, llguidance runs out of time."""
+_MANY_REMAINDERS = 2**16
+"""With so many remainders, between two bounds, it runs out of fuel in the answer."""
 _EXPONENTS = range(-99, 100)
 _ANY_NUMBER = r"/-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]+)?/"
 _INFINITY = Decimal("Infinity")
@@ -199,21 +200,22 @@ def _multiples(rules: Rules, span: Span, step: Fraction, whole: bool) -> str | N
         if not runs and longest == _LONGEST_WHOLE:
             return None
         if runs and all(decimals.can_list(step, first, last) for _, first, last in runs):
-            options = (sign + decimals.multiples(rules, step, a, b, whole) for sign, a, b in runs)
+            options = (sign + decimals.multiples(rules, step, a, b) for sign, a, b in runs)
             return rules.terminal("|".join(options))
-    if not _llguidance_can_divide(step):
+    if not _llguidance_can_divide(step, span):
         raise SchemaError("a `multipleOf` has too many digits for so wide a range")
     return _decimals(rules, replace(span, step=step), "integer" if whole else "number")
 
 
-def _llguidance_can_divide(step: Fraction) -> bool:
+def _llguidance_can_divide(step: Fraction, span: Span) -> bool:
     """It finds a step's digits by multiplying a float, and keeps remainders in 32 bits.
 
     For each mask it searches the remainders of whole parts, until one is near a multiple.
     """
     remainders = step.numerator
     beyond_tens = remainders // math.gcd(remainders, 10**16)
-    if step > 10 and (remainders > _MAX_REMAINDERS or beyond_tens > _MAX_BEYOND_TENS):
+    lacks_fuel = remainders >= _MANY_REMAINDERS and span.low.is_finite() and span.high.is_finite()
+    if step > 10 and (lacks_fuel or beyond_tens > _MAX_BEYOND_TENS * step.denominator):
         return False
     places = decimals.places_of(step)
     stride = step * 10**places
