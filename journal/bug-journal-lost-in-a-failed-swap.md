@@ -6,8 +6,6 @@
 
 **Cause.** By the code, the recovered state has the old ring only in the completion's plan, where `before_amendment` does not look.
 
-**Fix.** It came [later](bug-lost-journal-forgets-the-way-back.md).
+**Fix.** None. One was [tried and undone](bug-lost-journal-forgets-the-way-back.md).
 
-**Test.** `test_a_failed_amendment_is_undone_though_the_journal_was_lost_in_its_swap` in `tests/loader/test_ways_back.py` failed until then.
-
-**Cost.** That of the later fix.
+**Test.** `test_a_failed_amendment_is_undone_though_the_journal_was_lost_in_its_swap` in `tests/loader/test_ways_back.py` is expected to fail.

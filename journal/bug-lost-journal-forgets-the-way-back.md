@@ -1,20 +1,14 @@
-# A failed amendment was not undone if the journal was lost in its swap
+# A failed amendment is not undone if the journal is lost in its swap
 
-**Found by** an independent tester, a model. It was a known issue.
+**Found by** an independent tester, a model. It is a known issue.
 
-**How it showed.** An amendment under `swap` had stopped every ring, the journal was lost, and the new rings failed. Nothing
-answered.
+**How it shows.** An amendment under `swap` has stopped every ring, the journal is lost, and the new rings fail. Nothing answers.
 
-**Cause.** Nodes do not remember retired rings, so the journal saw no ring that the swap had stopped.
+**Cause.** Nodes do not remember retired rings, so the journal sees no ring that the swap has stopped.
 
-**Fix.** If the journal has missed a part of the load, knows of no way back, and no ring serves, the rings of the last completion
-come back. Gateways remember those.
+**Tried and undone.** The rings of the last completion, which gateways remember, came back if no ring served. That
+[restored weights that had been rolled back](bug-lost-journal-restores-rejected-weights.md), which is worse. It also did not help
+beside a kept ring that is dead or drained, as a reviewer, a model, showed on the core.
 
-**Tests.** `test_a_failed_amendment_is_undone_though_the_journal_was_lost_in_its_swap` in `tests/loader/test_ways_back.py` failed
-without the fix. The next test shows that an amendment which starts after all is left alone.
-
-**Cost.** If an amendment in between never completed, the rings that come back are older than those that served last.
-
-**Still open.** A kept ring that is dead or drained still counts as serving, and so hides the way back after a lost journal. A reviewer, a model,
-showed it on the core, and not on processes. No fix has been tried.
-`test_a_failed_amendment_is_undone_beside_a_kept_ring_that_takes_no_request` is expected to fail where the journal is lost.
+**Tests.** `test_a_failed_amendment_is_undone_though_the_journal_was_lost_in_its_swap` in `tests/loader/test_ways_back.py` is
+expected to fail unless the old ring still drains. So is the next test, where the journal is lost.

@@ -80,7 +80,12 @@ def test_a_rollback_to_the_old_hosts_keeps_the_standby_that_their_plan_names():
     assert serving(world) == {("a", "h2")}
 
 
-@pytest.mark.parametrize("draining", [False, True])
+HIDDEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the journal knew the way back"
+)
+
+
+@pytest.mark.parametrize("draining", [pytest.param(False, marks=HIDDEN), True])
 def test_a_failed_amendment_is_undone_though_the_journal_was_lost_in_its_swap(draining):
     world = loaded("a", strategy="swap")
     world["h2"].slow_starts.add("a")
@@ -93,11 +98,6 @@ def test_a_failed_amendment_is_undone_though_the_journal_was_lost_in_its_swap(dr
     world["h2"].crashing_models.add("a")
     world.run(200)
     assert serving(world) == {("a", "h1")}
-
-
-HIDDEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the kept ring counts as serving, so none was lost"
-)
 
 
 @pytest.mark.parametrize("journal", ["kept", pytest.param("lost", marks=HIDDEN)])
@@ -310,7 +310,8 @@ def test_a_rollback_keeps_a_swapped_ring_that_has_gone_beside_one_that_answers()
     test_a_rollback_keeps_the_ring_that_an_amendment_is_swapping(drained=False, busy=False)
 
 
-def test_weights_that_a_failed_rollback_rejected_are_not_restored():
+def rejected_in_a_swap():
+    """An amendment has stopped the only ring of b, and the rollback to a has failed."""
     world = loaded("ab", strategy="swap")
     world["h2"].slow_starts.add("b")
     world.ask(op.Amend(plan("b", {"west": "h1 h2"}, strategy="swap"), PIN))
@@ -318,6 +319,11 @@ def test_weights_that_a_failed_rollback_rejected_are_not_restored():
     world["h1"].bad_models.add("a")
     roll_back(world, 1)
     assert "generation 3 failed" in why(world.ask(op.Wait(3)))
+    return world
+
+
+def test_weights_that_a_failed_rollback_rejected_are_not_restored():
+    world = rejected_in_a_swap()
     world["h2"].crashing_models.add("b")
     world.run(200)
     assert not serving(world)
@@ -369,3 +375,62 @@ def test_a_failed_amendment_spares_a_canary_that_has_a_share_or_is_all_that_is_l
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="that would withdraw the canary")
 def test_a_failed_amendment_is_undone_beside_a_canary_with_a_small_share():
     assert ("a", "h1") in serving(failed_beside_a_canary(0.05, "h2"))
+
+
+def test_rejected_weights_are_not_restored_after_a_lost_journal():
+    world = rejected_in_a_swap()
+    world.run(3)
+    world.lose_journal()
+    world.run(1)
+    world["h2"].crashing_models.add("b")
+    world.run(200)
+    assert not serving(world)
+
+
+def test_rejected_weights_are_not_restored_after_another_failed_load():
+    world = rejected_in_a_swap()
+    world["h1"].bad_models.add("c")
+    begin(world, plan("c", {"east": "h1"}, strategy="swap"))
+    assert "generation 4 failed" in why(world.ask(op.Wait(4)))
+    world.run(200)
+    assert not serving(world)
+
+
+def test_a_generation_that_is_not_to_be_restored_serves_once_its_new_ring_starts():
+    world = loaded("ab", strategy="swap")
+    world["h1"].bad_models.add("a")
+    roll_back(world, 1)
+    world["h2"].slow_starts.add("b")
+    amend(world, {"west": "h1 h2"}, "b")
+    world.run(200)
+    world["h2"].slow_starts.clear()
+    world.run(30)
+    assert serving(world) == {("b", "h1", "h2")}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no new ring needed its room")
+def test_a_repeated_rollback_joins_the_first_while_that_drains_a_removed_ring():
+    reload = {"strategy": "swap", "rings_at_a_time": 2}
+    world = loaded("ab", {"east": "h1", "west": "h2"}, **reload)
+    world["g1"].busy = True
+    world["h3"].slow_starts.add("b")
+    world.ask(op.Amend(plan("b", {"north": "h3", "west": "h2"}, **reload), PIN))
+    world.run(1)
+    first = roll_back(world)
+    assert roll_back(world) == op.Saved(first.generation, joined=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the dead ring is looked at")
+def test_a_failed_amendment_is_undone_beside_a_dead_ring_and_a_canary_with_no_share():
+    reload = {"strategy": "swap", "dead_rings": 1}
+    world = loaded("a", {"east": "h1", "north": "h3"}, **reload)
+    lose(world, "h3")
+    world["g1"].busy = True
+    world["h2"].slow_starts.add("a")
+    world.ask(op.Amend(plan("a", {"west": "h1 h2", "north": "h3"}, **reload), PIN))
+    world.run(1)
+    begin(world, plan("b", {"east": "h4"}), share=0.0)
+    world["g1"].busy = False
+    world["h2"].up = False
+    world.run(200)
+    assert ("a", "h1") in serving(world)

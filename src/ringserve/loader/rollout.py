@@ -220,8 +220,8 @@ class _Rollout:
         removed = (r for r in succession.before_amendment(live) if r.id.ring not in self.names)
         useful = (ring for ring in removed if not self.state.rests(ring))
         swapped = any(ring.served and ring.state >= RingState.DRAINING for ring in useful)
-        swapped |= self._swapped_unseen()
-        if not (self.swap and added and swapped) or live.settled:
+        # Rejected weights are never restored, so only the fault's end can mend their load.
+        if not (self.swap and added and swapped) or live.settled or live.rejected_by:
             return False
         serves = any(map(self._answered_lately, self.state.answering())) or self._spares_canary()
         unknown = self.state.undescribed(live) or live.last_whole()[1]
@@ -238,19 +238,6 @@ class _Rollout:
             for held in self.state.live.values()
             if held.held
             if any(self._in_service(r) and self._answered_lately(r) for r in held.rings.values())
-        )
-
-    def _swapped_unseen(self) -> bool:
-        """After a lost journal, only the last completion may tell of the rings that have gone."""
-        live = self.live
-        if not (live.missed_at and live.completion) or succession.before_amendment(live):
-            return False
-        if live.within(RingState.SERVING):
-            return False
-        return any(
-            ring.name not in self.state.resting_rings
-            and self.state.resting_hosts.isdisjoint(ring.hosts)
-            for ring in live.completion.plan.rings
         )
 
     def _notes(self) -> tuple[str, ...]:

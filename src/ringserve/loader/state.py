@@ -564,7 +564,7 @@ class State(Struct):
             self.rollback = 0
         for other in self.live.values():
             if other.rejected_by == live.generation and not self.stopped(other):
-                other.spared = record.failed
+                other.spared = record.failed and bool(other.within(RingState.SERVING))
                 if unloaded:  # The operator has called the rollback off.
                     other.rejected_by = 0
 
