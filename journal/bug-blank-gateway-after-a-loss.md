@@ -1,4 +1,4 @@
-# A gateway that returned blank after a store's loss opened a gap (partly open)
+# A gateway that returned blank after a store's loss opened a gap (open)
 
 An independent tester, which is a model, found it (`u-store`, `blank-gateway-after-a-loss.py`). [An earlier fix](bug-witness-that-lost-its-assignment.md) caused it.
 
@@ -10,13 +10,14 @@ An independent tester, which is a model, found it (`u-store`, `blank-gateway-aft
 **Cause.** `vouching.weigh` withdraws the hosts' word when a gateway returns blank. It assumed that the gateway's own gap had kept that time open,
 which is false once it is accepted. And a run says only whether it came with a memory, not with which.
 
-**Fix.** For the first: no word is withdrawn for a time that the ledger has closed. Later time still gets the gap.
-An accepted gap alone is not enough, since with no export the better knowledge should win.
+**Tried, and undone.** For the first, no word was withdrawn for a time that the ledger had closed (`55ffd81`). But a complete report of any later period
+closes that time too. Another independent tester, a model, then got 0 of 220 rows and `complete` (`w-last`, `later-report-vouches.py`). A needless gap is the lesser harm.
+`test_a_report_of_a_later_period_vouches_for_no_lost_journal` fails with that rule.
 
 **Not fixed.** The second. A run with the old memory looks like one with the blank run's, which must not vouch. Telling them apart needs a new stored field,
 and a mistake there gives a wrong `complete`, whereas this costs one `--accept`.
 
-**Tests.** `test_a_gateway_that_was_written_off_and_returns_blank_opens_no_exported_period`, and, expected to fail,
+**Tests.** `test_a_gateway_that_was_written_off_and_returns_blank_opens_no_exported_period` is expected to fail, and so is
 `test_a_gateway_that_started_once_on_an_empty_folder_vouches_when_its_own_is_back`.
 
-**Cost.** One more read of one row each time that runs are shared. No change of format.
+**Cost.** None, as nothing changed.

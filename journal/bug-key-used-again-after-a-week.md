@@ -28,6 +28,10 @@ complete report; a copy that reads the report shows the gap. Its control passes.
 **Cost.** No log says whether the earlier ledger still had the details. So the gap also comes where it had merged the two, as on day 2, and
 for a resend over a day late through an older gateway. One `--accept` for each such day and generation ends it, and the export is then repeated.
 
+It can also come with no key at all, where a log had been over a day late and a rebuild books it first. An independent tester, a model, found that
+(`w-last`, `late-log-is-a-reused-key.py`). The ledger keeps a request's date, but not its arrival. The rule stays, since a needless gap is better than a wrong `complete`.
+`test_a_log_that_came_two_days_late_is_no_reused_key` is expected to fail.
+
 **Not covered,** by reading: if the later sending's log comes first, and resends then bridge the time back to the first in steps of under a day, there may be no gap.
 
 **Tests.** `tests/usage/test_reused_keys.py` has the gap, in every order of four logs. The bill itself is in `tests/usage/test_awaited_logs.py`, expected to fail.

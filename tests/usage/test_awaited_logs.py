@@ -3,9 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from ringserve.proof.simulator.books import InMemory
+from ringserve.usage import gaps
 from ringserve.usage.log import DAY_S
 from tests.postgres import postgres  # noqa: F401
-from tests.usage.books import NOW
+from tests.usage.books import NOW, Books
 from tests.usage.model import part
 from tests.usage.test_expiry import bill, pass_minutes, send
 from tests.usage.test_ledger import books, db  # noqa: F401
@@ -70,3 +72,21 @@ def test_a_key_that_is_used_again_after_a_week_has_the_same_bill_in_a_rebuilt_le
     books.lose_ledger()
     books.checkpoint(1)
     assert bill(books) == live
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report closes all earlier time")
+def test_a_report_of_a_later_period_moves_no_usage_that_a_rebuilt_ledger_awaits():
+    books = Books(InMemory())
+    books.answer(1)
+    books.checkpoint(10)
+    until = books.now
+    rows = books.rows()
+    books.silent |= set(books.runs)
+    books.now += 10
+    books.lose_ledger()
+    books.now += 10
+    with books.db.transaction():
+        gaps.close(books.db, books.now)  # As a complete report with `--since` does.
+    books.silent.clear()
+    books.checkpoint(10)
+    assert books.gaps(until=until) or books.rows(until=until) == rows

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from ringserve.proof.simulator.books import InMemory
 from ringserve.protocol.usage import Run
+from ringserve.usage import gaps
 from tests.loader.world import World, plan
 from tests.usage.books import NOW, Books
 from tests.usage.model import part
@@ -94,6 +95,16 @@ def test_a_gateway_that_loses_its_assignment_after_it_has_vouched_opens_no_perio
         books.now += 1
 
 
+def test_a_report_of_a_later_period_vouches_for_no_lost_journal():
+    books = after_a_loss("h1", "g")
+    with books.db.transaction():
+        gaps.close(books.db, books.now)  # As a complete report with `--since` does.
+    come_back(books, "h1", blank=False)
+    come_back(books, "g", blank=True)
+    assert not is_vouched_for(books)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hosts' word is withdrawn")
 @pytest.mark.parametrize("until", [NOW + 25, NOW + 41])
 def test_a_gateway_that_was_written_off_and_returns_blank_opens_no_exported_period(until):
     books = after_a_loss("h1", "g")

@@ -97,3 +97,18 @@ def test_an_export_that_merged_the_two_is_repeated_once_the_gap_is_accepted(book
     assert DOUBT in books.gaps(until=until)
     accept_all(books)
     assert books.export("tenant", until=until) == exported
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its date looks like a later arrival")
+def test_a_log_that_came_two_days_late_is_no_reused_key():
+    books = Books(InMemory())
+    books.silent.add("g")
+    books.answer(1)
+    books.checkpoint(2 * DAY_S)
+    accept_all(books)
+    assert not books.gaps(until=books.now)
+    books.silent.clear()
+    books.checkpoint(10)
+    assert not books.gaps(until=books.now)
+    rebuild(books, ["g", "h1"])
+    assert DOUBT not in books.gaps()

@@ -114,8 +114,7 @@ class Ledger:
                     account = accounts.setdefault(number, Account(run))
                     account.run = account.run.merge(run)
                     changed.append(account)
-            ((closed,),) = db.execute("SELECT closed FROM usage_ledger")
-            write_accounts(db, changed + vouching.weigh(accounts.values(), closed))
+            write_accounts(db, changed + vouching.weigh(accounts.values()))
             forgot_at = last_restart(db)
             ended = {n for n, a in accounts.items() if a.whole or a.is_written_off(forgot_at)}
             ended.discard(FORGOTTEN)

@@ -10,7 +10,7 @@ from collections.abc import Collection
 from ringserve.usage.runs import UNWITNESSED, Account
 
 
-def weigh(accounts: Collection[Account], closed: float) -> list[Account]:
+def weigh(accounts: Collection[Account]) -> list[Account]:
     """Say how far each loss is vouched for, and return those that have changed."""
     losses = [each for each in accounts if each.run.role == UNWITNESSED]
     nodes: dict[str, list[Account]] = {}
@@ -25,12 +25,11 @@ def weigh(accounts: Collection[Account], closed: float) -> list[Account]:
         through = max([loss.through, *(each.witnessed(lost_at) for each in older)])
         gateways = (each.witnessed(lost_at) for each in older if each.run.role == "gateway")
         certain = max([loss.run.since, *gateways])
-        # A period can have closed without a gateway, if its gap was accepted. That stays final.
-        final = min(loss.through, closed)
         for runs in nodes.values():
+            # Its own gap kept that time open until its log came, so no complete period is opened.
             for each in _never_told(runs, lost_at):
                 if each.run.role == "gateway" and each.through > certain:
-                    through = min(through, max(certain, each.run.since, final))
+                    through = min(through, max(certain, each.run.since))
         if through != loss.through:
             loss.through = through
             changed.append(loss)
