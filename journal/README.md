@@ -146,7 +146,9 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A base backup under another loader passed for a crash](bug-base-backup-on-a-new-machine.md)
 - [A restored base backup lacked usage and said complete](bug-base-backup-with-no-later-load.md)
 - [A plug-in's big-endian weights changed their values in a stage](bug-big-endian-weights.md)
+- [A gateway that returned blank after a store's loss opened a gap (open)](bug-blank-gateway-after-a-loss.md)
 - [A number with bounds lost its exponent](bug-bounded-number-loses-its-exponent.md)
+- [A step of 65536 between two bounds ended in `model_error`](bug-bounded-step-fails-in-the-answer.md)
 - [A brief drain made a failed load the standing one for good](bug-brief-drain-made-a-failed-load-standing.md)
 - [A canary was placed on a drained ring](bug-canary-on-drained-ring.md)
 - [Conversations under way crossed between a canary and the main generation](bug-canary-share-moves-conversations.md)
@@ -190,6 +192,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [An emptied keys file never revoked its keys](bug-emptied-keys-file-never-revokes.md)
 - [A report of no time closed the books over open gaps](bug-empty-report-closed-the-books.md)
 - [An end token that was not special was sent as text](bug-end-token-text.md)
+- [A generation was ended for a restoration that was never made](bug-ended-for-no-restoration.md)
 - [Exit statuses, `--json` after Ctrl-C and `check` on a host departed from the manual](bug-exit-statuses-and-json.md)
 - [After a loss of the store, an expired key could beat a later binding of the same key](bug-expired-key-beats-its-successor.md)
 - [Expiry dropped the usage of long answers, and of a paused loader](bug-expiry-dropped-live-usage.md)
@@ -229,6 +232,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [`load --hold` gave the new weights all traffic](bug-hold-joins-a-full-load.md)
 - [After a fast clock was set right, all new usage was dropped](bug-horizon-of-a-fast-clock.md)
 - [A store that hung before it was lost left a needless gap](bug-hung-store-needless-gap.md)
+- [A canary with no share and a dead ring keep a failed amendment from being undone](bug-idle-canary-and-dead-ring-block-an-undo.md)
 - [A host that had no ring logged a request into a period that had closed without it](bug-idle-host-logs-into-a-closed-period.md)
 - [A failed amendment was neither finished nor undone beside a drained or dead ring](bug-idle-ring-holds-up-a-failed-swap.md)
 - [A ring that was taken for idle still took requests](bug-idle-ring-takes-requests.md)
@@ -246,7 +250,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A removed ring was retired at once if it shared a host with a kept one](bug-kept-ring-replaces-a-removed-one.md)
 - [A loader's restart left a hole in a gateway's copy of the keys](bug-key-copy-cut-off.md)
 - [A key that was lost with the store and the only gateway got a second answer](bug-key-lost-with-the-only-gateway.md)
-- [A key that is used again after a week has two bills (open)](bug-key-used-again-after-a-week.md)
+- [A key that is used again after a week has two bills (open, but it now has a gap)](bug-key-used-again-after-a-week.md)
 - [A resend by key got 429 in a swap](bug-keyed-resend-in-a-swap-gets-429.md)
 - [A step of the loader's clock billed keyed requests twice, or not at all](bug-keys-dated-on-another-clock.md)
 - [A revoked key worked while any process had the keys file open for writing](bug-keys-file-held-open.md)
@@ -258,11 +262,13 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [One request that lacked room blocked all tenants](bug-lack-of-room-blocks-all.md)
 - [Loads and keys were confirmed that a replica lacked](bug-lagging-replica.md)
 - [A large usage report always failed on PostgreSQL](bug-large-report.md)
+- [Steps such as 1048576 were refused](bug-large-steps-refused.md)
 - [A plan within the stated limits could not be reloaded](bug-largest-plan-not-reloadable.md)
 - [A load that lost a host in the old one's drain left nothing to serve](bug-late-failure-after-the-drain.md)
 - [Two loads that failed late left nothing that answers](bug-late-failure-is-not-undone.md)
 - [A gateway of the last release answered a new generation with other prompts](bug-late-gateway-answers-new-generation.md)
 - [A late resend that an earlier release left out was billed after the upgrade](bug-late-resend-billed-across-the-upgrade.md)
+- [A report of a later period moves the usage that a rebuilt ledger awaits (open)](bug-later-report-moves-awaited-usage.md)
 - [A loader took the lead in the middle of `pg_restore`](bug-leading-in-mid-restore.md)
 - [A call to the ledger was never given up](bug-ledger-call-hangs.md)
 - [A left-out resend moved between exports](bug-left-out-resend-in-two-exports.md)
@@ -281,10 +287,12 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A lookahead or a recursive definition still led into a dead end](bug-lookahead-and-recursion-dead-ends.md)
 - [Three formats took invalid text](bug-loose-formats.md)
 - [A tool that is not strict got 400 for sound numeric keywords](bug-loose-tool-refused-for-a-number.md)
-- [A failed amendment was not undone if the journal was lost in its swap](bug-lost-journal-forgets-the-way-back.md)
+- [A journal that is lost under a fast clock is vouched for by later runs (open)](bug-loss-under-a-fast-clock.md)
+- [A failed amendment is not undone if the journal is lost in its swap](bug-lost-journal-forgets-the-way-back.md)
 - [A lost journal gave a complete report without the runs that it had known](bug-lost-journal-forgot-runs.md)
 - [A lost journal lost a move that had only begun](bug-lost-journal-loses-a-begun-move.md)
 - [A lost journal lost the history and the plans of ended loads](bug-lost-journal-loses-history.md)
+- [After a lost journal, the loader loaded weights that had been rolled back](bug-lost-journal-restores-rejected-weights.md)
 - [After a loss of the journal, a node that had been cut off vouched for runs that it never heard of](bug-lost-journal-trusted-a-cut-off-node.md)
 - [After a loss of the journal, a node that a live loader had turned away vouched for every run](bug-lost-journal-trusted-a-node-that-was-turned-away.md)
 - [A key got a second answer while the gateway that had it was silent](bug-lost-key-silent-gateway.md)
@@ -317,6 +325,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A stage could not start on a full disk once the spare records were used](bug-no-spare-record-on-a-full-disk.md)
 - [A tokenizer's normalizer could make a control token of a user's text](bug-normalizer-makes-a-token.md)
 - [Parameters that may be null escaped a strict tool's schema](bug-nullable-parameters.md)
+- [A step or a bound led a model into zeros without end](bug-number-led-into-endless-zeros.md)
 - [A number near a bound gained a digit](bug-number-near-a-bound-gains-a-digit.md)
 - [Beside an old gateway that was cut off, a reload never ended](bug-old-gateway-holds-a-drain.md)
 - [After `rollback --old-hosts`, a standby that the plan named was struck from it](bug-old-hosts-rollback-loses-a-standby.md)
@@ -359,6 +368,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [After all hosts had slowed, a reload moved one of them](bug-reload-singles-out-a-host.md)
 - [A request that was repeated often froze the head later](bug-repeated-request-freezes-head.md)
 - [A repeated rollback did not join the first, and dropped a ring](bug-repeated-rollback-drops-a-ring.md)
+- [A repeated rollback drops a ring that the first one drains](bug-repeated-rollback-drops-the-ring-it-drains.md)
 - [A failed rollback, repeated, went one load further back](bug-repeated-rollback-goes-further.md)
 - [`replace` cut the answer of a gateway that was cut off from the loader](bug-replace-cuts-unheard-gateway.md)
 - [While a `replace` loaded its stages, a lost host got no standby](bug-replace-holds-up-a-standby.md)
@@ -381,6 +391,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Across the upgrade, a resend with a name or several text parts got 422](bug-resent-chat-refused-across-the-upgrade.md)
 - [Other writers could use up the journal's reserve](bug-reserve-taken.md)
 - [A reset or a restart of an agent ended a drain](bug-reset-ends-a-drain.md)
+- [A host's time with no ring outlived a wrong clock](bug-rest-outlives-a-wrong-clock.md)
 - [Agents that restarted again and again stopped all expiry](bug-restarts-stop-expiry.md)
 - [After a restore, `rollback` loaded weights that had been rejected](bug-restore-forgets-a-failed-rollback.md)
 - [After a restore, `load` succeeded while a gateway that the journal lacked still answered](bug-restore-forgets-gateway.md)
@@ -407,6 +418,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [The search for impossible parts had a sound schema refused](bug-schema-checks-pass-time-limit.md)
 - [One schema could crash, block or exhaust a gateway](bug-schema-takes-the-gateway.md)
 - [Costly schemas held up every new schema in the last stage](bug-schemas-block-the-last-stage.md)
+- [A second failed load brought rejected weights back](bug-second-failure-restores-rejected-weights.md)
 - [A second late resend reopened an exported period](bug-second-late-resend-reopened-a-period.md)
 - [The last stage's second record died with its agent, and could kill it](bug-second-record-died-with-its-agent.md)
 - [A low `hung_s` stopped a sound ring](bug-short-hung-s-stops-ring.md)
