@@ -168,7 +168,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A gateway that is cut off together with a ring goes on using weights that were rolled back or unloaded](bug-cut-off-gateway-old-weights.md)
 - [A loader that reached no node gave the lead away only once](bug-cut-off-leader-gives-way-once.md)
 - [A leader that was cut off from every node kept the lead](bug-cut-off-leader-keeps-the-lead.md)
-- [A cut-off loader keeps the lead the second time (open)](bug-cut-off-loader-keeps-the-lead-again.md)
+- [A cut-off loader keeps the lead the second time](bug-cut-off-loader-keeps-the-lead-again.md)
 - [A loader that was cut off put a third generation on hosts whose rings answered](bug-cut-off-loader-places-third-generation.md)
 - [Damage to the block that a stream was filling got a good checksum](bug-damage-in-open-block-was-sealed.md)
 - [A damaged `keys.sqlite` was in no `status`, and moving it away gave a key a second answer](bug-damaged-keys-file.md)
@@ -423,7 +423,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [The last stage's second record died with its agent, and could kill it](bug-second-record-died-with-its-agent.md)
 - [A low `hung_s` stopped a sound ring](bug-short-hung-s-stops-ring.md)
 - [A gateway that every ring had shut out still passed `/health`](bug-shut-out-gateway-stays-healthy.md)
-- [In a rolling upgrade, a sick gateway can get a sound head moved (open)](bug-sick-gateway-moves-a-head.md)
+- [In a rolling upgrade, a sick gateway can get a sound head moved](bug-sick-gateway-moves-a-head.md)
 - [Requests could be silent without bound](bug-silences-without-bound.md)
 - [Connections that said nothing used up a node's files](bug-silent-connections.md)
 - [The simulator blamed a failed load for what an unload did](bug-simulator-blames-a-failure-for-an-unload.md)
@@ -469,7 +469,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A tenant with prompts in two generations had two shares of the prefill](bug-two-generations-two-shares.md)
 - [In a ring of two hosts, a head that refused connections was never suspected](bug-two-hosts-refused-dial.md)
 - [In a ring of two hosts, the sound one was given up](bug-two-hosts-wrong-end.md)
-- [Two long prompts shut out another tenant (open)](bug-two-long-prompts-shut-out-a-tenant.md)
+- [Two long prompts shut out another tenant](bug-two-long-prompts-shut-out-a-tenant.md)
 - [`unload` did not name a host whose former machine still had the stages](bug-two-machines-one-name.md)
 - [Two restarts of PostgreSQL were taken for a restore](bug-two-restarts-taken-for-a-restore.md)
 - [A key that was never answered got 410](bug-unanswered-key-gets-410.md)

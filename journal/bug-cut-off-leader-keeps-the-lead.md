@@ -9,3 +9,5 @@ way does not do so again before it has heard a node, or the lead would pass to a
 
 `test_a_leader_that_hears_no_node_offers_the_lead_once_until_it_has_heard_one` and the test after it show the parts. The cost: each
 loader passes the lead on once when all nodes are down. A leader that still hears one node keeps it.
+
+The single offer, and that test, have [since been replaced](bug-cut-off-leader-gives-way-once.md).

@@ -1,4 +1,6 @@
-# A cut-off loader keeps the lead the second time (open)
+# A cut-off loader keeps the lead the second time
+
+**It has since been [fixed](bug-cut-off-leader-gives-way-once.md), and its test passes.** What follows was written while it was open.
 
 Found by an independent tester, a model: part `z-loader`, script `cut-off-loader-keeps-the-lead-the-second-time.py`.
 

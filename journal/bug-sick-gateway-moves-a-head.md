@@ -1,4 +1,6 @@
-# In a rolling upgrade, a sick gateway can get a sound head moved (open)
+# In a rolling upgrade, a sick gateway can get a sound head moved
+
+**It has since been [fixed](bug-older-standby-gets-no-probe.md), and its test passes.** What follows was written while it was open.
 
 **Found by** an independent tester, which is a model: `health`, `sick-gateway-moves-a-head.py`.
 

@@ -1,4 +1,6 @@
-# Two long prompts shut out another tenant (open)
+# Two long prompts shut out another tenant
+
+**It has since been [fixed](bug-long-prompts-take-anothers-share.md), and its test passes.** What follows was written while it was open.
 
 An independent tester, a model, found it (`head`: `long-prompts-shut-out-others.py`). On a ring of about 400 rows/s, two prompts of
 30,000 tokens were being read. Another tenant asked for under a quarter of the ring, and 42 of its 60 requests were refused as
