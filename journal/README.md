@@ -327,6 +327,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [Parameters that may be null escaped a strict tool's schema](bug-nullable-parameters.md)
 - [A step or a bound led a model into zeros without end](bug-number-led-into-endless-zeros.md)
 - [A number near a bound gained a digit](bug-number-near-a-bound-gains-a-digit.md)
+- [Numbers that a mask still mishandles (open)](bug-numbers-that-a-mask-mishandles.md)
 - [Beside an old gateway that was cut off, a reload never ended](bug-old-gateway-holds-a-drain.md)
 - [After `rollback --old-hosts`, a standby that the plan named was struck from it](bug-old-hosts-rollback-loses-a-standby.md)
 - [After a restore, a generation that had been replaced answered again](bug-old-journal-revives-generation.md)

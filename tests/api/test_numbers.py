@@ -11,6 +11,8 @@ from msgspec.json import encode
 
 pytest.importorskip("llguidance")
 
+from llguidance import LLTokenizer, TokenizerWrapper
+
 from ringserve.api.constraints import Constraint, Function
 from ringserve.api.grammar.answers import write
 from ringserve.backends.features import NEWEST
@@ -214,6 +216,8 @@ def test_version_4_keeps_its_numbers(schema, text):
         ({"multipleOf": 5}, "5e3"),
         ({"multipleOf": 5}, "5" * 41),
         ({"multipleOf": 97}, "97.0"),
+        ({"maximum": 0.5}, "0.50"),
+        ({"maximum": 15}, "1.50e1"),
     ],
 )
 def test_every_valid_number_can_be_written(schema, text):
@@ -223,3 +227,38 @@ def test_every_valid_number_can_be_written(schema, text):
 @pytest.mark.xfail(strict=True, reason="an older generation keeps its grammar for such a step")
 def test_version_4_enforces_a_step_past_32_bits():
     assert takes(compiled(WHOLE | {"minimum": 0, "multipleOf": 469762048}, 4), "469762048")
+
+
+@pytest.mark.xfail(strict=True, reason="a later digit or an exponent could still make it valid")
+@pytest.mark.parametrize(
+    ("bounds", "start"),
+    [
+        ({"minimum": 0, "maximum": 1}, "8.5"),
+        ({"minimum": 0}, "-0."),
+        ({"exclusiveMinimum": 0}, "0."),
+    ],
+)
+def test_a_number_outside_its_bounds_cannot_run_on(bounds, start):
+    text = (start + "0" * 500).encode()
+    assert compiled(NUMBER | bounds).try_consume_tokens(list(text)) < len(text)
+
+
+@pytest.mark.xfail(strict=True, raises=PromptError, reason="it has too many remainders")
+def test_a_price_is_a_step_between_distant_bounds():
+    schema = NUMBER | {"minimum": 0, "maximum": 1e6, "multipleOf": 999.99}
+    assert takes(compiled(schema), "1999.98")
+
+
+@pytest.mark.parametrize(
+    "has_long_tokens",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="too costly a mask"))],
+)
+def test_a_step_that_is_taken_can_be_enforced(has_long_tokens):
+    texts = [bytes([byte]) for byte in range(256)]
+    texts += [b"%0*d" % (n, i) for n in (2, 3) for i in range(10**n) if has_long_tokens]
+    tokenizer = LLTokenizer(TokenizerWrapper(llg._Tokens(texts)))
+    matcher = llg.compiled(tokenizer, text_of(NUMBER | {"minimum": 0, "multipleOf": 12345.67}))
+    for byte in b"24691.34":
+        matcher.compute_bitmask()
+        matcher.consume_token(byte)
+    assert matcher.is_accepting() and not matcher.is_error(), matcher.get_error()
