@@ -7,10 +7,17 @@ restored the rejected generation.
 
 **Cause.** A generation counted as having served on after its rollback failed, though none of its rings served.
 
-**Fix.** It counts so only if a ring of it is in the state `serving`, which a dead or drained one may be. Otherwise the loader tries
-the rollback's weights again.
+**Fix.** It counts so only once a ring of it takes requests, at that failure or later. Otherwise the loader tries the rollback's weights again.
 
-**Test.** `test_rejected_weights_are_not_restored_after_another_failed_load` in `tests/loader/test_ways_back.py` failed without the
-fix.
+**What failed.** The first form looked only at the moment of the failure, and counted drained rings. Another independent tester, a model, broke both (`x-loader`).
+Weights that began to serve afterwards were not restored, so nothing answered (`serving-weights-not-restored.py`). And rejected ones came back beside a
+drained ring (`rejected-beside-idle-ring.py`).
 
-**Cost.** If a new ring of that generation starts afterwards, a later failed load still goes back to the rollback's weights.
+**Still open.** A lost journal forgets that a live generation was rejected,
+so a later failed load restores it (`rejected-after-lost-journal-2.py`). No fix was tried. A ring on a dead host also counts as taking requests,
+but in one try that did no harm, since the rollback then waited for the host and did not fail.
+
+**Tests.** In `tests/loader/test_ways_back.py`, `test_rejected_weights_are_not_restored_after_another_failed_load` and the two after it failed without the fix.
+`test_rejected_weights_are_not_restored_after_a_lost_journal_and_a_failed_load` is expected to fail.
+
+**Cost.** One pass over the serving rings for each journal entry that changes traffic.

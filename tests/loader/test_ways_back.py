@@ -396,6 +396,50 @@ def test_rejected_weights_are_not_restored_after_another_failed_load():
     assert not serving(world)
 
 
+def test_weights_that_serve_only_after_a_failed_rollback_are_restored():
+    world = rejected_in_a_swap()
+    world["h2"].slow_starts.clear()
+    world.run(30)
+    assert serving(world) == {("b", "h1", "h2")}
+    world["h1"].crashing_models.add("c")
+    begin(world, plan("c", {"east": "h1"}, strategy="swap"))
+    world.run(200)
+    assert serving(world) == {("b", "h1", "h2")}
+
+
+@pytest.mark.parametrize("north", ["drained", "undrained"])
+def test_an_idle_ring_spares_no_rejected_weights_until_it_serves(north):
+    world = loaded("ab", {"east": "h1", "north": "h3"}, strategy="swap")
+    world.ask(op.Drain((), rings=("north",)))
+    world["h2"].slow_starts.add("b")
+    world.ask(op.Amend(plan("b", {"west": "h1 h2", "north": "h3"}, strategy="swap"), PIN))
+    world.run(3)
+    for host in "h1", "h3":
+        world[host].bad_models.add("a")
+    roll_back(world, 1)
+    world.ask(op.Wait(3))
+    assert world.replayed().load(3).failed
+    if north == "undrained":
+        world.ask(op.Undrain((), rings=("north",)))
+        world.run(3)
+    world["h3"].crashing_models.add("c")
+    begin(world, plan("c", {"south": "h3"}, strategy="swap"))
+    world.run(200)
+    assert world.replayed().load(4).restores == (2 if north == "undrained" else 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the journal had the rejection")
+def test_rejected_weights_are_not_restored_after_a_lost_journal_and_a_failed_load():
+    world = rejected_in_a_swap()
+    world.run(3)
+    world.lose_journal()
+    world.run(5)
+    world["h1"].bad_models.add("c")
+    begin(world, plan("c", {"east": "h1"}, strategy="swap"))
+    world.run(200)
+    assert not serving(world)
+
+
 def test_a_generation_that_is_not_to_be_restored_serves_once_its_new_ring_starts():
     world = loaded("ab", strategy="swap")
     world["h1"].bad_models.add("a")

@@ -472,6 +472,15 @@ class State(Struct):
                 assert_never(record)
         if isinstance(record, _CHANGES_OF_TRAFFIC):
             self._note_takeovers()
+            self._note_spared()
+
+    def _note_spared(self) -> None:
+        """Rejected weights count as served on only once a ring of theirs takes requests again."""
+        for ring in self.answering():
+            live = self.live[ring.id.generation]
+            rollback = self.load(live.rejected_by)
+            if rollback and rollback.failed and not self.stopped(live):
+                live.spared = True
 
     def _note_takeovers(self) -> None:
         older_serves = False
@@ -563,10 +572,9 @@ class State(Struct):
             # Earlier releases gave such rings the traffic back. An upgrade must not stop them.
             self.rollback = 0
         for other in self.live.values():
-            if other.rejected_by == live.generation and not self.stopped(other):
-                other.spared = record.failed and bool(other.within(RingState.SERVING))
-                if unloaded:  # The operator has called the rollback off.
-                    other.rejected_by = 0
+            if unloaded and other.rejected_by == live.generation and not self.stopped(other):
+                # The operator has called the rollback off.
+                other.rejected_by, other.spared = 0, False
 
     def _note_rejections(self, rollback: Load, among: Iterable[LiveLoad]) -> None:
         for other in among:

@@ -26,7 +26,7 @@ def weigh(accounts: Collection[Account]) -> list[Account]:
         gateways = (each.witnessed(lost_at) for each in older if each.run.role == "gateway")
         certain = max([loss.run.since, *gateways])
         for runs in nodes.values():
-            # Its own gap kept that time open until its log came, so no complete period is opened.
+            # Its own gap kept that time open until its log came, unless that gap was accepted.
             for each in _never_told(runs, lost_at):
                 if each.run.role == "gateway" and each.through > certain:
                     through = min(through, max(certain, each.run.since))
