@@ -6,7 +6,7 @@ from ringserve.protocol import operator as op
 from ringserve.protocol.control import RingState
 from tests.loader.test_late_failures import amend
 from tests.loader.test_moves import lose
-from tests.loader.test_succession import begin, loaded, roll_back, serving
+from tests.loader.test_succession import begin, loaded, previous, roll_back, serving
 from tests.loader.world import PIN, World, plan, why
 
 
@@ -438,6 +438,49 @@ def test_rejected_weights_are_not_restored_after_a_lost_journal_and_a_failed_loa
     begin(world, plan("c", {"east": "h1"}, strategy="swap"))
     world.run(200)
     assert not serving(world)
+
+
+def fail_a_swap(world, model, rings, host):
+    world[host].crashing_models.add(model)
+    saved = begin(world, plan(model, rings, strategy="swap"))
+    world.run(200)
+    return world.replayed().load(saved.generation)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load has stopped its other ring")
+def test_rejected_weights_that_serve_after_an_undrain_and_a_failed_swap_are_restored():
+    rings = {"east": "h1", "north": "h3"}
+    world = loaded("ab", rings, strategy="swap")
+    world.ask(op.Drain((), rings=tuple(rings), force=True))
+    for host in "h1", "h3":
+        world[host].bad_models.add("a")
+    roll_back(world, 1)
+    world["h1"].slow_starts.add("c")
+    begin(world, plan("c", rings, strategy="swap"))
+    world.ask(op.Undrain((), rings=tuple(rings)))
+    world.run(200)
+    if serving(world) != {("b", "h3")}:
+        pytest.fail(f"{serving(world)} serve")
+    assert fail_a_swap(world, "d", {"north": "h3"}, "h3").restores == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the journal knows no ring's health")
+def test_rejected_weights_whose_only_ring_is_dead_are_not_restored():
+    world = loaded("a", {"east": "h1"}, strategy="swap")
+    world.load(plan("b", {"east": "h1 h2"}, strategy="swap"))
+    lose(world, "h2")
+    world["h1"].bad_models.add("a")
+    roll_back(world, 1, old_hosts=True)
+    assert fail_a_swap(world, "c", {"east": "h1"}, "h1").restores != 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it joins the restoration")
+def test_a_rollback_that_is_repeated_after_a_restoration_keeps_its_target():
+    world = loaded("ab", strategy="swap")
+    world["h1"].bad_models.add("a")
+    roll_back(world)
+    fail_a_swap(world, "c", {"east": "h1"}, "h1")
+    assert previous(world) != "b"
 
 
 def test_a_generation_that_is_not_to_be_restored_serves_once_its_new_ring_starts():
