@@ -196,3 +196,10 @@ dead or drained [hides the way back](bug-lost-journal-forgets-the-way-back.md) a
 
 **Promises.** Three became weaker: a client may no longer read "as slowly as it likes", a late resend through an older head
 is safe only while its gateway's log survives, and a long resend gets 410 early in a swap's drain. The README listed the first two as open bugs, and now lists the third.
+
+## A race in the tests of slow clients
+
+`test_a_client_that_is_far_behind_is_billed_little_of_a_joined_piece` failed once under load, with 96 tokens more on the bill than it had counted. Its helper
+`is_full` accepted a window that was open, but smaller than what waited. In 9 of 560 loaded runs 2,007 bytes of window were open, and the kernel sent them within
+250 ms of the test's count. Against what had then arrived, the bill was the same as in every other run. So the test counted too early. `is_full` now waits for a
+shut window. No limit, workload or assertion changed.

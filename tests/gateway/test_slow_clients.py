@@ -400,10 +400,11 @@ async def fill(front, sock):
 
 
 def is_full(front):
+    """The kernel fills a window that is too small for a segment only later, so it must be shut."""
     ours = front.connection.transport.get_extra_info("socket")
     info = ours.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 232)
     on_the_way, window = struct.unpack("24xI200xI", info)
-    return not on_the_way and window < front.connection._output.progress()[2]
+    return not on_the_way and not window and front.connection._output.progress()[2] > 0
 
 
 @pytest.mark.parametrize("leaving", ["hangs up", "is dropped", "half-closes and hangs up"])
