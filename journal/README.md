@@ -120,6 +120,7 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [Why the soaks failed, and what a soak now bounds](soak-levels.md) |  |
 | [A review of tests that were made less strict](review-of-tests.md) |  |
 | [The cost of the fixes](cost-of-the-fixes.md) | Chat through a reload, and 800 streams with the checks of memory |
+| [The record of clients' requests, after the fixes](record-after-the-fixes.md) |  |
 
 ## Bugs
 
