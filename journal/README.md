@@ -368,6 +368,7 @@ One entry for each: who found it, its cause, its fix and its test. The [README](
 - [A refused request stayed `unknown` in usage](bug-refused-stays-unknown.md)
 - [After a failed rollback, the loader loaded the rejected weights again](bug-rejected-weights-are-restored.md)
 - [After all hosts had slowed, a reload moved one of them](bug-reload-singles-out-a-host.md)
+- [Bytes that TCP had sent twice billed others that never left](bug-repeated-bytes-billed-after-a-reset.md)
 - [A request that was repeated often froze the head later](bug-repeated-request-freezes-head.md)
 - [A repeated rollback did not join the first, and dropped a ring](bug-repeated-rollback-drops-a-ring.md)
 - [A repeated rollback drops a ring that the first one drains](bug-repeated-rollback-drops-the-ring-it-drains.md)

@@ -199,7 +199,6 @@ is safe only while its gateway's log survives, and a long resend gets 410 early 
 
 ## A race in the tests of slow clients
 
-`test_a_client_that_is_far_behind_is_billed_little_of_a_joined_piece` failed once under load, with 96 tokens more on the bill than it had counted. Its helper
-`is_full` accepted a window that was open, but smaller than what waited. In 9 of 560 loaded runs 2,007 bytes of window were open, and the kernel sent them within
-250 ms of the test's count. Against what had then arrived, the bill was the same as in every other run. So the test counted too early. `is_full` now waits for a
-shut window. No limit, workload or assertion changed.
+The helper `is_full` accepted a window that was open, but smaller than what waited. In 9 of 560 loaded runs 2,007 bytes of window were open, and the kernel sent them
+after the test's count. It now waits for a shut window. A model that did not write the change found it as strict. It also found that the failure which
+led to it had [another cause, in the product](bug-repeated-bytes-billed-after-a-reset.md).

@@ -8,6 +8,7 @@ import struct
 from collections import defaultdict
 from contextlib import asynccontextmanager, suppress
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 import uvloop
@@ -23,7 +24,7 @@ from ringserve.gateway.site import Access, Site
 from ringserve.gateway.tenants import BUDGET_BYTES
 from ringserve.proof.local import HANG_S
 from ringserve.web.connection import UNREAD_S, Connection
-from ringserve.web.output import SEND_BYTES, Flusher
+from ringserve.web.output import SEND_BYTES, Flusher, Output
 from tests.certificates import certificate
 from tests.gateway.rig import SERVING, Rig, load
 from tests.gateway.wire import HELLO, post
@@ -628,3 +629,18 @@ def test_a_body_that_left_in_part_is_billed_in_part(tmp_path, more):
 
     [bill], got = uvloop.run(main())
     assert got <= bill.completion_tokens <= got + more
+
+
+def test_bytes_that_were_sent_twice_bill_no_others_after_a_reset():
+    """The transport has forgotten the second send, and the kernel has repeated the first."""
+    info = bytearray(232)
+    struct.pack_into("Q", info, 120, 1000)  # Acknowledged.
+    struct.pack_into("QQ", info, 200, 2000, 1000)  # Sent, and of those sent again.
+    transport = Mock(**{"get_write_buffer_size.return_value": 0, "is_closing.return_value": False})
+    transport.get_extra_info().getsockopt = lambda _level, _option, size: bytes(info[:size])
+    output = Output(transport, None, Mock(**{"forget.return_value": False}), Mock(), Mock())
+    for tokens in 10, 20:
+        output.count(tokens)
+        output.data = b"#" * 1000
+        output.flush()
+    assert output.tokens_sent() == 10

@@ -26,8 +26,8 @@ RATE_WINDOW_S = 0.5
 SEND_BYTES = 16 << 10
 """This much is sent at once, so that a writer soon learns of a client that is not reading."""
 _TCP_CLOSE = 7
-_TCP_INFO = struct.Struct("24xI92xQ16xI52xQ")
-"""`tcpi_unacked`, `bytes_acked`, `notsent_bytes` and `bytes_sent` of `struct tcp_info`."""
+_TCP_INFO = struct.Struct("24xI92xQ16xI52xQQ")
+"""`unacked`, `bytes_acked`, `notsent_bytes`, `bytes_sent` and `bytes_retrans` of `tcp_info`."""
 
 
 class Output:
@@ -99,13 +99,16 @@ class Output:
         stop_sending(self.transport.get_extra_info("socket"))
 
     def progress(self) -> tuple[int, int, int, int]:
-        """The segments on the way, and the bytes acknowledged, waiting, and sent with repeats."""
+        """The segments on the way, and the bytes acknowledged, waiting, and sent at least once."""
         try:
             sock = self.transport.get_extra_info("socket")
             info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
         except OSError:  # It has just been closed.
             return 0, 0, 0, self._written
-        return _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\xff"))  # Before Linux 4.19.
+        # Before Linux 4.19 the last two are missing: anything may have been sent, with no repeats.
+        info = info.ljust(_TCP_INFO.size - 8, b"\xff").ljust(_TCP_INFO.size, b"\0")
+        on_the_way, acknowledged, waiting, sent, repeated = _TCP_INFO.unpack(info)
+        return on_the_way, acknowledged, waiting, max(acknowledged, sent - repeated)
 
     def is_broken(self) -> bool:
         """Whether the kernel has ended the connection, and so will send no more."""
