@@ -13,6 +13,15 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
+RETURNED = "~"
+"""No plan can have this in a name. See `written_name`."""
+
+
+def written_name(ring: str) -> str:
+    """The name in the plan. A ring that returns within its generation runs as `east~2`, because
+    the tombstone of `east` is permanent. Operators, bills and device slots know only `east`."""
+    return ring.partition(RETURNED)[0]
+
 
 class RingId(Struct, frozen=True, order=True, array_like=True, cache_hash=True, omit_defaults=True):
     generation: int
