@@ -42,6 +42,7 @@ from ringserve.loader.state import State
 from ringserve.protocol import control, operator
 from ringserve.protocol.control import SILENT_S, STATUS_S
 from ringserve.protocol.handshake import Hello
+from ringserve.protocol.marks import Part
 from ringserve.protocol.operator import Failure, LoaderToOperator, OperatorToLoader, Progress
 from ringserve.protocol.signing import Signer
 from ringserve.protocol.usage import Run
@@ -129,6 +130,7 @@ class Loader:
         self._outlooks: dict[int, rollout.Outlook] = {}
         self._told_term: dict[tuple[str, str], int] = {}
         self._memoirs = memoirs.Writer()
+        self._counts: dict[Part, int] = {}
         self._restoring = False
         self._assigned = 0
         self._review_gap_s = 0.0
@@ -237,6 +239,21 @@ class Loader:
     def unix_time(self, now: float) -> float:
         """The cluster's time. No step of this machine's clock moves it."""
         return now + self._unix_offset
+
+    @property
+    def sure(self) -> bool:
+        """Whether the store has lost nothing, as far as most nodes know.
+
+        No key may be bound and no period closed unless this holds.
+        """
+        return not (self.state.halted or self._listening)
+
+    def counted(self, part: Part, commits: int) -> None:
+        """The keys store or the ledger says how many commits it durably holds.
+
+        Call it whenever that part is opened, before any write, and again after each commit.
+        """
+        self._counts[part] = commits
 
     def has_heard(self, role: str, name: str) -> bool:
         """Whether that node's memory has been merged in this term."""

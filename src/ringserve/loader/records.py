@@ -27,6 +27,21 @@ class JournalLost(Struct, frozen=True, tag=True):
     """The store is a PostgreSQL replica, which has most likely missed nothing."""
 
 
+class Halted(Struct, frozen=True, tag=True):
+    """The store has lost commits, so the loader commands nothing until an operator recovers it."""
+
+    why: str
+
+
+class Recovery(Struct, frozen=True, tag=True):
+    """An operator has ended a halt, and has named the nodes that may know what the store lost."""
+
+    at: float
+    """Unix time."""
+    gateways: tuple[str, ...]
+    agents: tuple[str, ...]
+
+
 class NumbersRaised(Struct, frozen=True, tag=True):
     highest_generation: int
     next_generation: int
@@ -211,7 +226,7 @@ Record = (
     TermBegan | JournalLost | NumbersRaised | LoadSaved | RingsMoved | LoadCompleted | LoadStopped
     | Retired | Silenced | StagesGone | NodeJoined | NodeLeft | Slowed | RestingSet | Noted
     | MoveBegan | MoveCalledOff | HandedOver | RunsNoted | Vouched | WordGiven
-    | TookOver | ChangeBegan | FirstKnew | Recalled
+    | TookOver | ChangeBegan | FirstKnew | Recalled | Halted | Recovery
 )  # fmt: skip
 
 

@@ -202,6 +202,10 @@ class State(Struct):
     sequence: int = 0
     highest_generation: int = 0
     next_generation: int = 1
+    halted: str = ""
+    """Why the loader commands nothing until an operator runs `recover`, or empty."""
+    recoveries: tuple[records.Recovery, ...] = ()
+    """Oldest first."""
     lost: bool = False
     """The journal was lost, and no generation has been numbered since."""
     lost_at: float = 0
@@ -342,6 +346,11 @@ class State(Struct):
         match record := entry.record:
             case records.TermBegan():
                 pass
+            case records.Halted():
+                self.halted = record.why
+            case records.Recovery():
+                self.halted = ""
+                self.recoveries += (record,)
             case records.JournalLost():
                 self.lost = True
                 if not self._awaits_keys(entry.at):

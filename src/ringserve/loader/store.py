@@ -29,7 +29,7 @@ from ringserve.sql import Database, StoreError
 
 FORMAT = 5
 """Each format adds kinds of record. A loader reads all, and raises the format when it leads."""
-SNAPSHOT_FORMAT = 11
+SNAPSHOT_FORMAT = 12
 """Raise this with any change to `State`. A snapshot in another format is ignored."""
 
 TABLES = (
