@@ -66,9 +66,6 @@ RULES = b"3"
 that a resend across the upgrade is refused, and never answered differently."""
 _PINNED = b".1"
 """Under `RULES` alone, a generation of version 1 had the grammars and calls of version 2."""
-_RULES_OF_060 = b"2"
-"""A generation keeps the prompts that it had under these. See `_hash_of_060`."""
-_ANY_OBJECT = Constraint(schema={"type": "object"})
 _TAGS = re.compile("|".join((THINK, THOUGHT, *RESULT_TAGS)))
 
 
@@ -92,7 +89,6 @@ class Ask(Struct, frozen=True):
     cache_salt: bytes = b""
     extras: Extras = PLAIN
     extras_hash: bytes = b""
-    extras_hash_of_060: bytes = b""
     chat_size: int = 0
     """The length of `extras.chat` as JSON."""
     labels_hash: bytes = b""
@@ -112,12 +108,12 @@ class Ask(Struct, frozen=True):
         plain = len(self.prompt) + sum(len(content) + 1 for _, content in self.messages)
         return max(plain, self.chat_size)
 
-    def input_hash(self, tenant: str, *, of_060: bool = False) -> bytes:
+    def input_hash(self, tenant: str) -> bytes:
         """A hash of all that shapes the answer. Stored keys hold it, so it must not change."""
         prompt = tenant, self.messages, self.prompt
         ending = self.max_tokens, self.min_tokens, self.ignore_eos, self.stop
         sampling = self.seed, self.temperature, self.top_p
-        rest = ((of_060 and self.extras_hash_of_060) or self.extras_hash) + self.cache_salt
+        rest = self.extras_hash + self.cache_salt
         return digest(msgspec.msgpack.encode((prompt, ending, sampling)) + rest)
 
     def body_hash(self, input_hash: bytes) -> bytes:
@@ -236,7 +232,6 @@ def _ask(body: _Body, is_chat: bool, labels: bytes) -> Ask:
         cache_salt=digest(msgspec.json.encode(salts)) if any(salts) else b"",
         extras=PLAIN if plain else extras,
         extras_hash=_hash_of(extras, spells_tokens),
-        extras_hash_of_060=b"" if spells_tokens else _hash_of_060(extras),
         chat_size=len(msgspec.json.encode(chat)) if chat else 0,
         labels_hash=labels,
     )
@@ -254,16 +249,6 @@ def _hash_of(extras: Extras, spells_tokens: bool) -> bytes:
     ruled = spells_tokens or extras.chat or extras.constraint != Constraint()
     rules = RULES + _PINNED if extras.constraint != Constraint() else RULES
     return digest(msgspec.json.encode(extras) + (rules if ruled else b""))
-
-
-def _hash_of_060(extras: Extras) -> bytes:
-    """The hash in 0.6.0's keys and ids, for a request that no later rule has touched."""
-    chat = extras.chat
-    alike = extras.constraint == _ANY_OBJECT or (chat and extras.constraint == Constraint())
-    if not alike or (chat and (chat.tools or chat.variables)):
-        return b""
-    text = msgspec.json.encode(extras)
-    return b"" if _TAGS.search(text.decode()) else digest(text + _RULES_OF_060)
 
 
 def _chat(body: _Body) -> tuple[tuple[tuple[str, str], ...], Chat | None]:

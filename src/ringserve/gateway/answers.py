@@ -81,8 +81,6 @@ class Answers:
         """Set when a leaving ring may have seen its last session."""
         self.loader_clock = -NEVER, NEVER
         """The least and the most by which the loader's Unix time is ahead of `now`."""
-        self.hashes_labels = True
-        """Not while some gateway is of an earlier release, which would refuse a true resend."""
         self._sessions: dict[int, Request] = {}
         self._questions: dict[int, Request] = {}
         self._backlog = Backlog(rings)
@@ -91,11 +89,8 @@ class Answers:
 
     def arrive(self, now: float, arrival: Arrival) -> None:
         bare = arrival.ask.input_hash(arrival.tenant)
-        older = bare
-        if arrival.ask.extras_hash_of_060:
-            older = arrival.ask.input_hash(arrival.tenant, of_060=True)
-        hashes = older, arrival.ask.body_hash(bare), bare
-        input_hash = hashes[self.hashes_labels]
+        input_hash = arrival.ask.body_hash(bare)
+        hashes = input_hash, bare
         key = arrival.key
         earlier = parse_completion_id(key) if key else None
         if earlier:

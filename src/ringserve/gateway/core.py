@@ -64,7 +64,6 @@ class Gateway:
         random: Random,
         remembered: Assignment | None = None,
         conversations: int = CONVERSATIONS,
-        older_heard: dict[str, float] | None = None,
     ) -> None:
         self.out: list[Instruction] = []
         self.rings = Rings(remembered)
@@ -85,9 +84,6 @@ class Gateway:
         self._status: GatewayStatus | None = None
         self._traffic: tuple[Traffic, ...] = ()
         self._ticked_at = self._swept_at = self._current_at = self._traffic_at = now
-        self.older_heard = older_heard or {}
-        """That of the last `Current`, which may have come to an earlier process."""
-        self.answers.hashes_labels = not older_heard
 
     @property
     def healthy(self) -> bool:
@@ -185,8 +181,6 @@ class Gateway:
                     message.unix_time - now,
                     message.unix_time - message.asked_at,
                 )
-            self.answers.hashes_labels = not message.older_gateways
-            self.older_heard = message.older_heard
             self._current_at = max(self._current_at, message.asked_at)
             for ring in message.recovering:
                 view = self.rings.views.get(ring)
@@ -355,8 +349,6 @@ class Gateway:
             tuple(self._unreachable.values()),
             healthy=tuple(view.id for view in self.rings.views.values() if view.healthy),
             held=sum(request.ring is None for request in self.answers.waiting.values()),
-            hashes_labels=True,
-            older_heard=self.older_heard,
         )
         if not (only_news and last and _news(last) == _news(status)):
             self._status = status

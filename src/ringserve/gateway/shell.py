@@ -39,7 +39,6 @@ from ringserve.gateway.instructions import (
     Tokenize,
     ToLoader,
 )
-from ringserve.gateway.older import OlderGateways
 from ringserve.gateway.rings import context_tokens
 from ringserve.gateway.site import Access, Site
 from ringserve.gateway.trials import trial_prompt
@@ -123,9 +122,8 @@ class Shell:
     def __init__(self, identity: Identity, settings: Settings) -> None:
         self._identity = identity
         self._settings = settings
-        self._older = OlderGateways(settings.state_dir)
         known = settings.state.read()
-        self._core = Gateway(clock.now(), Random(), known, _conversations(), self._older.stored)
+        self._core = Gateway(clock.now(), Random(), known, _conversations())
         files = raise_file_limit()
         connections = min(MAX_CONNECTIONS, files - min(SPARE_FILES, files // 2))
         if connections < MAX_CONNECTIONS:
@@ -166,7 +164,6 @@ class Shell:
         self._start(self._site.parse_pool.run())
         self._start(self._keep_time())
         self._start(settings.state.run(_stored))
-        self._start(self._older.run(lambda: self._core.older_heard))
         serving = self._start(self._serve_until(stop, server))
         await asyncio.wait([serving, self._crashed], return_when="FIRST_COMPLETED")
         if self._crashed.done():

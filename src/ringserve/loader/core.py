@@ -202,8 +202,6 @@ class Loader:
             self._close(now, link)
         else:
             self._news |= node.hear(message)
-            if isinstance(message, control.GatewayStatus):
-                self.fleet.note_release(self.unix_time(now), node.name, message)
             if node.role == "agent" and node.has(0):
                 self.fleet.caught_up.add(node.hello.name)
 
@@ -404,11 +402,10 @@ class Loader:
             self._assign(due)
         recovering = moves.recovering(review)
         unix_time = self.unix_time(review.now)
-        older = self.fleet.older_gateways(unix_time)
         for node in nodes:
             if node.asked_at is not None:
                 rings = recovering if node.role == "gateway" else ()
-                current = control.Current(node.asked_at, rings, unix_time, bool(older), older)
+                current = control.Current(node.asked_at, rings, unix_time)
                 review.messages.append((node.link, current))
                 node.asked_at = None
 

@@ -27,9 +27,6 @@ UNSIGNED = (
     "credential was stolen, rotate, and otherwise delete its assignment.json and restart it"
 )
 
-RESTART_S = 900.0
-"""A gateway that left or fell silent may come back as it was, within about this time."""
-
 
 @dataclass
 class Question:
@@ -165,8 +162,6 @@ class Fleet:
         """Hosts whose last agent said that another would follow."""
         self.fell_silent: dict[str, Node] = {}
         """Gateways that fell silent without closing their link, as they were last heard."""
-        self._older_heard: dict[str, float] = {}
-        """The Unix time at which each gateway that lacks `hashes_labels` was last heard."""
         self.times_given_up: Counter[str] = Counter()
         self.disk_problem = ""
         """Why the journal's disk takes no more than moves, as the shell last found."""
@@ -182,20 +177,6 @@ class Fleet:
         """Whether that very process has joined, and knows the journal up to that entry."""
         node = (self.agents if peer.role == "agent" else self.gateways).get(peer.name)
         return bool(node and node.hello.incarnation == peer.incarnation and node.has(sequence))
-
-    def note_release(self, unix_time: float, gateway: str, status: GatewayStatus) -> None:
-        """Of a gateway that this loader has not heard, the others know what the last one said."""
-        for name, at in status.older_heard.items():
-            if ("gateway", name) not in self.heard:
-                self._older_heard.setdefault(name, min(at, unix_time))
-        self._older_heard.pop(gateway, None)
-        if not status.hashes_labels:
-            self._older_heard[gateway] = unix_time
-
-    def older_gateways(self, unix_time: float) -> dict[str, float]:
-        heard = self._older_heard
-        self._older_heard = {name: at for name, at in heard.items() if unix_time - at < RESTART_S}
-        return dict(self._older_heard)
 
     def silent(self, hosts: Iterable[str]) -> list[str]:
         return [host for host in hosts if host not in self.agents]

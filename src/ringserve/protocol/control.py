@@ -277,10 +277,6 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     """The rings that answer this gateway. The loader may have lost touch with their heads."""
     held: int = 0
     """Requests that wait here for a ring."""
-    hashes_labels: bool = False
-    """It knows the ids and keys whose hash holds a request's labels."""
-    older_heard: dict[str, float] = {}
-    """That of the last `Current`, for a new loader."""
 
 
 class Leave(Struct, frozen=True, tag=True):
@@ -295,10 +291,6 @@ class Current(Struct, frozen=True, tag=True):
     """For a gateway: broken rings whose stages are starting again, or moving to another host."""
     unix_time: float = 0
     """The loader's, between the status and this answer. Usage is dated by that clock alone."""
-    older_gateways: bool = False
-    """Some gateway lacks `hashes_labels`."""
-    older_heard: dict[str, float] = {}
-    """Those that do, with the Unix time at which each was last heard."""
 
 
 class Verify(Struct, frozen=True, tag=True):
