@@ -123,6 +123,8 @@ class Delivery(Struct, frozen=True, array_like=True):
     """Only in a resend: its request was first answered at this time, or later."""
     by_key: bool = False
     """That time is when its key was bound, so its first sending had also begun by then."""
+    born: Time = 0
+    """The same in every sending of the request. An earlier release's log may not have it."""
 
 
 class Delivered(Struct, frozen=True, tag=True):
@@ -222,6 +224,8 @@ class Collect(Struct, frozen=True, tag=True):
     """The loader's Unix time. A node uses no other."""
     went_back: bool = False
     """An earlier loader's clock was ahead of it."""
+    horizon: float | None = None
+    """A gateway admits no resend that was born before this. None until the ledger is open."""
     is_outdated: bool = False
     """The node has not confirmed its latest assignment, so it may not know every run."""
     is_stalled: bool = False

@@ -7,6 +7,7 @@
 
 import asyncio
 import logging
+import math
 from collections import deque
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -49,6 +50,10 @@ class Reporter:
     def __init__(self, identity: Identity, state_dir: Path, disk: Disk = REAL_DISK) -> None:
         self.running: Callable[[], list[Delivery]] = list
         """Gives what a gateway has passed on so far, for each request that is under way."""
+        self.heard_horizon: Callable[[float], None] = lambda horizon: None
+        """From this call on, a gateway admits no resend that was born before that time."""
+        self.oldest_birth: Callable[[], float] = lambda: math.inf
+        """Of the requests that a gateway has admitted, and that have not ended."""
         self.may_forget: Callable[[], bool] = bool
         """Whether the node has yet to store its assignment. Its log then vouches for no memory."""
         self._identity = identity
@@ -230,6 +235,8 @@ class Reporter:
                     is_stalled=message.is_stalled and not self.may_forget(),
                 )
                 self._note_away(away)
+                if message.horizon is not None:
+                    self.heard_horizon(message.horizon)
                 self._scribe.clock_went_back = message.went_back
                 if message.through > self._asked:
                     self._asked = message.through

@@ -162,7 +162,7 @@ class LedgerService:
         node.reviewed_at = max(node.reviewed_at, self._loader.runs_known_at)
         node.missed = 0 if is_current else node.missed + has_acted
         is_stalled = not has_acted and node.missed <= 1
-        node.link.send(wire.Collect(node.asked, now, went_back, not is_current, is_stalled))
+        node.link.send(wire.Collect(node.asked, now, went_back, 0, not is_current, is_stalled))
 
     async def run(self) -> None:
         beating = asyncio.create_task(self._show_life())
