@@ -6,7 +6,7 @@ from functools import partial
 import numpy as np
 import pytest
 
-from ringserve.agent.instructions import RunStep, ToLoader
+from ringserve.agent.instructions import ToLoader
 from ringserve.agent.pool import Pool
 from ringserve.answer import Options
 from ringserve.backends.reference import sequence_table
@@ -52,9 +52,9 @@ class Stage:
     async def wait_for_device(self, started, rows, slowdown):
         pass
 
-    def run(self, rows, attachment_bytes=0, summed=(0,)):
+    def run(self, rows, attachment_bytes=0):
         batches = [(0, rows, attachment_bytes)]
-        step = Run(RING, 1, batches, 1, summed=summed, is_first=not self.index)
+        step = Run(RING, 1, batches, 1, is_first=not self.index)
         return asyncio.run(self.core.run(step))
 
     def take(self, start, stop, attachment=b""):
@@ -181,25 +181,6 @@ def test_a_table_that_changes_before_the_first_stage_is_not_run(tmp_path):
     stage.pool.arena.table(0, 3)["token"][1] ^= 1
     with pytest.raises(DamagedError, match="batch"):
         stage.run(3)
-
-
-def test_the_stale_checksum_that_an_older_stage_leaves_is_ignored(tmp_path):
-    first, second = stages(tmp_path)
-    first.take(0, 3)
-    first.pool.arena.rows(0, 3)[:] = 1
-    assert isinstance(second.run(3, summed=()), Done)
-
-
-@pytest.mark.parametrize("sums", [False, True])
-def test_a_header_says_whether_the_stage_before_gave_a_checksum(monkeypatch, sums):
-    monkeypatch.setattr(rig, "Ready", partial(Ready, sums=sums))
-    agent = rig.Follower()
-    agent.arrive(1)
-    [order] = agent.take(RunStep)
-    assert not order.for_stage(lambda: 1).summed
-    agent.finish()
-    assert [buffer.batch.summed for buffer in agent.sent] == [sums]
-    assert list(order.for_stage(lambda: 1).summed) == [1] * sums
 
 
 @pytest.mark.parametrize("at", [40, 1000, -1], ids=["table", "rows", "attachment"])

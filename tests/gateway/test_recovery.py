@@ -126,7 +126,7 @@ def test_requests_wait_for_a_ring_up_to_a_bound_that_a_flood_cannot_use_up():
 
 def work_on(rig, opened, seconds):
     for _ in range(int(seconds)):
-        rig.hear(Progress(opened.ring, [opened.session]))
+        rig.hear(Progress(opened.ring, [opened.session], [opened.session]))
         rig.wait(1)
 
 
@@ -174,7 +174,7 @@ def test_steady_progress_is_no_stall(old_head):
     opened = rig.opens[0]
     for _ in range(10):
         rig.wait(LIMITS.stall_s / 2)
-        rig.hear(Progress(opened.ring, [opened.session], None if old_head else [opened.session]))
+        rig.hear(Progress(opened.ring, [opened.session], [opened.session]))
     assert (client.code, forgotten.code) == (None, "stalled")
     rig.wait(LIMITS.stall_s + 1)
     assert client.code == "stalled"

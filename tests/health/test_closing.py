@@ -119,15 +119,6 @@ def test_a_closed_head_finishes_a_silent_gateway_s_answers_however_long_they_are
     assert world.answer(waiting, 10) == Settled(2)
 
 
-@pytest.mark.parametrize(("fields", "closed"), [({}, None), ({"in_service_at": 0}, True)])
-def test_a_head_is_not_closed_to_a_gateway_that_does_not_say_what_it_has_heard(fields, closed):
-    agent = Leader()
-    tell(agent, 5, **LEAVING["drains"])
-    assert is_taken(agent, 1, **fields)
-    agent.head.closing.tick(closing.OPEN_S, empty=False)
-    assert agent.head.report(True, agent.now).closed is closed
-
-
 def test_a_replaced_head_finishes_a_silent_gateway_s_answers_however_long_they_are():
     world = Closing("h1 h2", "g1")
     world.load(plan("a", {"east": "h1"}))

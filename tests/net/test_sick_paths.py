@@ -9,7 +9,6 @@ import struct
 import msgspec
 import pytest
 import uvloop
-from msgspec.structs import replace
 
 from ringserve import credentials
 from ringserve.cluster import Cluster, Settings
@@ -77,47 +76,6 @@ def test_a_gateway_s_dial_fails_if_only_small_packets_pass(head, monkeypatch):
     drop_over(head.listener, 5000)
     [failure] = head.run(link.try_dials(head.gateway, {"h1": head.address}))
     assert failure.cause == "small packets pass, but a full-size probe does not"
-
-
-def test_a_gateway_s_dial_of_an_older_agent_fails_too_if_only_small_packets_pass(head, monkeypatch):
-    check = Identity.check
-
-    def without_the_field(identity, peer, certificate, *, dialled):
-        return replace(check(identity, peer, certificate, dialled=dialled), full_size=False)
-
-    monkeypatch.setattr(Identity, "check", without_the_field)
-    monkeypatch.setattr(link, "CONNECT_S", HANG_S)
-
-    async def work():
-        with monkeypatch.context() as patient:
-            patient.setattr(link, "PROBE_S", HANG_S)
-            assert not await link.try_dials(head.gateway, {"h1": head.address})
-        drop_over(head.listener, 5000)
-        return await link.try_dials(head.gateway, {"h1": head.address})
-
-    [failure] = head.run(work())
-    assert failure.cause == "small packets pass, but a full-size probe does not"
-
-
-@pytest.mark.parametrize("older", ["gateway", "head"])
-def test_a_node_that_knows_no_full_size_dial_still_links(head, monkeypatch, older):
-    connect, check = link._connect, Identity.check
-
-    def without_the_field(identity, peer, certificate, *, dialled):
-        return replace(check(identity, peer, certificate, dialled=dialled), full_size=False)
-
-    def plain_dial(identity, address, hello):
-        return connect(identity, address, replace(hello, full_size=False))
-
-    if older == "gateway":
-        monkeypatch.setattr(link, "_connect", plain_dial)
-    else:
-        monkeypatch.setattr(Identity, "check", without_the_field)
-
-    async def work():
-        (await head.linked()).abort()
-
-    head.run(work())
 
 
 def test_a_link_that_stays_stalled_is_dropped_if_its_host_takes_a_new_connection(head, monkeypatch):

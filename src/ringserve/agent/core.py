@@ -397,7 +397,7 @@ class AgentCore:
         """A batch has left, and is still here. If it arrives damaged, only this tells whose fault
         that is: the next stage sees the same whichever host's memory has changed it."""
         buffer = self.links.on_the_wire(host, ticket)
-        if not (buffer and buffer.batch.summed and not buffer.void):
+        if not buffer or buffer.void:
             return
         pipeline = self._pipeline(buffer.batch.ring)
         if pipeline and pipeline.in_epoch(buffer.batch) and not is_sound(buffer):

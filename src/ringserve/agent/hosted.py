@@ -124,7 +124,7 @@ class HostedRing:
     def stage_said(self, index: int, message: Ready | Held | Failed, now: float) -> None:
         stage = self.stages[index]
         if isinstance(message, Ready):
-            stage.has_loaded(message.sums)
+            stage.has_loaded()
             for pipeline in self._users(index):
                 pipeline.mended(now)
         elif isinstance(message, Held):

@@ -112,7 +112,6 @@ class RunStep(Struct):
         first = self.buffers[0].batch
         batches = [(b.index, b.batch.rows, b.batch.attachment_bytes) for b in self.buffers]
         flag = new_flag() if self.notice_s else 0
-        is_first = self.index == 0
         return Run(
             first.ring,
             first.epoch,
@@ -121,8 +120,7 @@ class RunStep(Struct):
             self.after,
             flag,
             self.notice_s,
-            summed=[b.index for b in self.buffers if is_first or b.batch.summed],
-            is_first=is_first,
+            is_first=self.index == 0,
         )
 
 

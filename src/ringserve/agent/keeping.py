@@ -7,7 +7,6 @@ keeper copies, so that the next agent finds them.
 import asyncio
 import os
 from collections.abc import Callable, Collection, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -66,8 +65,7 @@ class Keeping:
         self._backend = ""
         children.deposit({parcel.label.key: parcel for parcel in inherited})
         for parcel in inherited:
-            with suppress(msgspec.DecodeError):  # Another release's note. Its memory is dropped.
-                self._inherit(parcel)
+            self._inherit(parcel)
         self.deposit()
 
     def _inherit(self, parcel: Parcel) -> None:

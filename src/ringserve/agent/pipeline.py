@@ -187,7 +187,7 @@ class Pipeline:
             for buffer in step.buffers:
                 # Safeguard: a batch that is passed on early keeps its ready flag
                 buffer.flag = flag
-            self._pass_on(stage, step, now)
+            self._pass_on(step, now)
 
     def _done(self, stage: Supervisor, step: Step, done: Done, now: float) -> None:
         step.freed_at = step.freed_at or now
@@ -204,16 +204,16 @@ class Pipeline:
         if not self.in_epoch(first):
             self._buffers.release(*step.buffers)
         elif first.stage + 1 < len(self.member.ring.stages):
-            self._pass_on(stage, step, now)
+            self._pass_on(step, now)
         else:
             self._return(step, done, now)
 
-    def _pass_on(self, stage: Supervisor, step: Step, now: float) -> None:
+    def _pass_on(self, step: Step, now: float) -> None:
         index = step.buffers[0].batch.stage + 1
         follows = len(step.buffers)
         for buffer in step.buffers:
             follows -= 1
-            buffer.batch = replace(buffer.batch, stage=index, follows=follows, summed=stage.sums)
+            buffer.batch = replace(buffer.batch, stage=index, follows=follows)
             if index in self.queues:
                 self.enqueue(buffer, now)
             else:

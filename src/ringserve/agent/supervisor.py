@@ -171,7 +171,6 @@ class Supervisor:
         self.pid: int | None = None
         self.seals = Seals(bytearray(seals_bytes(0)))
         """Those of its process's cache. They count only while it is `loaded`."""
-        self.sums = False
         """Whether its process gives its output a checksum."""
         self.error = ""
         self._out = out
@@ -224,9 +223,8 @@ class Supervisor:
             self.blocks = cache_blocks(self.load.plan.limits.cache_rows)
             self._out.append(StartStage(self.load, self.ring, self.index, self.blocks))
 
-    def has_loaded(self, sums: bool) -> None:
+    def has_loaded(self) -> None:
         self.happen(Event.LOADED)
-        self.sums = sums
         self.error = ""
         self._bad_model = False
 

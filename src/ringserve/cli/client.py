@@ -26,7 +26,6 @@ from ringserve.protocol.link import REDIAL_S, Link, dial_loader
 from ringserve.protocol.operator import (
     Change,
     Failure,
-    GetLoad,
     LoaderToOperator,
     OperatorToLoader,
     Progress,
@@ -41,9 +40,6 @@ QUIET_S = 1.0
 PROGRESS_GAP_S = 2.0
 INCURABLE = ("wire version", "another cluster", "credential", "certificate")
 """Words of the handshake's refusals that no amount of waiting will change."""
-OLDER_LOADER = "; a loader of an earlier release hangs up on this command, so upgrade loaders first"
-MAX_HANG_UPS = 10
-"""More than restarts explain. Past this, not even a patient client asks such a loader again."""
 
 T = TypeVar("T")
 _DECODER = msgspec.msgpack.Decoder(LoaderToOperator)
@@ -94,7 +90,6 @@ class Client:
         give_up_at = clock.now() + PATIENCE_S
         if isinstance(request, Change):
             request = msgspec.structs.replace(request, change_id=1 + secrets.randbelow(2**63 - 1))
-        hang_ups = 0
         while True:
             link = await self._connect(give_up_at)
             self._patient |= isinstance(request, Change)
@@ -104,12 +99,9 @@ class Client:
                     self._report(reply.text)
                 break
             except LinkError as error:
-                is_new = request == GetLoad("today")
-                why = str(error) + OLDER_LOADER * is_new
-                hang_ups += is_new
-                if hang_ups > MAX_HANG_UPS or (not self._patient and clock.now() >= give_up_at):
-                    raise NoLoaderError(f"no loader answers: {why}") from error
-                self._report(f"waiting for a loader: {why}")
+                if not self._patient and clock.now() >= give_up_at:
+                    raise NoLoaderError(f"no loader answers: {error}") from error
+                self._report(f"waiting for a loader: {error}")
             finally:
                 link.abort()
             await asyncio.sleep(REDIAL_S)

@@ -188,7 +188,7 @@ class Answers:
                 self._release(now, request, draft)
 
     def progress(self, now: float, message: Progress) -> None:
-        advancing = set(message.sessions if message.advancing is None else message.advancing)
+        advancing = set(message.advancing)
         for session in message.sessions:
             request = self._sessions.get(session)
             if request and request.ring and admits(request.ring.id, message.ring):

@@ -48,8 +48,7 @@ class Router:
         """Whether every ring that would take new requests has closed, unknown to this gateway."""
         known = self._rings.assignment
         return all(
-            ring.rejected
-            or (known and ring.shut_at == known.sequence and ring.report.closed is not False)
+            ring.rejected or (known and ring.shut_at == known.sequence and ring.report.closed)
             for ring in self._main_pool(None).rings
         )
 

@@ -18,24 +18,17 @@ ROLLED_BACK = "these weights were rolled back, and this gateway has not heard; t
 
 @dataclass(slots=True)
 class Closing:
-    _shut: bool = False
-    _in_doubt: bool = False
-    """It has let in a request whose gateway did not say what it had heard, and may let in more."""
+    closed: bool = False
     _sequence: int = 0
     """Of the newest assignment, if by that the ring drains or rests."""
     _served_s: float = 0
     _settled_s: float = 0
     """For how long it has since served, in all and without a break."""
 
-    @property
-    def closed(self) -> bool | None:
-        """None leaves the loader's deadline in force."""
-        return None if self._shut and self._in_doubt else self._shut
-
     def assigned(self, sequence: int, *, leaving: bool) -> None:
         self._sequence = sequence if leaving else 0
         if not leaving:
-            self._shut = self._in_doubt = False
+            self.closed = False
             self._served_s = self._settled_s = 0
 
     def tick(self, served_s: float, *, empty: bool) -> None:
@@ -44,13 +37,10 @@ class Closing:
         self._served_s += served_s
         # A head that has just recovered has no sessions, although its streams wait at the gateways.
         self._settled_s = self._settled_s + served_s if served_s > 0 else 0
-        self._shut |= (empty and self._settled_s >= RETURN_S) or self._served_s >= OPEN_S
+        self.closed |= (empty and self._settled_s >= RETURN_S) or self._served_s >= OPEN_S
 
     def refuses(self, request: Open) -> bool:
         """A gateway with a newer assignment than the head's has heard that the rest is over."""
         if request.generated or not self._sequence:
             return False
-        if request.in_service_at is None:
-            self._in_doubt = True
-            return False
-        return self._shut and 0 < request.in_service_at < self._sequence
+        return self.closed and 0 < request.in_service_at < self._sequence

@@ -17,7 +17,8 @@ from ringserve import __version__
 from ringserve.cluster import Cluster, Role
 from ringserve.errors import RingserveError
 
-WIRE_VERSION = 3
+WIRE_VERSION = 4
+"""Raise it whenever a message changes. No cluster mixes versions, so no code allows for one."""
 MESSAGES, ROWS = b"M", b"R"
 HANDSHAKE_S = 10.0
 MAX_HELLO_BYTES = 4096
@@ -57,12 +58,12 @@ class NameTakenError(RejectedError):
 
 
 def name_in_use(role: str, name: str) -> str:
-    """A loader's reason for that. Nodes know it by these words, which every release uses."""
+    """A loader's reason for that. Nodes know it by these words."""
     return f"another {role} named {name} is running"
 
 
 def says_none_leads(reason: str) -> bool:
-    """Whether a loader that gave this reason knows of no leader. Every release uses these words."""
+    """Whether a loader that gave this reason knows of no leader."""
     return bool(re.match(r"loader \S+ is (waiting|reading|stopping)", reason))
 
 
@@ -78,8 +79,11 @@ class Hello(msgspec.Struct, frozen=True, tag=True):
     """A secret number, by which the dialler can later move the link to a new connection."""
     renews: bool = False
     """This is such a connection."""
-    full_size: bool = False
-    """If both greetings say so, the dialler sends a full-size `Pulse` for the listener to echo."""
+
+    @property
+    def probes(self) -> bool:
+        """Whether the dialler next sends a full-size `Pulse`, for the listener to echo."""
+        return self.purpose == "sessions" and not self.renews
 
 
 class Rejected(msgspec.Struct, frozen=True, tag=True):

@@ -31,7 +31,6 @@ from ringserve.errors import RingserveError
 from ringserve.net import tcp
 from ringserve.net.tcp import UnreachableError
 from ringserve.protocol.control import Unreachable
-from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import (
     GREETING,
     HANDSHAKE_S,
@@ -50,9 +49,8 @@ from ringserve.protocol.handshake import (
     says_none_leads,
     split_address,
 )
-from ringserve.protocol.health import FULL_SIZE_BYTES, Pulse
+from ringserve.protocol.health import Pulse
 from ringserve.protocol.lobby import Lobby
-from ringserve.protocol.sessions import Cancel
 from ringserve.protocol.trust import Trust
 
 MAX_MESSAGE_BYTES = 16 << 20
@@ -83,13 +81,6 @@ _PULSE = msgspec.msgpack.Decoder(Pulse)
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
-
-
-class _AboutRing(msgspec.Struct):
-    ring: RingId
-
-
-_ABOUT_RING = msgspec.msgpack.Decoder(_AboutRing)
 
 
 class Link:
@@ -225,21 +216,6 @@ class Link:
             is_late = isinstance(error.__cause__, TimeoutError)
             raise UnreachableError(address, _SMALL_ONLY if is_late else str(error)) from error
 
-    async def _probe_older(self, address: str) -> None:
-        """An older agent echoes no probe, but its refusal of an unknown ring repeats the name.
-
-        This skips what it says first, so the link is of no use afterwards.
-        """
-        name = "x" * FULL_SIZE_BYTES
-        self.send(Cancel(RingId(0, 0, name), 0))
-        try:
-            async with asyncio.timeout(PROBE_S):
-                while (await self.receive(_ABOUT_RING)).ring.ring != name:
-                    pass
-        except (TimeoutError, LinkError) as error:
-            self.abort()
-            raise UnreachableError(address, str(error) or _SMALL_ONLY) from error
-
     def _check(self, standing: Standing) -> None:
         if self.peer.purpose in OUTLAST_PAUSES:
             self._set_patience(for_pause=not self._is_stalled())
@@ -260,11 +236,7 @@ class Link:
             async with self._renewing:
                 new = await redial()
                 self._carried = 0
-                if new.peer.renews:
-                    self._move(new)
-                else:
-                    self._trust.context = new._trust.context
-                    new.abort()
+                self._move(new)
 
 
 _watched: dict[Identity, tuple[set[Link], asyncio.Task[None]]] = {}
@@ -290,7 +262,6 @@ def _watch(identity: Identity, link: Link) -> None:
 async def dial(identity: Identity, address: str, purpose: Purpose, name: str = "") -> Link:
     """Make a link, to the node of that name if one is given, or raise `LinkError`."""
     hello = replace(identity.hello(purpose), link=1 + secrets.randbits(62))
-    hello = replace(hello, full_size=purpose == "sessions")
     link = await _connect(identity, address, hello)
     # Safeguard: a link goes to the node that is meant
     if name and link.peer.name != name:
@@ -315,8 +286,6 @@ async def try_dials(identity: Identity, agents: dict[str, str]) -> tuple[Unreach
         try:
             async with asyncio.timeout(CONNECT_S + 1):
                 link = await dial(identity, address, purpose, name)
-            if purpose == "sessions" and not link.peer.full_size:
-                await link._probe_older(address)
         except TimeoutError:
             return Unreachable(name, address, _SILENT)
         except RingserveError as error:
@@ -341,7 +310,7 @@ async def _connect(identity: Identity, address: str, hello: Hello) -> Link:
                 await writer.start_tls(tls)
                 link.send(hello)
                 await link._greet(identity, hello.purpose)
-                if link.peer.full_size:
+                if hello.probes:
                     await link._probe(address)
             except BaseException:
                 link.abort()
@@ -496,12 +465,11 @@ async def _accept(
         link.send(Rejected(str(error)))
         link.close()
         raise
-    full_size = peer.full_size and not renewed
-    link.send(replace(identity.hello(peer.purpose), renews=peer.renews, full_size=full_size))
+    link.send(replace(identity.hello(peer.purpose), renews=peer.renews))
     if renewed:
         renewed._move(link)
         return None
-    if full_size:
+    if peer.probes:
         try:
             link.send(await link.receive(_PULSE))
         except BaseException:

@@ -74,8 +74,6 @@ class Batch(Struct, frozen=True, array_like=True):
     hint: Hint = Hint()
     attachment_bytes: int = 0
     """The size of what it carries to the last stage beside its rows. See `attachments`."""
-    summed: bool = False
-    """The stage before has given it a checksum. See `stage.sums`."""
 
     @property
     def opens_epoch(self) -> bool:

@@ -55,9 +55,8 @@ class Open(Struct, frozen=True, tag=True):
     """How much of the time to the first token has gone already."""
     began: float = 0
     """Now, on the loader's clock."""
-    in_service_at: int | None = None
-    """The sequence of the gateway's assignment, or 0 if by that the ring drains or rests. None from
-    a release that does not say."""
+    in_service_at: int = 0
+    """The sequence of the gateway's assignment, or 0 if by that the ring drains or rests."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
@@ -105,9 +104,9 @@ class Progress(Struct, frozen=True, tag=True):
 
     ring: RingId
     sessions: list[int]
-    advancing: list[int] | None = None
+    advancing: list[int]
     """Those whose own rows were read, or whose turn has come nearer. Their longest silence starts
-    again. None from a release that does not schedule for that silence, which means all."""
+    again."""
 
 
 class RingReport(Struct, frozen=True, tag=True):
@@ -163,9 +162,8 @@ class RingReport(Struct, frozen=True, tag=True):
     """The rows that those still lack."""
     mirrored: float = 0
     """The share of the running sessions' cache that the standby holds a copy of."""
-    closed: bool | None = None
-    """It starts no answer for a gateway that has not heard of a drain or a rest. None from a
-    release whose heads never close, or beside a gateway that does not say what it has heard."""
+    closed: bool = False
+    """It starts no answer for a gateway that has not heard of a drain or a rest."""
     handed_over: bool = False
     """The ring has moved, and this head only finishes the sessions that it has."""
 

@@ -86,7 +86,7 @@ class StageCore:
         """It was held after an announcement, so another generation may have taken the device."""
 
     async def serve(self) -> None:
-        self._io.say(Ready(self._blocks.layout, sums=True))
+        self._io.say(Ready(self._blocks.layout))
         while step := await self._io.next_step():
             answer = await self.run(step)
             self._free_at = self._io.now()
@@ -126,7 +126,7 @@ class StageCore:
                 await io.sleep()
         if step.flag:
             io.set_flag(step.flag)
-        # An older release checks nothing, so these would make an upgraded host look slow.
+        # Sampling and checks depend on the requests, and so say nothing of the device's speed.
         return Done(seconds, tokens, getattr(self._layers, "sampling_s", 0) + checking_s, late_s)
 
     def _leased(self) -> bool:
@@ -148,12 +148,10 @@ class StageCore:
         batches = [io.batch(buffer, rows) for buffer, rows, _ in step.batches]
         attachments = [io.attachment(*each) if each[2] else b"" for each in step.batches]
         sums = []
-        for (buffer, _, _), (table, rows), attachment in zip(
-            step.batches, batches, attachments, strict=True
-        ):
+        for (table, rows), attachment in zip(batches, attachments, strict=True):
             sums.append(Summed(table.view(np.uint8).data, attachment))
             # Safeguard: a batch passes its checksum
-            if buffer in step.summed and not sums[-1].came_with(None if step.is_first else rows):
+            if not sums[-1].came_with(None if step.is_first else rows):
                 raise DamagedError("a batch was damaged on its way to this stage")
         whole = np.frombuffer(b"".join(table.view(np.uint8).data for table, _ in batches), ENTRY)
         touched = Touched.by(whole)

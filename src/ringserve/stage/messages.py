@@ -96,8 +96,6 @@ class Run(Struct, frozen=True, array_like=True):
     notice_s: float = 0
     sent_at: float = 0
     """By the machine's clock, or 0 if that is unknown."""
-    summed: Sequence[int] = ()
-    """The buffers whose batches have a checksum."""
     is_first: bool = False
     """This is the ring's first stage, so the batches have no rows yet."""
 
@@ -106,8 +104,6 @@ class Ready(Struct, frozen=True, tag=True, array_like=True):
     layout: Layout | None = None
     footprints: tuple[Footprint, ...] = ()
     """In the answer to `Inspect`: one for each slice."""
-    sums: bool = False
-    """It gives its output a checksum. One that was adopted from an older release does not."""
 
 
 class NotStarted(Struct, frozen=True, tag=True, array_like=True):

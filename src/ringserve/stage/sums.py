@@ -1,8 +1,7 @@
 """A batch's checksum, which covers it from the process that wrote it to the stage that reads it.
 
 So it covers the shared memory of both hosts, and all that lies between. It travels in the unused
-bits of the first row's flags, which an older release passes on unread. Such a release leaves the
-sum stale, so the batch's header says whether it counts.
+bits of the first row's flags.
 """
 
 from xxhash import xxh3_64_intdigest
