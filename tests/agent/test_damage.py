@@ -16,7 +16,7 @@ from ringserve.protocol.fence import RingId
 from ringserve.stage import weights
 from ringserve.stage.blocks import Blocks, cache_bytes
 from ringserve.stage.core import StageCore
-from ringserve.stage.messages import Done, Ready, Run
+from ringserve.stage.messages import Done, Run
 from ringserve.stage.weights import DamagedError
 from tests.safeguards import rig
 
@@ -194,8 +194,7 @@ def test_a_sender_can_tell_that_its_own_memory_has_changed_a_batch(tmp_path, at)
 
 
 @pytest.mark.parametrize(("sound", "lost", "count"), [(1, 0, 0), (0, 0, 1), (0, 1, 0)])
-def test_an_agent_reports_the_damaged_batches_that_it_sent(monkeypatch, sound, lost, count):
-    monkeypatch.setattr(rig, "Ready", partial(Ready, sums=True))
+def test_an_agent_reports_the_damaged_batches_that_it_sent(sound, lost, count):
     agent = rig.Follower()
     agent.arrive(1)
     agent.finish()

@@ -11,6 +11,7 @@ from ringserve.rows import BLOCK_ROWS, ENTRY
 from ringserve.stage.blocks import Blocks, cache_bytes
 from ringserve.stage.core import StageCore, StepError
 from ringserve.stage.messages import Done, NotStarted, Run
+from ringserve.stage.sums import Summed
 
 RING = RingId(7, 1234, "east")
 LAYOUT = Layout((), 0, 0)
@@ -45,6 +46,7 @@ class Stage:
         table["position"] = positions
         table["slot"] = [slot(position) for position in positions]
         table["previous"] = [slot(max(0, position - 1)) for position in positions]
+        Summed(table.view(np.uint8).data, b"").goes_with(None)
         self.now = lambda: now
         self.batch = lambda buffer, rows: (table, None)
         return asyncio.run(self.core.run(Run(ring, epoch, [(0, len(table), 0)], 1)))

@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 from itertools import count
 from random import Random
 
+from msgspec.structs import replace
+
 from ringserve.api.request import parse
 from ringserve.backends.interface import Pin
 from ringserve.backends.stand_in.tokens import StandInTokenizer
@@ -139,7 +141,7 @@ class Rig:
         else:
             client.error = instruction.error
 
-    def assign(self, *loads, retired=(), addresses=None, moves=(), rollback=0):
+    def assign(self, *loads, retired=(), addresses=None, moves=(), rollback=0, models=()):
         """Send an assignment, and have each new ring with stages report that it is healthy."""
         hosts = {ring: f"{ring}:1" for each in loads for ring in each.states}
         highest = max([*retired, *(each.load.generation for each in loads)], default=0)
@@ -148,7 +150,8 @@ class Rig:
         )
         self.call("from_loader", Current(self.now))
         numbers = 1, next(self._sequence), highest
-        assignment = Assignment(*numbers, loads, tombstones, addresses or hosts, rollback=rollback)
+        loads = tuple(replace(each, rolled_back=each.load.generation < rollback) for each in loads)
+        assignment = Assignment(*numbers, loads, tombstones, addresses or hosts, models=models)
         self.call("from_loader", SIGNER.sign(assignment))
         self.reports = {at: v for at, v in self.reports.items() if at.generation not in retired}
         for each in loads:

@@ -167,8 +167,7 @@ def test_a_key_s_generation_wins_over_the_ring_that_has_the_cache():
     assert [opened.ring.generation for opened in rig.opens] == [2, 1]
 
 
-@pytest.mark.parametrize("old_head", [False, True])
-def test_steady_progress_is_no_stall(old_head):
+def test_steady_progress_is_no_stall():
     rig = Rig(load(1, a=SERVING))
     client, forgotten = rig.ask(), rig.ask()
     opened = rig.opens[0]

@@ -27,16 +27,16 @@ def test_agents_hear_of_a_rollback_once_it_serves():
     world["h1"].slow_models.add("a")
     world.save(plan("a"), force=True, rolls_back=1)
     world.run(2)
-    assert world["h3"].known.rollback == 0
+    assert not world["h3"].rolled_back()
     world["h1"].slow_models.clear()
     world.run(2)
-    assert world["h3"].known.rollback == 3
+    assert world["h3"].rolled_back() == {2}
 
 
 def test_a_head_takes_no_new_request_from_a_gateway_that_missed_the_rollback():
     leader = Leader()
     later = assignment(leader.hosts, RING, sequence=2)
-    leader.call("assign", replace(later, rollback=RING.generation + 1))
+    leader.call("assign", replace(later, loads=(replace(later.loads[0], rolled_back=True),)))
     new = Open(RING, 1, bytes(16), "t", bytes(8), Options(2))
     held = replace(new, session=3, resumed=True)
     for request in (new, replace(new, session=2, resumed=True, generated=1), held):

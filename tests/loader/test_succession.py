@@ -46,7 +46,7 @@ def serving(world):
         (assigned.load.plan.model, *ring.hosts)
         for assigned, ring, at, _ in world["g1"].rings()
         if (at.generation, at.ring) in world.routes()
-        and at.generation >= world["g1"].known.rollback
+        and not assigned.rolled_back
         and ring.name not in assigned.resting
     }
 
@@ -200,7 +200,8 @@ def test_every_node_is_told_of_a_rollback_after_it_has_gone_and_through_a_lost_j
     world.lose_journal()
     world.run(3)
     assert world["g1"].known.term > 1
-    assert {node.known.rollback for node in world.nodes.values()} == {3}
+    told = [each for node in world.nodes.values() for each in node.known.loads]
+    assert told and all(each.rolled_back for each in told)
 
 
 def test_a_rollback_onto_drained_hosts_rejects_nothing_until_they_are_undrained():
@@ -208,7 +209,7 @@ def test_a_rollback_onto_drained_hosts_rejects_nothing_until_they_are_undrained(
     world.load(plan("b", {"east": "h2"}))
     world.ask(op.Drain(hosts=("h1",)))
     roll_back(world, old_hosts=True)
-    assert serving(world) == {("b", "h2")} and world["h2"].known.rollback == 0
+    assert serving(world) == {("b", "h2")} and not world["h2"].rolled_back()
     world.ask(op.Undrain(hosts=("h1",)))
     assert serving(world) == {("a", "h1")}
 

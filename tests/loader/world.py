@@ -83,6 +83,9 @@ class Node:
             for each in assigned.load.plan.rings:
                 yield assigned, each, assigned.load.ring_id(each.name), assigned.states[each.name]
 
+    def rolled_back(self):
+        return {each.load.generation for each in self.known.loads if each.rolled_back}
+
     def running(self):
         own = (entry for entry in self.rings() if self.name in entry[1].hosts)
         return {ring_id: a.load.plan.model for a, _, ring_id, at in own if at.has_stages}
@@ -325,6 +328,7 @@ class World:
                             0,
                             healthy,
                             running=int(node.busy),
+                            closed=not node.busy,
                             link_bytes_per_s=((0, 1e9),),
                         )
                     )
@@ -337,7 +341,9 @@ class World:
         for _, _, outgoing, ring_id in node.placements("outgoing"):
             if outgoing.head == node.name:
                 healthy = all(self[host].up for host in outgoing.hosts)
-                reports.append(RingReport(ring_id, 0, healthy, running=int(node.busy)))
+                reports.append(
+                    RingReport(ring_id, 0, healthy, running=int(node.busy), closed=not node.busy)
+                )
         return tuple(stages), tuple(reports)
 
     def _ready(self, node, ring_id):

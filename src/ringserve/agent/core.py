@@ -74,6 +74,7 @@ class AgentCore:
         self._stored_sequence = 0
         self._problem = ""
         self._displaced = False
+        self._rolled_back: set[int] = set()
         self._ticked_at: float | None = None
         self._status_at = 0.0
 
@@ -153,6 +154,7 @@ class AgentCore:
 
     def _adopt(self, known: Assignment, now: float) -> None:
         self.known = known
+        self._rolled_back = {each.load.generation for each in known.loads if each.rolled_back}
         name = self._host.name
         stages: dict[tuple[RingId, int], tuple[Load, Ring]] = {}
         placements: dict[RingId, tuple[Load, Ring, _Role]] = {}
@@ -463,7 +465,7 @@ class AgentCore:
             self.out.append(do.ToGateway(gateway, self._refusal(message.ring)))
             return
         match message:
-            case Open(generated=0) if self.known and message.ring.generation < self.known.rollback:
+            case Open(generated=0) if message.ring.generation in self._rolled_back:
                 refusal = Ended(message.ring, message.session, "overloaded", 1, ROLLED_BACK)
                 self.out.append(do.ToGateway(gateway, refusal))
             case Open():

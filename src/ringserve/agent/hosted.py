@@ -28,7 +28,7 @@ from ringserve.health.slowness import Usual
 from ringserve.mirror.feed import Feed, Standby
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Load, StageStatus
-from ringserve.protocol.fence import RingId
+from ringserve.protocol.fence import RingId, written_name
 from ringserve.protocol.ring import Heartbeat, StageCost
 from ringserve.stage.messages import Failed, Held, Ready
 
@@ -50,9 +50,9 @@ class Host:
     def usual(self, load: Load, ring: Ring, index: int) -> Usual:
         """Other weights of the same shape and settings cost the same, so a past outlasts them."""
         work = replace(load.pin, digests={}, date=UNSET), load.plan.settings, ring.stages[index]
-        before, past = self.pasts.get((ring.name, index), (None, Usual()))
+        before, past = self.pasts.get((written_name(ring.name), index), (None, Usual()))
         usual = Usual(past.least, past.age_s) if before == work else Usual()
-        self.pasts[ring.name, index] = work, usual
+        self.pasts[written_name(ring.name), index] = work, usual
         return usual
 
 
@@ -81,7 +81,7 @@ class HostedRing:
         out = self._host.out
         usual = self._host.usual(load, ring, index)
         self.stages[index] = Supervisor(ring_id, load, ring, index, out, usual)
-        slot = self._host.slots.setdefault((ring.name, index), DeviceSlot(index, out))
+        slot = self._host.slots.setdefault((written_name(ring.name), index), DeviceSlot(index, out))
         slot.stages.append(self.stages[index])
         out.append(Log(ring_id, "starting a stage", index))
         self.stages[index].start_if_due(now)
@@ -95,10 +95,10 @@ class HostedRing:
             slot = self._slot(index)
             slot.stages.remove(self.stages.pop(index))
             if not slot.stages:
-                del self._host.slots[self.id.ring, index]
+                del self._host.slots[written_name(self.id.ring), index]
 
     def _slot(self, index: int) -> DeviceSlot:
-        return self._host.slots[self.id.ring, index]
+        return self._host.slots[written_name(self.id.ring), index]
 
     def _users(self, index: int) -> list[Pipeline]:
         return [each for each in self.pipelines.values() if index in each.queues]

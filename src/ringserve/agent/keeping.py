@@ -20,7 +20,7 @@ from ringserve.keeper.holdings import Holdings, StageId, StageNote, WeightsId
 from ringserve.keeper.messages import Hold, Parcel
 from ringserve.keeper.staging import Shelf, WeightsNote, to_park
 from ringserve.protocol.control import Load, Staging
-from ringserve.protocol.fence import RingId
+from ringserve.protocol.fence import RingId, written_name
 from ringserve.stage.linux import Descriptor, memory_file
 from ringserve.stage.messages import Failed, ReadAhead, Ready, Source, StageMessage
 from ringserve.stage.seals import seals_bytes
@@ -118,7 +118,9 @@ class Keeping:
         for weights, reader in self._readers.items():
             if weights not in self.shelf.wanted:
                 reader.kill()
-        self._to_park = to_park(self._host, [(ring.ring, index) for ring, index in stages], staging)
+        self._to_park = to_park(
+            self._host, [(written_name(ring.ring), index) for ring, index in stages], staging
+        )
         for load in (*loads, *(each.load for each in staging)):
             self._backend = load.pin.backend
         self.tick()

@@ -18,7 +18,7 @@ from ringserve.backends.interface import Pin, Tokenizer
 from ringserve.plan.schema import Limits, Plan
 from ringserve.protocol import signing
 from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
-from ringserve.protocol.fence import Refused, RingId, Tombstones
+from ringserve.protocol.fence import Refused, RingId, Tombstones, written_name
 from ringserve.protocol.sessions import RingReport
 
 if TYPE_CHECKING:
@@ -49,7 +49,7 @@ class Generation:
     recovering_at: float = float("-inf")
     """When a head or the loader last said that one of its rings is on its way back."""
     rolled_back: bool = False
-    """A later load is a rollback, and has served."""
+    """A later load of its model is a rollback, and has served."""
     ring_names: tuple[str, ...] = ()
     """Every ring of its plan. Those that a failed load never placed are not among `rings`."""
 
@@ -291,7 +291,7 @@ class Rings:
             if generation is None or generation.load.load_id != load.load_id:
                 generation = Generation(load)
             self.generations[load.generation] = generation
-            generation.rolled_back = load.generation < assignment.rollback
+            generation.rolled_back = assigned.rolled_back
             generation.ring_names = assigned.ring_names or tuple(assigned.states)
             self._assign_rings(generation, assigned, current_at)
         for generation in generations.values():
@@ -360,7 +360,7 @@ class Rings:
 def _new_view(
     ring_id: RingId, generation: Generation, head: str, before_move: RingView | None
 ) -> RingView:
-    salt = xxh3_64_intdigest(ring_id.ring.encode())
+    salt = xxh3_64_intdigest(written_name(ring_id.ring).encode())
     view = RingView(ring_id, generation, head, 0, salt, RingReport(ring_id, 0, healthy=False))
     if before_move:
         view.state = before_move.state

@@ -11,6 +11,7 @@ Kept memory is only a shortcut, so any doubt drops it.
 
 import hashlib
 import math
+from collections import Counter
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from typing import Any, Generic, Protocol, TypeVar
@@ -19,7 +20,7 @@ import msgspec
 from msgspec import Struct
 
 from ringserve.backends.interface import Layout, Pin
-from ringserve.protocol.fence import RingId
+from ringserve.protocol.fence import RingId, written_name
 from ringserve.schedule.costs import Cost
 
 ORPHAN_S = 60.0
@@ -150,11 +151,9 @@ class Holdings(Inheritable[StageId, StageNote, Memory]):
     @property
     def device_bytes(self) -> int:
         """What the fullest device holds."""
-        slots: dict[tuple[str, int], int] = {}
+        slots: Counter[tuple[str, int]] = Counter()
         for stage, kept in self.kept.items():
             layout = kept.note.layout
             size = layout.weight_bytes + stage.blocks * layout.block_bytes
-            slots[stage.ring.ring, stage.index] = (
-                slots.get((stage.ring.ring, stage.index), 0) + size
-            )
+            slots[written_name(stage.ring.ring), stage.index] += size
         return max(slots.values(), default=0)

@@ -107,7 +107,8 @@ class Assignments:
                 assigned = _assigned(live, own, frozenset(resting))
                 assigned = replace(assigned, completion=self._completion(live, agent))
                 outgoing = {ring.id.ring: ring.outgoing.ring for ring in own if ring.outgoing}
-                assigned = replace(assigned, outgoing=outgoing)
+                rolled_back = generation < state.rollback
+                assigned = replace(assigned, outgoing=outgoing, rolled_back=rolled_back)
                 if agent:
                     incoming = {ring.id.ring: to for ring in own if (to := ring.incoming)}
                     mirrors = {ring.id.ring: at for ring in own if (at := self._mirror(ring))}
@@ -119,7 +120,7 @@ class Assignments:
         addresses = {host: at for host in hosts if (at := state.agents.get(host))}
         numbers = self._term, state.sequence, state.highest_generation
         assignment = Assignment(*numbers, tuple(loads), tombstones, addresses)
-        assignment = replace(assignment, signers=self._signers, rollback=state.rollback)
+        assignment = replace(assignment, signers=self._signers)
         return replace(assignment, unloaded=self._unloaded)
 
     def _completion(self, live: LiveLoad, agent: str | None) -> Completion | None:

@@ -78,8 +78,9 @@ def merge(journal: Journal, known: Assignment, *, term_is_ours: bool) -> None:
     # Safeguard: drains and undrains come back from the nodes
     journal.rest(known.rest_orders)
     runs.note(journal, known.runs)
-    if known.rollback > state.rollback:
-        journal.write(records.TookOver(known.rollback, rollback=True))
+    floor = max((each.load.generation + 1 for each in known.loads if each.rolled_back), default=0)
+    if floor > state.rollback:
+        journal.write(records.TookOver(floor, rollback=True))
     for assigned in known.loads:
         # Safeguard: a retired load is not learnt again
         if not state.tombstones.covers_generation(assigned.load.generation):

@@ -136,7 +136,7 @@ class Review:
         if not (settled and report and self.fleet.agents[ring.ring.head].has(sequence)):
             return False
         # The report is old, so it counts only if no request can have begun since.
-        return report.closed is not False and report.running + report.waiting == 0
+        return report.closed and report.running + report.waiting == 0
 
     def _may_lack_tokens(self, ring: LiveRing) -> bool:
         """A head may have finished an answer into the link of a gateway that is cut off.

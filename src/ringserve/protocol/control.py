@@ -109,6 +109,8 @@ class AssignedLoad(Struct, frozen=True):
     """For a gateway: the rings through which it is to send a chat of its own. See `Trial`."""
     mirrors: dict[str, str] = {}
     """For an agent: the standby that holds a mirror of each ring's KV cache."""
+    rolled_back: bool = False
+    """A rollback of its model has served since, so it takes no new request."""
     took_over: bool = False
     """It has had all new requests. Only to be remembered for a loader with an old journal."""
     move_orders: tuple[MoveOrder, ...] = ()
@@ -165,8 +167,8 @@ class Assignment(Struct, frozen=True, tag=True):
     runs: tuple[Run, ...] = ()
     """Only to be remembered for a loader with an old journal."""
     staging: tuple[Staging, ...] = ()
-    rollback: int = 0
-    """The newest rollback that has ever served. Older generations take no new request."""
+    models: tuple[str, ...] = ()
+    """The name of each live model, oldest first. A request that names none gets the oldest."""
     unloaded: tuple[int, ...] = ()
     """Only to be remembered for a loader with an old journal: the recent loads that were."""
     memoir: bytes = b""

@@ -28,6 +28,7 @@ from ringserve.backends.registry import backend_named, footprint
 from ringserve.errors import RingserveError
 from ringserve.mirror import sender as mirror_sender
 from ringserve.net import sender_main
+from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import LENGTH, frame
 from ringserve.protocol.ring import LEAD_S
 from ringserve.rows import Rows, Table
@@ -137,7 +138,7 @@ def _be_stage(
     loaded: loading.Loaded | None,
 ) -> loading.Loaded:
     """Serve one agent until it has gone. `loaded` is what an orphan had under the last one."""
-    place = f"{job.ring.generation} {job.ring.ring} {job.index}"
+    place = f"{job.ring.generation} {written_name(job.ring.ring)} {job.index}"
     arena = Arena(shared[0], job.pin.row_bytes)
     flags = ReadyFlags(shared[1])
     if loaded is None:
