@@ -39,10 +39,11 @@ from ringserve.stage.messages import (
     Run,
     Source,
 )
+from ringserve.stage.sums import Summed
 from ringserve.usage import record
 
 RING = RingId(7, 1234, "east")
-READY = Ready(StandIn().layout(None, None, range(2)), sums=True)
+READY = Ready(StandIn().layout(None, None, range(2)))
 WAIT_S = 60
 STAGE = """
 import sys
@@ -108,7 +109,11 @@ class Slot:
     def hand_over(self, lease_s, **fields):
         self.arena.lease_until = clock.now() + lease_s
         self.arena.table(0, 3)[:] = sequence_table([5, 6, 7], Options(1), [4])
+        self.add_checksum(3)
         self.channel.sendall(frame(Run(RING, 1, [(0, 3, 0)], 1, **fields)))
+
+    def add_checksum(self, rows):
+        Summed(self.arena.table(0, rows).view("u1").data, b"").goes_with(self.arena.rows(0, rows))
 
     def has_recorded(self):
         mapping = record.Mapping(self.record)
@@ -251,6 +256,7 @@ def fill_two_blocks(slot):
     table["stamp"][[15, 31]] = b"a" * STAMP.itemsize, b"b" * STAMP.itemsize
     slot.arena.lease_until = clock.now() + 1000
     slot.arena.table(0, 40)[:] = table
+    slot.add_checksum(40)
     slot.channel.sendall(frame(Run(RING, 1, [(0, 40, 0)], 1)))
     assert isinstance(slot.hear(), Done)
     return Blocks(memoryview(mmap.mmap(slot.cache, 0)), READY.layout, 8)
