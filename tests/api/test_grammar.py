@@ -406,8 +406,8 @@ def test_a_strict_tool_leaves_thinking_free_and_holds_the_call_after_it(
     assert not takes(matcher, thought + wrong)
     if call_format != "llama3":
         for before in (thought, "Well." if opening else "</think>Well."):
-            assert takes(matcher, f"{before}<think>{wrong}</think>{right}")
-            assert takes(matcher, f"{before}<think>{wrong}")
+            assert takes(matcher, f"{before}<think>{right}"), "a later tag is text"
+            assert not takes(matcher, f"{before}<think>{wrong}</think>{right}")
             assert not takes(matcher, f"{before}<think></think>{wrong}")
     if opening:
         assert takes(matcher, right) and takes(matcher, "a <think>") and not takes(matcher, wrong)
@@ -477,16 +477,16 @@ def test_a_format_is_as_its_standard_has_it(name, right, wrong):
         assert takes(matcher, json.dumps(text)) == (text in right), text
 
 
-@pytest.mark.xfail(strict=True, reason="the mask steers these valid answers to other valid ones")
 @pytest.mark.parametrize(
-    ("schema", "text"),
+    ("schema", "barred", "taken"),
     [
-        ({"required": ["a"]}, '{"note": 1, "a": 2}'),
-        (WHOLE, "1.0"),
+        ({"required": ["a"]}, '{"note": 1, "a": 2}', '{"a": 2, "note": 1}'),
+        (WHOLE, "1.0", "1"),
     ],
 )
-def test_every_valid_answer_can_be_written(schema, text):
-    assert takes(compiled(schema), text)
+def test_a_valid_value_may_have_to_be_spelled_another_way(schema, barred, taken):
+    assert json.loads(barred) == json.loads(taken)
+    assert takes(compiled(schema), taken) and not takes(compiled(schema), barred)
 
 
 @pytest.mark.parametrize("sign", [1, -1])
@@ -548,10 +548,11 @@ def test_the_search_for_impossible_parts_has_one_bound_on_its_work(monkeypatch):
     assert not meets_a_dead_end(llg.compiled(BYTES, text), '{"abc":')
 
 
-@pytest.mark.xfail(strict=True, reason="only a few checks may search deeply")
-def test_an_intricate_part_that_nothing_fits_is_found_after_other_intricate_ones():
+def test_a_part_that_nothing_fits_fails_the_grammar_after_other_intricate_ones():
     properties = costly_strings(10) | {"abc": TEXT | {"pattern": "^.{300}$", "maxLength": 200}}
-    assert not meets_a_dead_end(compiled({"properties": properties}), '{"abc":')
+    assert "fuel" in llg.problem_of(
+        grammar(Constraint(schema={"properties": properties}), None, False)
+    )
 
 
 def meets_a_dead_end(start, text):
@@ -563,11 +564,10 @@ def meets_a_dead_end(start, text):
     return matcher.is_error()
 
 
-@pytest.mark.xfail(strict=True, reason="the search for such parts is bounded")
-def test_a_part_that_nothing_fits_is_found_after_hundreds_that_need_a_check():
+def test_a_part_that_nothing_fits_fails_the_answer_after_hundreds_that_need_a_check():
     sound = {f"k{n}": TEXT | {"pattern": "^x+$", "maxLength": n + 1} for n in range(400)}
     properties = sound | {"abc": TEXT | {"pattern": "^x$", "minLength": 2}}
-    assert not meets_a_dead_end(compiled({"properties": properties}), '{"abc":')
+    assert meets_a_dead_end(compiled({"properties": properties}), '{"abc":')
 
 
 NUMBER = {"type": "number"}
@@ -608,12 +608,10 @@ def test_a_tool_that_is_not_strict_may_have_any_step():
     ],
 )
 def test_white_space_after_a_call_commits_to_no_other(call_format, call, end, how):
-    constraint = Constraint(functions=(Function("f", closed(), strict=True),), **how)
-    for version in (4, 5):
-        matcher = llg.compiled(BYTES, write(encode(constraint), call_format, False, version))
-        assert takes(matcher, call + end)
-        assert takes(matcher, f"{call}\n{end}") == bool(end or version > 4)
-        assert end or takes(matcher, f"{call}\n{call}")
+    functions = (Function("f", closed(), strict=True),)
+    matcher = compiled(None, call_format, functions=functions, **how)
+    assert takes(matcher, call + end) and takes(matcher, f"{call}\n{end}")
+    assert end or takes(matcher, f"{call}\n{call}")
 
 
 def test_a_hyphen_after_white_space_in_a_class_is_itself():
@@ -621,5 +619,3 @@ def test_a_hyphen_after_white_space_in_a_class_is_itself():
     matcher = compiled(TEXT | {"pattern": pattern})
     for text, right in {"o'b-c dt": True, "a\\": True, "a&t": False, "a-": False}.items():
         assert takes(matcher, json.dumps(text)) == matches(pattern, text) == right
-    with pytest.raises(PromptError, match="range"):
-        write(encode(Constraint(schema=TEXT | {"pattern": pattern})), None, False, 4)

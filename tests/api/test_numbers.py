@@ -15,7 +15,6 @@ from llguidance import LLTokenizer, TokenizerWrapper
 
 from ringserve.api.constraints import Constraint, Function
 from ringserve.api.grammar.answers import write
-from ringserve.backends.features import NEWEST
 from ringserve.backends.interface import PromptError
 from ringserve.backends.llama import matcher as llg
 from tests.api.test_grammar import BYTES, WHOLE, closed, takes, wandered
@@ -32,8 +31,8 @@ BOUNDS = [0, 0, 0, 1, 10, 100, 0.1, 0.2, 0.3, 4.5, 0.05, 0.999, 12.345, 1e-7, 2*
 STEPS = [1, 3, 5, 60, 0.5, 0.25, 0.1, 0.01, 0.03, 0.07, 1.5, 5e8, 1e9, 3e-10, 2.5e-9, 1e-12]
 
 
-def text_of(schema, version=NEWEST, call_format=None, **more):
-    return write(encode(Constraint(schema=schema, **more)), call_format, False, version)
+def text_of(schema, call_format=None, **more):
+    return write(encode(Constraint(schema=schema, **more)), call_format, False)
 
 
 def compiled(*arguments, **more):
@@ -114,7 +113,7 @@ def test_a_step_that_cannot_be_enforced_is_refused_unless_a_tool_is_not_strict(s
     schema = closed("a", a=NUMBER | {"multipleOf": step, "minimum": 0})
     with pytest.raises(PromptError, match="multipleOf"):
         text_of(schema)
-    loose = compiled(None, NEWEST, "llama3", functions=(Function("f", schema),), must_call=True)
+    loose = compiled(None, "llama3", functions=(Function("f", schema),), must_call=True)
     assert takes(loose, '{"name": "f", "parameters": {"a": 1}}')
     assert not takes(loose, '{"name": "f", "parameters": {"a": -1}}')
 
@@ -158,11 +157,6 @@ def test_an_ordinary_step_is_exact(step, bounds):
         ({"multipleOf": 0.5}, "2.5"),
         ({"maximum": 0.5}, "0.5"),
         ({"minimum": -2.25}, "-2.25"),
-        pytest.param(
-            {"maximum": 1},
-            "1." + "0" * 50,
-            marks=pytest.mark.xfail(strict=True, reason="any zeros may follow a whole bound"),
-        ),
     ],
 )
 def test_a_model_that_wants_another_digit_is_not_led_into_zeros(schema, text):
@@ -171,7 +165,7 @@ def test_a_model_that_wants_another_digit_is_not_led_into_zeros(schema, text):
 
 
 @pytest.mark.parametrize("step", [20011, 131072, 604800, 2**20, 31536000])
-def test_a_large_step_that_version_4_enforced_is_enforced(step):
+def test_a_large_step_is_enforced(step):
     matcher = compiled(WHOLE | {"minimum": 0, "multipleOf": step})
     assert takes(matcher, str(step * 2)) and not takes(matcher, str(step * 2 + 10))
 
@@ -196,64 +190,56 @@ def test_hundreds_of_different_ranges_fit_one_schema():
 
 
 @pytest.mark.parametrize(
-    ("schema", "text"),
+    ("schema", "barred", "taken"),
     [
-        (NUMBER | {"exclusiveMinimum": 0}, "0.50"),
-        (NUMBER | {"exclusiveMinimum": 0, "multipleOf": 0.25}, "0.5"),
-        (WHOLE | {"enum": [4]}, "4.0"),
+        ({"minimum": 1, "maximum": 1000}, "0.5e2", "50"),
+        ({"minimum": 0}, "1e100", "10e99"),
+        ({"multipleOf": 5}, "5e3", "5000"),
+        ({"multipleOf": 97}, "97.0", "97"),
+        ({"maximum": 0.5}, "0.50", "0.5"),
+        ({"maximum": 15}, "1.50e1", "15"),
     ],
 )
-def test_version_4_keeps_its_numbers(schema, text):
-    assert takes(compiled(schema, 4), text) != takes(compiled(schema), text)
+def test_a_valid_number_may_have_to_be_spelled_another_way(schema, barred, taken):
+    matcher = compiled(NUMBER | schema)
+    assert Fraction(barred) == Fraction(taken)
+    assert takes(matcher, taken) and not takes(matcher, barred)
 
 
-@pytest.mark.xfail(strict=True, reason="the mask steers these valid numbers to other valid ones")
-@pytest.mark.parametrize(
-    ("schema", "text"),
-    [
-        ({"minimum": 1, "maximum": 1000}, "0.5e2"),
-        ({"minimum": 0}, "1e100"),
-        ({"multipleOf": 5}, "5e3"),
-        ({"multipleOf": 5}, "5" * 41),
-        ({"multipleOf": 97}, "97.0"),
-        ({"maximum": 0.5}, "0.50"),
-        ({"maximum": 15}, "1.50e1"),
-    ],
-)
-def test_every_valid_number_can_be_written(schema, text):
-    assert takes(compiled(NUMBER | schema), text)
+def test_a_multiple_has_at_most_40_digits():
+    matcher = compiled(NUMBER | {"multipleOf": 5})
+    assert takes(matcher, "5" * 40) and not takes(matcher, "5" * 41)
 
 
-@pytest.mark.xfail(strict=True, reason="an older generation keeps its grammar for such a step")
-def test_version_4_enforces_a_step_past_32_bits():
-    assert takes(compiled(WHOLE | {"minimum": 0, "multipleOf": 469762048}, 4), "469762048")
-
-
-@pytest.mark.xfail(strict=True, reason="a later digit or an exponent could still make it valid")
 @pytest.mark.parametrize(
     ("bounds", "start"),
     [
         ({"minimum": 0, "maximum": 1}, "8.5"),
         ({"minimum": 0}, "-0."),
         ({"exclusiveMinimum": 0}, "0."),
+        ({"maximum": 1}, "1."),
     ],
 )
-def test_a_number_outside_its_bounds_cannot_run_on(bounds, start):
-    text = (start + "0" * 500).encode()
-    assert compiled(NUMBER | bounds).try_consume_tokens(list(text)) < len(text)
-
-
-@pytest.mark.xfail(strict=True, raises=PromptError, reason="it has too many remainders")
-def test_a_price_is_a_step_between_distant_bounds():
-    schema = NUMBER | {"minimum": 0, "maximum": 1e6, "multipleOf": 999.99}
-    assert takes(compiled(schema), "1999.98")
+def test_a_number_may_run_on_while_it_can_still_be_valid_but_ends_only_if_it_is(bounds, start):
+    matcher, text = compiled(NUMBER | bounds), start + "0" * 500
+    assert takes(matcher, text) == is_valid(NUMBER | bounds, text)
+    assert matcher.try_consume_tokens(list(text.encode())) == len(text)
 
 
 @pytest.mark.parametrize(
-    "has_long_tokens",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="too costly a mask"))],
+    "schema",
+    [
+        NUMBER | {"minimum": 0, "maximum": 1e6, "multipleOf": 999.99},
+        WHOLE | {"minimum": 0, "multipleOf": 469762048},
+    ],
 )
-def test_a_step_that_is_taken_can_be_enforced(has_long_tokens):
+def test_a_step_with_many_digits_over_a_wide_range_is_refused_by_name(schema):
+    with pytest.raises(PromptError, match="multipleOf"):
+        text_of(schema)
+
+
+@pytest.mark.parametrize("has_long_tokens", [False, True])
+def test_a_step_that_is_too_costly_for_a_vocabulary_fails_the_answer(has_long_tokens):
     texts = [bytes([byte]) for byte in range(256)]
     texts += [b"%0*d" % (n, i) for n in (2, 3) for i in range(10**n) if has_long_tokens]
     tokenizer = LLTokenizer(TokenizerWrapper(llg._Tokens(texts)))
@@ -261,4 +247,4 @@ def test_a_step_that_is_taken_can_be_enforced(has_long_tokens):
     for byte in b"24691.34":
         matcher.compute_bitmask()
         matcher.consume_token(byte)
-    assert matcher.is_accepting() and not matcher.is_error(), matcher.get_error()
+    assert (matcher.is_error(), matcher.is_accepting()) == (has_long_tokens, not has_long_tokens)

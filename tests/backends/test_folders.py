@@ -1,6 +1,5 @@
 """A model folder means what `transformers` takes it to mean, or is refused by name."""
 
-import json
 import math
 import shutil
 from random import Random
@@ -12,16 +11,13 @@ import safetensors.numpy
 pytest.importorskip("tokenizers")
 pytest.importorskip("ml_dtypes")
 
-import msgspec
 
-from ringserve.answer import Options
 from ringserve.backends import memory
 from ringserve.backends.folder import read_config
-from ringserve.backends.interface import ModelError, Pin
-from ringserve.backends.llama.config import VERSION, parse_config, rotary_table
+from ringserve.backends.interface import ModelError
+from ringserve.backends.llama.config import parse_config, rotary_table
 from ringserve.backends.reference import Reference
 from ringserve.backends.registry import backend_for
-from ringserve.plan.diff import same_model
 from tests.backends.models import (
     assert_agrees_with_transformers,
     edit_json,
@@ -87,7 +83,7 @@ def test_attn_factor_is_refused_with_the_setting_that_applies_it(tmp_path):
         Reference(tmp_path)
 
     def table():
-        return rotary_table(parse_config(tmp_path, read_config(tmp_path)), 1)
+        return rotary_table(parse_config(tmp_path, read_config(tmp_path)))
 
     of_an_old_pin = table()
     edit_json(tmp_path / "config.json", rope_scaling=yarn | {"attention_factor": gain})
@@ -111,7 +107,7 @@ def test_rotary_angles_agree_with_transformers_far_into_the_context(tmp_path, ro
     tiny_model(tmp_path, head_dim=128, max_position_embeddings=32_768, rope_parameters=rotary)
     model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path, dtype=torch.float32)
     cos, sin = model.model.rotary_emb(torch.zeros(1), torch.arange(32_000, 32_768)[None])
-    ours = rotary_table(parse_config(tmp_path, read_config(tmp_path)), VERSION)[32_000:]
+    ours = rotary_table(parse_config(tmp_path, read_config(tmp_path)))[32_000:]
     assert np.abs(ours - torch.cat([cos[0, :, :64], sin[0, :, :64]], 1).numpy()).max() < 1e-6
 
 
@@ -245,21 +241,6 @@ def test_the_pin_covers_every_file_that_changes_an_answer(tmp_path, name, conten
     (tmp_path / name).write_text(content + " ")
     with pytest.raises(ModelError, match=f"{name} is not the pinned one"):
         backend.tokenizer(tmp_path, pin)
-
-
-def test_a_pin_stored_by_0_4_0_opens_and_answers_as_it_did(tmp_path, monkeypatch, request):
-    """The file was written by that release, for this folder."""
-    pytest.importorskip("ringserve.backends.llama._kernel")
-    monkeypatch.setenv("RINGSERVE_LLAMA_ENGINE", "native")
-    stored = json.loads(request.path.with_name("pin-0.4.0.json").read_bytes())
-    pin = msgspec.convert(stored["pin"], Pin)
-    reference = Reference(tiny_model(tmp_path, rope_scaling=stored["rope_scaling"]), pin=pin)
-    today = Reference(tmp_path).pin
-    assert today != pin and same_model(today, pin) and today.date == pin.date
-    assert msgspec.to_builtins(reference.pin) == stored["pin"]
-    prompt = reference.tokenizer.chat([("user", "Hello")])
-    answer = reference.generate(prompt, Options(30, seed=5, top_p=0.9))
-    assert [token for token, _, _ in answer] == stored["answer"]
 
 
 def test_the_memory_that_a_slice_takes_is_known_beforehand(tmp_path):

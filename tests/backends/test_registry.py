@@ -11,8 +11,9 @@ from ringserve.api.prompt import prepare
 from ringserve.api.request import Ask
 from ringserve.backends import registry
 from ringserve.backends.conformance import Conformance, ConformanceError
+from ringserve.backends.features import RULES
 from ringserve.backends.folder import WEIGHTS, open_tensors
-from ringserve.backends.interface import Backend, Layout
+from ringserve.backends.interface import Backend, Layout, Pin
 from ringserve.backends.registry import resolve_model
 from ringserve.backends.stand_in import backend, layers, write_model
 from ringserve.stage import weights
@@ -104,16 +105,19 @@ def test_a_tensor_that_has_been_read_is_not_changed_by_its_file(tmp_path):
     assert tensor.all()
 
 
+PIN = Pin("other", "1", 1, 8, {}, rules=RULES)
+
+
 def test_a_plug_in_gets_defaults_for_what_it_leaves_out():
     class Bare:
         def tokenizer(self, folder, pin):
             return SimpleNamespace(random_seed=False)
 
-    backend = registry._with_defaults(Bare)()
+    backend = registry.adapted(Bare)
     backend.check_device("cuda:0")
-    tokenizer = backend.tokenizer(None, None)
+    tokenizer = backend.tokenizer(None, PIN)
     assert (tokenizer.has_chat, tokenizer.features) == (True, None)
-    assert backend.layout(None, None, range(1)) == Layout((), 0, 0)
+    assert backend.layout(None, PIN, range(1)) == Layout((), 0, 0)
 
 
 @pytest.mark.parametrize("base", [object, Backend])
@@ -122,7 +126,7 @@ def test_a_plug_in_needs_only_load_and_its_slice_only_run(base):
         def load(self, folder, pin, layers, **how):
             return SimpleNamespace(run=list)
 
-    backend, what = registry._with_defaults(OnlyLoad)(), (None, None, range(1))
+    backend, what = registry.adapted(OnlyLoad), (None, PIN, range(1))
     assert (backend.layout(*what), backend.read_weights(*what)) == (Layout((), 0, 0), ())
     opened = backend.open_slice(*what, weights={}, cache=[], blocks=1, device="", settings={})
     opened.attach(b"")
@@ -145,11 +149,11 @@ def test_a_plug_ins_slice_and_tokenizer_need_take_no_new_attribute():
         def tokenizer(folder, pin):
             return Slots()
 
-    backend = registry._with_defaults(Frozen)()
-    opened = backend.open_slice(None, None, range(1), weights={}, cache=[])
+    backend = registry.adapted(Frozen)
+    opened = backend.open_slice(None, PIN, range(1), weights={}, cache=[])
     opened.attach(b"")
     opened.run([])
-    assert (opened.sampling_s, backend.tokenizer(None, None).features) == (2.0, None)
+    assert (opened.sampling_s, backend.tokenizer(None, PIN).features) == (2.0, None)
 
 
 def test_a_plug_ins_tokenizer_needs_no_random_seed_and_may_give_any_integers():
@@ -157,7 +161,7 @@ def test_a_plug_ins_tokenizer_needs_no_random_seed_and_may_give_any_integers():
         def tokenizer(self, folder, pin):
             return SimpleNamespace(text=lambda _: np.array([5, 6], np.int64))
 
-    tokenizer = registry._with_defaults(Bare)().tokenizer(None, None)
+    tokenizer = registry.adapted(Bare).tokenizer(None, PIN)
     prompt = prepare(Ask(prompt="Hi"), tokenizer, 100, bytes(16))
     assert np.frombuffer(prompt.tokens.tobytes(), np.uint32).tolist() == [5, 6]
     assert prompt.drawn_seed is None

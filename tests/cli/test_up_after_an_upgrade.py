@@ -1,17 +1,15 @@
 """An upgrade changes a model's pin, which must not pass for a change of the plan of `up`."""
 
 import asyncio
-from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 pytest.importorskip("tokenizers")
 
 from ringserve.backends.llama.backend import Llama
-from ringserve.backends.llama.checkpoint import Checkpoint
-from ringserve.backends.llama.fingerprint import arithmetic
 from ringserve.cli.local.start import _digests, load_or_resume
 from ringserve.plan.schema import Plan
 from ringserve.proof.plans import ring
@@ -30,13 +28,14 @@ def given(tmp_path):
     return Plan("m", str(folder), (ring("r", "h1", pin.layers),)), pin
 
 
-def as_of(version, plan, pin):
-    old = arithmetic(Checkpoint(Path(plan.model), None).config, version)
-    digests = {name: digest.split()[0] for name, digest in pin.digests.items()}
+def as_of(version, pin):
+    """The pin as an earlier release wrote it."""
+    digests = dict(pin.digests)
     if version >= 3:
         digests["config.json"] += f" under the rules of version {version}"
         digests["config.json"] += " (upgrade a node that lacks them)"
-    return replace(pin, arithmetic=old, digests=digests)
+    arithmetic = pin.arithmetic.replace("llama", f"llama {version}")
+    return replace(pin, arithmetic=arithmetic, digests=digests, rules=UNSET)
 
 
 def resumes(given, first, newest):
@@ -51,7 +50,7 @@ def resumes(given, first, newest):
             return op.History((op.LoadRow(1, "retired", reason="ringserve up"),), ())
         raise LoadsAnewError
 
-    stored = next(_digests(given[0], first or as_of(1, *given)))
+    stored = next(_digests(given[0], first))
     memory = SimpleNamespace(example=False, plan=stored, write=lambda folder: None)
     client = SimpleNamespace(ask=ask, cluster=SimpleNamespace(folder=None))
     try:
@@ -62,19 +61,14 @@ def resumes(given, first, newest):
     return True
 
 
-@pytest.mark.parametrize("version", [1, 2, 3])
+@pytest.mark.parametrize("version", [1, 5])
 def test_the_same_plan_does_not_bring_back_replaced_weights(given, version):
-    first = as_of(version, *given)
+    first = as_of(version, given[1])
     assert resumes(given, first, replace(first, arithmetic="of another model", digests={}))
 
 
-@pytest.mark.parametrize("other", [{}, {"arithmetic": "of another model"}])
-def test_nor_does_it_once_the_journal_has_dropped_the_first_load(given, other):
-    assert resumes(given, None, replace(as_of(1, *given), digests={}, **other))
-
-
 def test_other_weights_are_loaded_and_so_is_what_this_machine_computes_differently(given):
-    first = as_of(1, *given)
+    first = as_of(1, given[1])
     assert not resumes(given, replace(first, digests=first.digests | {"x": "y"}), first)
     foreign = replace(first, arithmetic="llama 1, on another engine")
     assert not resumes(given, foreign, foreign)

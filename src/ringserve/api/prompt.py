@@ -19,9 +19,9 @@ from ringserve.api.grammar.answers import grammar
 from ringserve.api.ids import digest
 from ringserve.api.logprobs import Notes
 from ringserve.api.request import PLAIN, Ask, Extras
-from ringserve.api.response import Calling, Pinned, Style
+from ringserve.api.response import Calling, Style
 from ringserve.api.text import AnswerText
-from ringserve.backends.features import NEWEST, THINK, Chat, Features
+from ringserve.backends.features import THINK, Chat, Features
 from ringserve.backends.interface import PromptError, Tokenizer
 from ringserve.confined import Postponed, postponable
 from ringserve.rows import TokenIds
@@ -181,21 +181,9 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
             thinking = features.decode(prompt.tokens[-16:].tolist()).rstrip().endswith(THINK)
         how = thinking, constraint.schema is not None, knows_thinking, constraint.has_grammar
         calling = Calling(features.call_format, names, constraint.one_call, salt, *how)
-    pinned = None
     with blaming("tools" if constraint.schema is None else "response_format"):
-        shape = constraint, features.call_format, bool(calling and calling.thinking)
-        version = getattr(features, "version", NEWEST)
-        try:
-            in_force = newest = grammar(*shape, NEWEST, knows_thinking)
-        except PromptError:
-            if version > 4:
-                raise
-            # Version 5 refuses some steps that a running generation has been taking.
-            in_force = newest = grammar(*shape, 4, knows_thinking)
-        if version < NEWEST:
-            in_force = grammar(*shape, version, knows_thinking)
-            if calling or in_force != newest:
-                pinned = Pinned(version, in_force, newest)
+        thinking = bool(calling and calling.thinking)
+        in_force = grammar(constraint, features.call_format, thinking, features.think_tags)
         sampling = replace(
             ask.extras.sampling,
             grammar=in_force,
@@ -205,7 +193,7 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
         sampler = features.sampler(sampling, len(prompt.tokens), ask.min_tokens)
     logprobs = sampling.logprobs is not None
     options = replace(prompt.options, sampler=sampler, logprobs=logprobs)
-    return replace(prompt, options=options, style=Style(calling, logprobs, pinned))
+    return replace(prompt, options=options, style=Style(calling, logprobs))
 
 
 def _beyond_plain(extras: Extras) -> str | None:

@@ -10,13 +10,14 @@ from ringserve.rows import TokenIds
 CallFormat = Literal["hermes", "llama3", "mistral", "mistral_args"]
 """How a model writes a tool call. `api.tool_calls` describes each."""
 
+RULES = 6
+"""The version of the rules for prompts, grammars and calls, which a generation pins. Raise it with
+any change to `api` or `backends.llama` that changes an answer: see `registry.renewed`."""
 NEWEST = 5
-"""The version of the rules for grammars and calls. `Features` may name an earlier `version`."""
-UNDER_RULES = " under the rules of version "
-"""In a pin, what follows this in a digest or the arithmetic is only that version."""
 
 THINK, THOUGHT = "<think>", "</think>"
-"""What opens and closes a model's thinking."""
+"""What opens and closes most models' thinking."""
+ThinkTags = tuple[str, str]
 RESULT_TAGS = ("<tool_response>", "</tool_response>")
 """What some clients put around a tool's result themselves."""
 
@@ -66,6 +67,8 @@ class Features(Protocol):
     """Each method raises `PromptError` for what the model cannot take."""
 
     call_format: CallFormat | None
+    think_tags: ThinkTags = THINK, THOUGHT
+    """Both have their text in every answer, even if they are special tokens."""
 
     def conversation(self, chat: Chat) -> TokenIds: ...
 

@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 import msgspec
 from safetensors import SafetensorError, safe_open
 
+from ringserve.backends.features import RULES
 from ringserve.backends.interface import ModelError, Pin
 
 CONFIG = "config.json"
@@ -77,8 +78,23 @@ def check_digest(pin: Pin, path: Path, name: str, found: str) -> None:
         raise ModelError(f"{what} is not the pinned one: its digest is {found}, not {pinned}")
 
 
+def check_rules(pin: Pin) -> None:
+    # Safeguard: a pin of other rules is refused
+    if pin.rules != RULES:
+        theirs = f"version {pin.rules}" if pin.rules else "a release before 0.8.0"
+        raise ModelError(
+            f"the generation pins the rules of {theirs}, and this node has only version {RULES}; "
+            "load its plan again, with the same release on every node"
+        )
+
+
+def has_arithmetic(pin: Pin, found: str) -> bool:
+    """An arithmetic is a list of parts, and a pin may leave the last ones open."""
+    return f"{found}, ".startswith(f"{pin.arithmetic}, ")
+
+
 def check_arithmetic(pin: Pin, found: str) -> None:
-    if found != pin.arithmetic:
+    if not has_arithmetic(pin, found):
         raise ModelError(
             f"this host's arithmetic ({found}) differs from the generation's ({pin.arithmetic})"
         )

@@ -63,6 +63,8 @@ class Pin(Struct, frozen=True):
     """The default for a plan's `cache_rows`, if the usual one would take too much memory."""
     date: str | UnsetType = UNSET
     """The day that a chat template takes for today, as YYYY-MM-DD, if the template asks."""
+    rules: int | UnsetType = UNSET
+    """`features.RULES` when it was made. The stand-in follows none of those rules."""
 
 
 class Layout(Struct, frozen=True):

@@ -6,10 +6,11 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
-from ringserve.backends.features import NEWEST, UNDER_RULES
-from ringserve.backends.folder import CONFIG, read_config
+from ringserve.backends.features import RULES, Features
+from ringserve.backends.folder import CONFIG, check_rules, read_config
 from ringserve.backends.hub import NEEDS_EXTRA, download, is_name
 from ringserve.backends.interface import Array, Backend, Layout, ModelError, Pin, Slice, Tokenizer
 from ringserve.footprint import Footprint
@@ -61,10 +62,18 @@ def footprint(folder: Path, pin: Pin, layers: range, device: str) -> Footprint:
     return Footprint(*sizes, "counted" if backend.simulated else "host")
 
 
-def earlier_pins(folder: Path, pin: Pin) -> list[Pin]:
-    """The pins that the same files had under earlier releases' rules."""
-    find = getattr(backend_named(pin.backend), "earlier_pins", None)
-    return list(find(folder, pin)) if find else []
+def renewed(pin: Pin) -> Pin:
+    """The pin of the same weights under this release's rules. It reads no file.
+
+    A later release's pin stays as it is, and nodes refuse it.
+    """
+    if pin.backend == "stand-in":
+        return pin
+    if pin.rules is UNSET:
+        from ringserve.migrate import pins
+
+        return pins.renewed(pin)
+    return replace(pin, rules=max(pin.rules, RULES))
 
 
 def resolve_model(text: str, base: Path) -> Path:
@@ -75,57 +84,6 @@ def resolve_model(text: str, base: Path) -> Path:
     if is_name(text, base):
         return download(text, base)
     return (base / Path(text).expanduser()).resolve()
-
-
-def adapted(plug_in: type[Backend]) -> Backend:
-    """It gets the protocol's defaults for the methods that it leaves out."""
-    return cast(Backend, _PinsRules(_with_defaults(plug_in)()))
-
-
-class _PinsRules:
-    """Pins the rules for grammars and calls on behalf of a plug-in that takes tools and schemas.
-
-    Those rules are the gateway's, and change between releases, but a generation's answers must not.
-    So their version follows the pin's arithmetic, where the plug-in never sees it.
-    """
-
-    def __init__(self, backend: Backend) -> None:
-        self._backend = backend
-
-    def __getattr__(self, name: str) -> Any:
-        found = getattr(self._backend, name)
-        if name not in ("verify", "layout", "read_weights", "open_slice", "load"):
-            return found
-        return lambda folder, pin, *what, **how: found(folder, _own(pin), *what, **how)
-
-    def pin(self, folder: Path, settings: Mapping[str, Any]) -> Pin:
-        pin = self._backend.pin(folder, settings)
-        if not _lacks_version(self._backend.tokenizer(folder, pin)):
-            return pin
-        return replace(pin, arithmetic=f"{pin.arithmetic}{UNDER_RULES}{NEWEST}")
-
-    def earlier_pins(self, folder: Path, pin: Pin) -> list[Pin]:
-        own = _own(pin)
-        marks = (f"{UNDER_RULES}{version}" for version in range(1, NEWEST))
-        return [replace(own, arithmetic=own.arithmetic + mark) for mark in ("", *marks)]
-
-    def tokenizer(self, folder: Path, pin: Pin) -> Tokenizer:
-        made = self._backend.tokenizer(folder, _own(pin))
-        if not _lacks_version(made):
-            return made
-        version = int(pin.arithmetic.partition(UNDER_RULES)[2] or 1)
-        if version > NEWEST:
-            raise ModelError(f"the model has the rules of version {version}; upgrade this node")
-        features = _Completed(made.features, {"version": version})
-        return cast(Tokenizer, _Completed(made, {"features": features}))
-
-
-def _own(pin: Pin) -> Pin:
-    return replace(pin, arithmetic=pin.arithmetic.partition(UNDER_RULES)[0])
-
-
-def _lacks_version(tokenizer: Tokenizer) -> bool:
-    return tokenizer.features is not None and not hasattr(tokenizer.features, "version")
 
 
 class _OwnMemory:
@@ -148,7 +106,9 @@ class _OwnMemory:
         return loaded
 
 
-def _with_defaults(plug_in: type[Backend]) -> type[Backend]:
+def adapted(plug_in: type[Backend]) -> Backend:
+    """Give a plug-in the protocol's defaults for what it leaves out, and pin the rules for it."""
+
     def lacks(name: str) -> bool:
         """A class that declares the protocol inherits its empty methods."""
         return getattr(plug_in, name, None) in (None, getattr(Backend, name, None))
@@ -157,17 +117,27 @@ def _with_defaults(plug_in: type[Backend]) -> type[Backend]:
     methods = {name: getattr(_OwnMemory, name) for name in names if lacks(name)}
     given: Any = type(plug_in.__name__, (plug_in, Backend), methods)
 
+    def pin(self: Any, folder: Path, settings: Mapping[str, Any]) -> Pin:
+        made: Pin = super(whole, self).pin(folder, settings)
+        return replace(made, rules=RULES)
+
     def tokenizer(self: Any, folder: Path, pin: Pin) -> Tokenizer:
+        check_rules(pin)
         made: Tokenizer = super(whole, self).tokenizer(folder, pin)
         names = "random_seed", "has_chat", "features"
+        if features := getattr(made, "features", None):
+            features = _completed(features, {"think_tags": Features.think_tags})
+            made = cast(Tokenizer, _Completed(made, {"features": features}))
         return _completed(made, {name: getattr(Tokenizer, name) for name in names})
 
-    def open_slice(self: Any, *what: Any, **how: Any) -> Slice:
-        made: Slice = super(whole, self).open_slice(*what, **how)
+    def open_slice(self: Any, folder: Path, pin: Pin, layers: range, **how: Any) -> Slice:
+        check_rules(pin)
+        made: Slice = super(whole, self).open_slice(folder, pin, layers, **how)
         return _completed(made, dict.fromkeys(("attach", "wait"), lambda *_: None))
 
-    whole: Any = type(given.__name__, (given,), {"tokenizer": tokenizer, "open_slice": open_slice})
-    return cast(type[Backend], whole)
+    wrappers = {"pin": pin, "tokenizer": tokenizer, "open_slice": open_slice}
+    whole: Any = type(given.__name__, (given,), wrappers)
+    return cast(Backend, whole())
 
 
 def _completed(made: T, defaults: dict[str, Any]) -> T:

@@ -5,26 +5,21 @@ from typing import Any
 
 from msgspec.structs import asdict, replace
 
-from ringserve.backends.features import UNDER_RULES
 from ringserve.backends.interface import Pin
+from ringserve.backends.registry import renewed
 from ringserve.plan.schema import Plan, Ring, Stage
 from ringserve.plan.values import PlanError
 
 
 def same_model(one: Pin, other: Pin) -> bool:
     """Whether the pins are of the same bytes. The day and the release that made them may differ."""
-    alike = replace(one, date=other.date, arithmetic=other.arithmetic, digests=other.digests)
-    return alike == other and contents(one) == contents(other)
-
-
-def contents(pin: Pin) -> dict[str, str]:
-    """Its digests, without the version of the rules."""
-    return {name: digest.partition(UNDER_RULES)[0] for name, digest in pin.digests.items()}
+    one, other = renewed(one), renewed(other)
+    return replace(one, date=other.date, arithmetic=other.arithmetic) == other
 
 
 def differences(old: Plan, old_pin: Pin, new: Plan, new_pin: Pin) -> Iterator[str]:
     yield from _changed("", _model(old, old_pin), _model(new, new_pin))
-    changed = contents(old_pin).items() ^ contents(new_pin).items()
+    changed = renewed(old_pin).digests.items() ^ renewed(new_pin).digests.items()
     if changed:
         every = old_pin.digests.keys() | new_pin.digests.keys()
         yield f"weights: {len(dict(changed))} of {len(every)} tensors and files differ"

@@ -8,7 +8,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
-from ringserve.backends.registry import backend_for, backend_named, resolve_model
+from ringserve.backends.registry import backend_for, backend_named, renewed, resolve_model
 from ringserve.errors import RingserveError
 from ringserve.plan import manifest
 from ringserve.plan.manifest import Manifest
@@ -62,9 +62,10 @@ def _read_manifest(path: Path, written: Plan) -> Manifest:
     table = backend_named(found.pin.backend).settings_table
     if own_settings(written.settings, table) != found.settings:
         raise PlanError(f"its [{table}] table has changed since {path} was made; make that again")
-    if found.pin.date:
-        return replace(found, pin=replace(found.pin, date=datetime.now(UTC).date().isoformat()))
-    return found
+    pin = renewed(found.pin)
+    if pin.date:
+        pin = replace(pin, date=datetime.now(UTC).date().isoformat())
+    return replace(found, pin=pin)
 
 
 def read_plan(path: Path, manifest_path: Path | None = None) -> tuple[Plan, Pin]:

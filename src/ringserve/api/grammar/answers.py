@@ -8,8 +8,7 @@ from msgspec.json import decode, encode
 from ringserve.api.constraints import Constraint, Function
 from ringserve.api.grammar.rules import Rules
 from ringserve.api.grammar.values import json_rule
-from ringserve.api.tool_calls import before_quoted_end, mentions
-from ringserve.backends.features import NEWEST, THINK, THOUGHT, CallFormat
+from ringserve.backends.features import THINK, THOUGHT, CallFormat, ThinkTags
 from ringserve.backends.prompts import on_schema
 
 _NO_ARGUMENTS = {"type": "object", "properties": {}, "additionalProperties": False}
@@ -17,23 +16,23 @@ _CALLS: dict[CallFormat, tuple[str, str, str]] = {
     "hermes": (
         '"<tool_call>"',
         'SPACE? call SPACE? "</tool_call>" {more}',
-        '(SPACE? "<tool_call>" SPACE? call SPACE? "</tool_call>")*',
+        '(SPACE? "<tool_call>" SPACE? call SPACE? "</tool_call>")* SPACE?',
     ),
     "mistral": (
         '"[TOOL_CALLS]"',
         'SPACE? "[" SPACE? call {more} SPACE? "]"',
         '(SPACE? "," SPACE? call)*',
     ),
-    "mistral_args": ('"[TOOL_CALLS]"', "call {more}", '(SPACE? "[TOOL_CALLS]" call)*'),
+    "mistral_args": ('"[TOOL_CALLS]"', "call {more}", '(SPACE? "[TOOL_CALLS]" call)* SPACE?'),
     "llama3": ("", "call", ""),
 }
-"""What opens a model's calls, what follows that, and what `more` is if it may make several."""
+"""What opens a model's calls, what follows that, and what `more` is if it may make several.
+
+White space may end the last call, or it would commit the model to another."""
 _TERMINALS = {
     "SPACE": r"/[ \n\t\r]{1,24}/",
     "BLANK": r"/[ \n\t\r]*/",
     "TEXT": "/(?s:.*)/",
-    "THOUGHT": f'TEXT "{THOUGHT}" & ~(TEXT "{THOUGHT}" /(?s:.+)/)',
-    "UNFINISHED": f'TEXT & ~(TEXT "{THOUGHT}" TEXT)',
 }
 
 
@@ -41,60 +40,42 @@ def grammar(
     constraint: Constraint,
     call_format: CallFormat | None,
     thinking: bool,
-    version: int = NEWEST,
-    knows_thinking: bool = True,
+    tags: ThinkTags = (THINK, THOUGHT),
 ) -> str:
     """Return nothing if the model is free. `thinking`: the prompt has opened a thinking block."""
     if not constraint.has_grammar:
         return ""
-    return on_schema(write, encode(constraint), call_format, thinking, version, knows_thinking)
+    return on_schema(write, encode(constraint), call_format, thinking, tags)
 
 
 def write(
     encoded: bytes,
     call_format: CallFormat | None,
     thinking: bool,
-    version: int = NEWEST,
-    knows_thinking: bool = True,
+    tags: ThinkTags = (THINK, THOUGHT),
 ) -> str:
     """Nothing here bounds the time and memory that this takes."""
     constraint = decode(encoded, type=Constraint)
-    rules = Rules(version)
+    rules = Rules()
     starts = []
     if constraint.schema is not None:
         unmarked = call_format == "llama3" and constraint.functions and not constraint.must_call
-        also = _no_call(constraint.functions) if unmarked and version > 1 else {}
+        also = _no_call(constraint.functions) if unmarked else {}
         answer = json_rule(rules, constraint.schema, lenient=False, also=also)
         starts += [] if constraint.must_call else [answer]
     if constraint.functions and call_format:
         opener, rest, more = _CALLS[call_format]
-        quote = before_quoted_end(version, knows_thinking) if opener else ""
-        for name, body in _terminals(quote).items():
+        for name, body in _TERMINALS.items():
             rules.define(name, body)
         calls = [_call(rules, function, call_format) for function in constraint.functions]
         rules.define("call", "|".join(calls))
-        if more.startswith("(SPACE? " + opener) and version > 4:
-            more += " SPACE?"  # Or white space after a call would commit the model to another.
         rules.define("calls", rest.format(more="" if constraint.one_call else more))
         if constraint.from_first_token:
             starts.append(f"{opener} calls")
-        elif opener and version > 1:
-            starts.append(_text_or_calls(rules, opener, thinking, knows_thinking))
         else:
-            starts.append(_after_first_thought(rules, opener, thinking))
+            starts.append(_text_or_calls(rules, opener, thinking, tags))
     rules.define("start", "|".join(starts))
     return rules.text()
-
-
-def _terminals(quote: str) -> dict[str, str]:
-    """A closing tag that follows `quote` closes nothing."""
-    if not quote:
-        return _TERMINALS
-    closed = f'(TEXT & ~(TEXT /{quote}/)) "{THOUGHT}"'
-    return _TERMINALS | {
-        "THOUGHT": f"{closed} & ~({closed} /(?s:.+)/)",
-        "UNFINISHED": f"TEXT & ~({closed} TEXT)",
-    }
 
 
 def _no_call(functions: tuple[Function, ...]) -> dict[str, Any]:
@@ -104,39 +85,21 @@ def _no_call(functions: tuple[Function, ...]) -> dict[str, Any]:
     return {"anyOf": [{"properties": {"name": other_name}}, {"properties": {"parameters": False}}]}
 
 
-def _text_or_calls(rules: Rules, opener: str, thinking: bool, knows_thinking: bool) -> str:
-    """Thinking is free, whatever it holds. Outside it, the first opener starts the calls."""
-    if rules.version == 2:
-        plain = rules.terminal(f'TEXT & ~(TEXT ({opener}|"{THINK}") TEXT)')
-        said = rules.terminal(f'{"THOUGHT " * thinking}({plain} "{THINK}" THOUGHT)* {plain}')
-        free = rules.terminal(f'{said} ("{THINK}" UNFINISHED)?{"|UNFINISHED" * thinking}')
-    else:
-        # What precedes a tag that opens a block, and what then follows it.
-        spoken = mentions(rules.version, knows_thinking, masked=True)
-        cases = [(f"(TEXT /{lead}/)", f"(TEXT & ~(/{after}/ TEXT))") for lead, after in spoken]
-        cases.append((f"(TEXT & ~({'|'.join(lead for lead, _ in cases)}))", "TEXT"))
-        opens = "|".join(f'{lead} "{THINK}" {rest}' for lead, rest in cases)
-        plain = rules.terminal(f"TEXT & ~(TEXT {opener} TEXT|{opens})")
+def _text_or_calls(rules: Rules, opener: str, thinking: bool, tags: ThinkTags) -> str:
+    """Thinking is free, and is only what comes first. After it, the first opener starts the calls.
 
-        def block(end: str) -> str:
-            options = (f'({plain} & {lead}) "{THINK}" ({end} & {rest})' for lead, rest in cases)
-            return rules.terminal("|".join(options))
-
-        thoughts = f"{'THOUGHT ' * thinking}{block('THOUGHT')}*"
-        said = rules.terminal(f"{thoughts} {plain}")
-        free = rules.terminal(f"{said}|{thoughts} {block('UNFINISHED')}{'|UNFINISHED' * thinking}")
-    return f"{free}|{rules.terminal(f'{said} {opener}')} calls"
-
-
-def _after_first_thought(rules: Rules, opener: str, thinking: bool) -> str:
-    """Only thinking that comes first is free. With no opener, a call must follow it at once."""
+    In a format with no opener, a call must follow the thinking at once.
+    """
+    think, thought = tags
+    rules.define("THOUGHT", f'TEXT "{thought}" & ~(TEXT "{thought}" /(?s:.+)/)')
+    rules.define("UNFINISHED", f'TEXT & ~(TEXT "{thought}" TEXT)')
     if opener:
         said = f"(TEXT & ~(TEXT {opener} TEXT))"
         lead = f"(TEXT {opener} & ~(TEXT {opener} /(?s:.+)/))"
     else:
         said = r"(BLANK /([^{ \n\t\r](?s:.*))?/)"
         lead = "BLANK"
-    opened = "" if thinking else f'BLANK "{THINK}" '
+    opened = "" if thinking else f'BLANK "{think}" '
 
     def after_thinking(text: str) -> str:
         thoughtless = "" if thinking else f"|{text} & ~({opened}TEXT)"
@@ -149,17 +112,12 @@ def _after_first_thought(rules: Rules, opener: str, thinking: bool) -> str:
 def _call(rules: Rules, function: Function, call_format: CallFormat) -> str:
     schema = {"type": "object"} | function.parameters if function.parameters else _NO_ARGUMENTS
     # Only a strict tool asks for all of its schema, so only it is refused for an odd keyword.
-    is_loose = schema["type"] != "object" and rules.version > 2
-    also = {"type": "object"} if is_loose else True
+    also = True if schema["type"] == "object" else {"type": "object"}
     arguments = json_rule(rules, schema, lenient=not function.strict, also=also)
     if call_format == "mistral_args":
         name = rules.terminal(rf'"{function.name}" /(\[CALL_ID\][0-9A-Za-z]{{1,64}})?\[ARGS\]/')
         return f"{name} SPACE? {arguments}"
     key = "parameters" if call_format == "llama3" else "arguments"
-    if rules.first_version:
-        words = ["{", '"name"', ":", f'"{function.name}"', ",", f'"{key}"', ":"]
-        opening = " SPACE? ".join(encode(word).decode() for word in words)
-        return f'{opening} SPACE? {arguments} SPACE? "}}"'
     label, name, key = (encode(f'"{word}"').decode() for word in ("name", function.name, key))
     # The lexer takes the longest match, so other marks than an answer's would lose to those.
     brace = rules.mark("{", before=False, after=True)

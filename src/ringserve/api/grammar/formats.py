@@ -68,12 +68,14 @@ def _uuid(version: str, variant: str) -> str:
     return f"{_HEX}{{8}}-{_HEX}{{4}}-{version}{_HEX}{{3}}-{variant}{_HEX}{{3}}-{_HEX}{{12}}"
 
 
-_SECOND_FORMATS = {
+_EAST, _WEST = map(_leap_second_in, "+-")
+_LEAP_DAY = rf"\d{{4}}-(0[17]-01[Tt]{_EAST}|(06-30|12-31)[Tt]{_WEST})"
+FORMATS = {
     name: f"^({pattern})$"
     for name, pattern in {
         "date": _DATE,
-        "time": _TIME,
-        "date-time": f"{_DATE}[Tt]{_TIME}",
+        "time": f"{_TIME}|{_EAST}|{_WEST}",
+        "date-time": f"{_DATE}[Tt]{_TIME}|{_LEAP_DAY}",
         "duration": rf"P(\d+W|{_HOURS}|{_YEARS}({_HOURS})?)",
         "email": rf"{_MAILBOX}@({_HOST}|\[({_IPV4}|IPv6:({_ipv6()}))\])",
         "hostname": f"(?=.{{1,253}}$){_HOST}",
@@ -84,29 +86,3 @@ _SECOND_FORMATS = {
         **{f"uuid{version}": _uuid(version, "[89ABab]") for version in "1345678"},
     }.items()
 }
-
-
-def _first_formats() -> dict[str, str]:
-    time = rf"{_CLOCK}:[0-5]\d(\.\d+)?([Zz]|[+-]{_CLOCK})"
-    seconds = r"\d+(\.\d+)?S"
-    hours = rf"T(\d+H(\d+M)?({seconds})?|\d+M({seconds})?|{seconds})"
-    in_uri = rf"([\w.~!$&'()*+,;=:@/?-]|%{_HEX}{{2}})*"
-    patterns = {
-        "time": time,
-        "date-time": f"{_DATE}[Tt]{time}",
-        "duration": rf"P(\d+W|{hours}|(\d+Y(\d+M)?(\d+D)?|\d+M(\d+D)?|\d+D)({hours})?)",
-        "email": rf"{_ATOM}(\.{_ATOM})*@({_HOST}|\[{_IPV4}\])",
-        "hostname": _HOST,
-        "uri": rf"[A-Za-z][0-9A-Za-z+.-]*:(//\[({_HEX}|[:.])+\])?{in_uri}(#{in_uri})?",
-    }
-    return _SECOND_FORMATS | {name: f"^({pattern})$" for name, pattern in patterns.items()}
-
-
-_EAST, _WEST = map(_leap_second_in, "+-")
-_LEAP_DAY = rf"\d{{4}}-(0[17]-01[Tt]{_EAST}|(06-30|12-31)[Tt]{_WEST})"
-FORMATS = _SECOND_FORMATS | {
-    "time": f"^({_TIME}|{_EAST}|{_WEST})$",
-    "date-time": f"^({_DATE}[Tt]{_TIME}|{_LEAP_DAY})$",
-}
-EARLIER_FORMATS = {1: _first_formats(), 2: _SECOND_FORMATS}
-"""By a generation's version."""

@@ -1,7 +1,7 @@
 """Rules for the numbers between two bounds.
 
 They are exact, and take exponents: without those, a model that means `1e-05` would give `1`.
-llguidance writes only the multiples that are too many to list, and the decimals of versions 1 to 4.
+llguidance writes only the multiples that are too many to list.
 """
 
 import json
@@ -87,29 +87,21 @@ _DECADE = Span(Decimal(1), Decimal(10), high_open=True)
 def number_rule(rules: Rules, span: Span, whole: bool) -> str | None:
     if span.empty:
         return None
-    if span.step and rules.version > 4:
-        return _multiples(rules, span, Fraction(span.step.numerator) if whole else span.step, whole)
     if span.step:
-        return _decimals(rules, span, "integer" if whole else "number")
+        return _multiples(rules, span, Fraction(span.step.numerator) if whole else span.step, whole)
     if whole:
         return _integers(rules, span)
     if span == Span():
         return rules.terminal(_ANY_NUMBER)
     rules.spend(len(_EXPONENTS))
-    if rules.version > 4:
-        with localcontext(prec=MAX_PREC):
-            found = [sign + each for sign, size in span.sides() for each in _sized(rules, size)]
-        return rules.terminal("|".join(found)) if found else None
-    options = [_decimals(rules, span)]
-    for decade in (_DECADE, Span(-_DECADE.high, -_DECADE.low, low_open=True)):
-        for first, exponent in _exponents(span, decade):
-            options.append(f"{_decimals(rules, first)} {rules.terminal(exponent)}")
-    return rules.rule("|".join(filter(None, options))) if any(options) else None
+    with localcontext(prec=MAX_PREC):
+        found = [sign + each for sign, size in span.sides() for each in _sized(rules, size)]
+    return rules.terminal("|".join(found)) if found else None
 
 
 def exactly(rules: Rules, number: float, whole: bool) -> str:
     """An integer's digits, or else the number with any zeros after it or as Python writes it."""
-    if whole and rules.version > 4:
+    if whole:
         return rules.terminal(f"/{int(_exact(number))}/")
     digits = format(_exact(number), "f").removesuffix(".0")
     plain = digits + ("0*" if "." in digits else "(.0+)?")
@@ -121,21 +113,17 @@ def _exact(number: float) -> Decimal:
     return Decimal(repr(number))
 
 
-def _decimals(rules: Rules, span: Span, kind: str = "number") -> str | None:
+def _decimals(rules: Rules, span: Span, kind: str) -> str | None:
     largest = Decimal(_LARGEST_FRACTION)
     if span.meet(Span(-largest, largest)).empty:
         return None
     schema: dict[str, object] = {"type": kind}
-
-    def as_float(bound: Decimal, side: int) -> float:
-        return float(bound) if rules.first_version else _inward(bound, side)
-
     if span.low.is_finite():
-        schema["exclusiveMinimum" if span.low_open else "minimum"] = as_float(
+        schema["exclusiveMinimum" if span.low_open else "minimum"] = _inward(
             max(span.low, -largest), 1
         )
     if span.high.is_finite():
-        schema["exclusiveMaximum" if span.high_open else "maximum"] = as_float(
+        schema["exclusiveMaximum" if span.high_open else "maximum"] = _inward(
             min(span.high, largest), -1
         )
     if span.step:
@@ -155,13 +143,13 @@ def _inward(bound: Decimal, side: int) -> float:
     return near
 
 
-def _exponents(span: Span, decade: Span) -> Iterator[tuple[Span, str]]:
+def _exponents(span: Span) -> Iterator[tuple[Span, str]]:
     """The two parts of numbers such as `2.5e-7`. Most exponents allow any first part, or none."""
     scaled = (
         Span(span.low.scaleb(-power), span.high.scaleb(-power), span.low_open, span.high_open)
         for power in _EXPONENTS
     )
-    firsts = zip(map(decade.meet, scaled), _EXPONENTS, strict=True)
+    firsts = zip(map(_DECADE.meet, scaled), _EXPONENTS, strict=True)
     for first, group in groupby(firsts, lambda pair: pair[0]):
         if not first.empty:
             powers = [power for _, power in group]
@@ -178,7 +166,7 @@ def _sized(rules: Rules, size: Span) -> Iterator[str]:
     A first part is in [1, 10) or itself within the bounds. With any other, a model that began a
     number too large would be led on to an exponent.
     """
-    parts = [(size, ""), *_exponents(size, _DECADE)]
+    parts = [(size, ""), *_exponents(size)]
     least = _EXPONENTS[0] if size.low == 0 else 0
     parts.append((size, _exponent(least, 0 if size.high.is_finite() else _EXPONENTS[-1])))
     for first, exponent in parts:

@@ -69,7 +69,7 @@ def _in_any_order(
     has_room = "" if most is None else f"lt({count},{most})" if counted else "not(true)"
     unnamed_now = "" if members.unnamed_wanted else complete
     unflagged = optional[max(0, room - len(required)) :]
-    if least > 1 and (unflagged or unnamed) and not rules.first_version:
+    if least > 1 and (unflagged or unnamed):
         if unflagged or members.unnamed_wanted or len(optional) < least - 1:
             raise SchemaError("`minProperties` would count keys that may repeat; use `required`")
         unnamed_now = _all(unnamed_now, f"ge({count},{least - 1})")

@@ -15,7 +15,6 @@ import regex
 
 from ringserve.api.grammar.rules import Rules, SchemaError, either, times
 from ringserve.api.grammar.spellings import Ranges, any_text, is_unspellable, one_of
-from ringserve.backends.features import NEWEST
 
 _CLASS_STEPS = 500
 """What a class costs of a grammar's budget, since it may be tried on every character there is."""
@@ -65,11 +64,11 @@ def translate(rules: Rules, pattern: str) -> str:
         raise SchemaError(f"the pattern {pattern[:100]!r} has {error}") from None
 
 
-def matches(pattern: str, text: str, version: int = NEWEST) -> bool:
+def matches(pattern: str, text: str) -> bool:
     """Say what the pattern's terminal would. The caller's process bounds the cost."""
     flags = [""]
     source = ""
-    for token in _tokens(pattern, version):
+    for token in _tokens(pattern):
         if setting := _FLAGS.fullmatch(token):
             flags[-1] += setting[1]
         elif opening := _GROUP.fullmatch(token):
@@ -78,18 +77,16 @@ def matches(pattern: str, text: str, version: int = NEWEST) -> bool:
             flags.pop()
         source += r"\Z" if token == "$" else _source(token, flags[-1])
     try:
-        if version == 1:
-            return bool(regex.search(pattern, text, regex.ASCII * ("\\p" not in pattern)))
         return bool(regex.search(source, text, regex.V0))
     except regex.error as error:
         raise SchemaError(f"the pattern {pattern[:100]!r} has {error}") from None
 
 
-def _tokens(pattern: str, version: int) -> list[str]:
+def _tokens(pattern: str) -> list[str]:
     """In a class, a hyphen after `\\s` is itself, and makes no range with the last space."""
     return [
         _SPACE_AND_HYPHEN.sub(lambda found: r"\s\-" if found[1] else found[0], token)
-        if token[0] == "[" and version > 4
+        if token[0] == "["
         else token
         for token in _TOKEN.findall(pattern)
     ]
@@ -102,7 +99,7 @@ class _Translation:
         rules.spend(len(pattern))
         self._rules = rules
         self._pattern = pattern
-        self._tokens: list[str] = _tokens(pattern, rules.version)[::-1]
+        self._tokens: list[str] = _tokens(pattern)[::-1]
 
     def terminal(self) -> str:
         whole = _Group(self._options(""))
@@ -166,7 +163,7 @@ class _Translation:
         if named not in self._rules.classes:
             self._rules.classes.add(named)
             self._rules.spend(_CLASS_STEPS)
-        return _members(*named, self._rules.first_version)
+        return _members(*named)
 
     def _sequence(self, items: list[_Item], left: str | None, right: str | None) -> str:
         """Write the items between what may pad them, which is None away from the text's ends."""
@@ -204,11 +201,9 @@ class _Translation:
 
 
 @functools.lru_cache(1024)
-def _members(token: str, flags: str, first_version: bool = False) -> Ranges:
+def _members(token: str, flags: str) -> Ranges:
     """The characters that a class, an escape or a dot matches."""
     source, last = _source(token, flags), _last_to_try(token, flags)
-    if first_version:
-        source = re.sub(_ESCAPE, _in_first_version, token)
     found = regex.finditer(f"(?V0u{flags})(?:{source})+", _characters(last))
     return tuple((run.start(), _LAST if run.end() > last else run.end() - 1) for run in found)
 
@@ -239,11 +234,6 @@ def _in_python(found: re.Match[str]) -> str:
         return part
     # Surrogates are never spelled. As a class, they keep a `-` before this from making a range.
     return rf"\p{{Cs}}{members}" if found.string[0] == "[" else f"[{members}]"
-
-
-def _in_first_version(found: re.Match[str]) -> str:
-    """It left white space, like the dot, to Python."""
-    return found[0] if found[0] in ("\\s", "\\S") else _in_python(found)
 
 
 @functools.cache

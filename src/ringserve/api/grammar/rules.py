@@ -2,7 +2,6 @@
 
 import re
 
-from ringserve.backends.features import NEWEST
 from ringserve.backends.interface import PromptError
 
 MAX_STEPS = 400_000
@@ -33,10 +32,7 @@ class SchemaError(PromptError):
 class Rules:
     """Names each distinct body once. A terminal is regular, and far cheaper to run than a rule."""
 
-    def __init__(self, version: int = NEWEST) -> None:
-        self.version = version
-        """An earlier one gets what its generations always had, flaws and all: see `api.pinned`."""
-        self.first_version = version == 1
+    def __init__(self) -> None:
         self._lines: list[str] = []
         self._terminals: dict[str, str] = {}
         self._empty: dict[str, bool] = {}
@@ -77,10 +73,10 @@ class Rules:
         return name
 
     def is_empty(self, text: str) -> bool:
-        """Whether it is known that nothing fits these demands on a text. Version 3 never looked."""
+        """Whether it is known that nothing fits these demands on a text."""
         from ringserve.backends.llama.matcher import is_empty
 
-        if self.version > 3 and text not in self._empty and self._checked < MAX_CHECKED:
+        if text not in self._empty and self._checked < MAX_CHECKED:
             lines, needed = {"start": "WHOLE", "WHOLE": f'"." ({text})'}, [text]
             while needed:
                 for name in re.findall(r"T\d+", needed.pop()):

@@ -134,8 +134,7 @@ class Reader:
         matching = set()
         for table in shape.all("patternProperties"):
             self._rules.spend(len(table))
-            version = self._rules.version
-            matching |= {pattern for pattern in table if patterns.matches(pattern, name, version)}
+            matching |= {pattern for pattern in table if patterns.matches(pattern, name)}
         return self.member_matching(shape, matching, name)
 
     def member_matching(self, shape: Shape, matching: set[str], name: str | None = None) -> Shape:

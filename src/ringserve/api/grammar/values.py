@@ -10,7 +10,7 @@ from itertools import chain, combinations
 from typing import Any
 
 from ringserve.api.grammar import patterns
-from ringserve.api.grammar.formats import EARLIER_FORMATS, FORMATS
+from ringserve.api.grammar.formats import FORMATS
 from ringserve.api.grammar.numbers import Span, exactly, number_rule
 from ringserve.api.grammar.objects import Members, object_rule
 from ringserve.api.grammar.rules import Rules, SchemaError, either, times
@@ -48,7 +48,7 @@ class _Values:
         options = list(dict.fromkeys(filter(None, self._options(shape))))
         if name := self._known[key]:
             self._rules.define(name, "|".join(options) or NOTHING)
-            if not options and self._rules.version > 3:
+            if not options:
                 # The shapes within it were written on trust that something fits it.
                 for inner in filter(self._known.get, list(self._known)[known_before:]):
                     del self._known[inner]
@@ -112,8 +112,7 @@ class _Values:
         """What may stand between a string's quotes."""
         rules = self._rules
         if shape.choices:
-            branches = self._reader.branches if rules.first_version else self._branches
-            options = list(filter(None, map(self._text, branches(shape))))
+            options = list(filter(None, map(self._text, self._branches(shape))))
             return either(options) if options else None
         least, most = shape.bounds("Length")
         if "string" not in shape.types() or (most is not None and most < least):
@@ -127,8 +126,7 @@ class _Values:
             demands.append(f"({texts(rules, listed)})")
         elif least or most is not None:
             demands.append('""' if most == 0 else one_of(rules, EVERY) + times(least, most))
-        known = EARLIER_FORMATS.get(rules.version, FORMATS)
-        formats = [known[name] for name in shape.all("format") if name in known]
+        formats = [FORMATS[name] for name in shape.all("format") if name in FORMATS]
         for pattern in formats + shape.all("pattern"):
             with self._reader.if_possible():
                 demands.append(self._pattern(pattern))

@@ -8,14 +8,13 @@ from typing import Annotated, Any
 
 import numpy as np
 from msgspec import UNSET, Meta, Struct
-from msgspec.structs import replace
 
 from ringserve import clock
 from ringserve.backends import folder as files
-from ringserve.backends.features import UNDER_RULES
+from ringserve.backends.features import RULES
 from ringserve.backends.interface import Array, Backend, Layout, ModelError, Pin, Plane, Token
-from ringserve.backends.llama.checkpoint import FINAL_NORM, Checkpoint, under_rules
-from ringserve.backends.llama.config import VERSION, Config, Floats, rotary_table
+from ringserve.backends.llama.checkpoint import FINAL_NORM, Checkpoint
+from ringserve.backends.llama.config import Config, Floats, rotary_table
 from ringserve.backends.llama.engine import Cache, Head, Weights, cache_planes, engine_class
 from ringserve.backends.llama.fingerprint import arithmetic
 from ringserve.backends.llama.sampler import Sampler
@@ -51,7 +50,7 @@ class LlamaSlice:
         self._sampler = Sampler(Vocabulary(checkpoint), self._cache) if head else None
         parts = [_part(weights, str(layer)) for layer in layers]
         self._engine = engine_class()(
-            config, parts, head, self._cache, rotary_table(config, checkpoint.version), threads
+            config, parts, head, self._cache, rotary_table(config), threads
         )
         self.word_rows = self._cache.word_rows(keys_by_row=self._engine.keys_by_row)
 
@@ -123,7 +122,7 @@ class Llama(Backend):
         size = _read_tensors(checkpoint, range(config.num_hidden_layers))
         return Pin(
             backend=config.model_type,
-            arithmetic=arithmetic(config, checkpoint.version),
+            arithmetic=arithmetic(config),
             layers=config.num_hidden_layers,
             row_bytes=4 * config.hidden_size,
             digests=checkpoint.digests,
@@ -131,16 +130,8 @@ class Llama(Backend):
             load_s=round(size / LOADED_BYTES_PER_S, 1),
             cache_rows=DEFAULT_CACHE_BYTES // (config.num_hidden_layers * _cache_bytes(config)),
             date=tokenizer.template.date if tokenizer.template else UNSET,
+            rules=RULES,
         )
-
-    def earlier_pins(self, folder: Path, pin: Pin) -> Iterator[Pin]:
-        """What earlier releases would have pinned on this machine, where this one pinned `pin`."""
-        config = Checkpoint(folder, pin).config
-        bare = pin.digests[files.CONFIG].partition(UNDER_RULES)[0]
-        for version in range(1, VERSION):
-            earlier = replace(pin, arithmetic=arithmetic(config, version))
-            for digest in bare, under_rules(bare, version):
-                yield replace(earlier, digests=pin.digests | {files.CONFIG: digest})
 
     def layout(self, folder: Path, pin: Pin, layers: range) -> Layout:
         checkpoint = Checkpoint(folder, pin)
@@ -218,7 +209,7 @@ def _part(weights: Mapping[str, Array], part: str) -> Weights:
 def _open(folder: Path, pin: Pin, kept: Mapping[str, Array] = {}) -> Checkpoint:
     checkpoint = Checkpoint(folder, pin, kept)
     # Safeguard: the arithmetic check (backends llama backend)
-    files.check_arithmetic(pin, arithmetic(checkpoint.config, checkpoint.version))
+    files.check_arithmetic(pin, arithmetic(checkpoint.config))
     return checkpoint
 
 

@@ -17,11 +17,9 @@ import numpy.typing as npt
 from msgspec import Struct
 
 from ringserve.backends import folder as files
-from ringserve.backends.features import UNDER_RULES
 from ringserve.backends.interface import ModelError, Pin
 from ringserve.backends.llama.config import (
     GENERATION_SETTINGS,
-    VERSION,
     Config,
     check_settings,
     parse_config,
@@ -94,14 +92,6 @@ class Layer(Struct, frozen=True):
     down: Tensor
 
 
-def under_rules(digest: str, version: int) -> str:
-    """A gateway of any release compares the configuration's digest, though not the arithmetic.
-
-    So this makes one that lacks the pin's rules refuse the generation, and tells its operator why.
-    """
-    return f"{digest}{UNDER_RULES}{version} (upgrade a node that lacks them)"
-
-
 class Checkpoint:
     """Reads a folder. With a pin it checks each copy that it makes; without, it notes digests."""
 
@@ -109,8 +99,8 @@ class Checkpoint:
         """`kept` has the bytes of files that need not be read again."""
         self.folder = folder
         self.pin = pin
-        earlier = (n for n in range(1, VERSION) if pin and pin.arithmetic.startswith(f"llama {n},"))
-        self.version = next(earlier, VERSION)
+        if pin:
+            files.check_rules(pin)
         self._kept = kept
         self.digests: dict[str, str] = {}
         written = self.object(files.CONFIG)
@@ -218,9 +208,6 @@ class Checkpoint:
         return stored
 
     def _account(self, path: Path, name: str, digest: str) -> None:
-        marked = under_rules(digest, self.version)
-        if name == files.CONFIG and (self.pin is None or self.pin.digests.get(name) == marked):
-            digest = marked
         if self.pin:
             # Safeguard: the digest check (backends llama checkpoint)
             files.check_digest(self.pin, path, name, digest)

@@ -12,14 +12,10 @@ import numpy as np
 import numpy.typing as npt
 from msgspec import Meta, Struct
 
-from ringserve.backends.features import NEWEST
 from ringserve.backends.folder import convert, refuse_unknown
 from ringserve.backends.interface import Array, ModelError
 
 MAX_CONTEXT_TOKENS = 131_072
-VERSION = NEWEST
-"""Raise it with any change to this package or to `api.grammar` that changes an answer. A generation
-keeps the version in its pin, and so its answers, across an upgrade."""
 
 Floats = npt.NDArray[np.float32]
 Count = Annotated[int, Meta(ge=1, le=1 << 24)]
@@ -72,7 +68,7 @@ class Rotary(Struct, frozen=True, forbid_unknown_fields=True):
     high_freq_factor: Positive = 4
     attention_factor: Positive | None = None
     attn_factor: Positive = 1
-    """Scales YaRN's gain. Only a pin of version 1 can have any other than 1."""
+    """Scales YaRN's gain. A folder that has it is served under its pin, but not pinned anew."""
     beta_fast: Positive = 32
     beta_slow: Positive = 1
     truncate: bool = True
@@ -182,10 +178,10 @@ def _rotary_settings(path: Path, values: dict[str, Any]) -> dict[str, Any]:
     return rotary
 
 
-def rotary_table(config: Config, version: int) -> Floats:
+def rotary_table(config: Config) -> Floats:
     """Return each position's cosines, then its sines."""
     rotary = config.rope_parameters
-    rates = (_rates_of_version_1 if version == 1 else _rates)(rotary, config.head_dim)
+    rates = _rates(rotary, config.head_dim)
     # Models are trained with angles rounded to float32.
     angles = np.arange(config.context_tokens, dtype=np.float32)[:, None] * rates
     halves = [_gain(rotary) * function(angles, dtype=np.float64) for function in (np.cos, np.sin)]
@@ -220,26 +216,12 @@ def _rates(rotary: Rotary, head_dim: int) -> Floats:
             (one - kept) * rates / factor + kept * rates,
         )
     elif rotary.rope_type == "yarn":
-        kept = _kept_by_yarn(rotary, head_dim, single)
+        kept = _kept_by_yarn(rotary, head_dim)
         rates = (one / (factor * periods) * (one - kept) + rates * kept).astype(single)
     return rates
 
 
-def _rates_of_version_1(rotary: Rotary, head_dim: int) -> Floats:
-    rates = rotary.rope_theta ** -(np.arange(0, head_dim, 2) / head_dim)
-    if rotary.rope_type == "linear":
-        rates /= rotary.factor
-    elif rotary.rope_type == "llama3":
-        cycles = rates * rotary.original_max_position_embeddings / (2 * np.pi)
-        kept = np.interp(cycles, [rotary.low_freq_factor, rotary.high_freq_factor], [0, 1])
-        rates *= kept + (1 - kept) / rotary.factor
-    elif rotary.rope_type == "yarn":
-        kept = _kept_by_yarn(rotary, head_dim, np.float64)
-        rates *= kept + (1 - kept) / rotary.factor
-    return rates.astype(np.float32)
-
-
-def _kept_by_yarn(rotary: Rotary, head_dim: int, kind: type[np.floating[Any]]) -> Array:
+def _kept_by_yarn(rotary: Rotary, head_dim: int) -> Array:
     """How much of its own rate each pair of dimensions keeps: fast ones all, and slow ones none."""
 
     def pair_that_makes(cycles: float) -> float:
@@ -251,6 +233,6 @@ def _kept_by_yarn(rotary: Rotary, head_dim: int, kind: type[np.floating[Any]]) -
     if rotary.truncate:
         first = math.floor(first)
         last = math.ceil(last)
-    pairs = np.arange(head_dim // 2, dtype=kind)
-    kept: Array = 1 - ((pairs - kind(first)) / kind(last - first or 0.001)).clip(0, 1)
+    pairs = np.arange(head_dim // 2, dtype=np.float32)
+    kept: Array = 1 - ((pairs - np.float32(first)) / np.float32(last - first or 0.001)).clip(0, 1)
     return kept

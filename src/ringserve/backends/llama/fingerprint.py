@@ -21,9 +21,9 @@ from ringserve.rows import BLOCK_ROWS, ENTRY
 _ROWS = 3 * BLOCK_ROWS
 
 
-def arithmetic(config: Config, version: int) -> str:
+def arithmetic(config: Config) -> str:
     tiny = replace(config, hidden_size=256, intermediate_size=512, vocab_size=512)
-    rotary = rotary_table(config, version)
+    rotary = rotary_table(config)
     layer = join_layer({name: _noise(name, shape) for name, shape in layer_shapes(tiny).items()})
     head = Head(_noise("norm", (256,)), _noise("output", (512, 256)))
     cache = Cache(tiny, empty_cache(cache_planes(tiny, 1), _ROWS // BLOCK_ROWS))
@@ -36,7 +36,7 @@ def arithmetic(config: Config, version: int) -> str:
     logits = engine.logits(engine.forward(table, _noise("rows", (len(table), 256)))).copy()
     tokens = [pick(row.copy(), 0.8, 0.9, 1, position) for position, row in enumerate(logits)]
     probe = digest(rotary.data, logits.data, str(tokens).encode())
-    return f"llama {version}, {engine.describe()}, probe {probe[:12]}"
+    return f"llama, {engine.describe()}, probe {probe[:12]}"
 
 
 def _noise(name: str, shape: tuple[int, ...]) -> Tensor:

@@ -21,7 +21,7 @@ from msgspec import Struct, msgpack
 
 from ringserve.answer import Finish
 from ringserve.attachments import MAX_SAMPLER_BYTES, samplers
-from ringserve.backends.features import THINK, THOUGHT, Logprob, Sampling
+from ringserve.backends.features import Logprob, Sampling
 from ringserve.backends.interface import PromptError, Token
 from ringserve.backends.llama import grammar
 from ringserve.backends.llama.config import Floats
@@ -31,7 +31,7 @@ from ringserve.backends.llama.sampling import GREEDY_BELOW, exact_log, log_total
 from ringserve.backends.llama.vocabulary import Vocabulary
 from ringserve.rows import HAS_SAMPLER, MAY_END, PROBE, Table
 
-MARKERS = ("<tool_call>", "</tool_call>", "[TOOL_CALLS]", "[CALL_ID]", "[ARGS]", THINK, THOUGHT)
+MARKERS = ("<tool_call>", "</tool_call>", "[TOOL_CALLS]", "[CALL_ID]", "[ARGS]")
 MAX_GRAMMAR_BYTES = 2 << 20
 
 
@@ -141,7 +141,7 @@ class Sampler:
         self._names = {token: added.content for token, added in vocabulary.added.items()}
         self._spelled = self._texts.copy()
         for token, name in self._names.items():
-            if name in MARKERS and token < vocabulary.size and token not in vocabulary.unsaid:
+            if name in MARKERS and token < vocabulary.size and token not in self._end_tokens:
                 self._spelled[token] = name.encode()
         self._grammars = grammar.Grammars(self._spelled)
         self._orders: dict[int, _Order] = {}

@@ -27,9 +27,10 @@ from jinja2.utils import Namespace
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from ringserve.backends.features import THINK, THOUGHT, CallFormat, Chat
+from ringserve.backends.features import CallFormat, Chat
 from ringserve.backends.interface import ModelError, PromptError
 from ringserve.backends.llama.checkpoint import Checkpoint
+from ringserve.backends.llama.vocabulary import Vocabulary
 
 FILES = {"default": "chat_template.jinja", "tool_use": "additional_chat_templates/tool_use.jinja"}
 
@@ -66,15 +67,10 @@ class ChatTemplate:
     """One model's templates, and what probes have shown of them."""
 
     def __init__(
-        self,
-        sources: dict[str, str],
-        special_tokens: dict[str, str],
-        date: str | UnsetType,
-        has_think_token: bool,
-        version: int,
+        self, sources: dict[str, str], vocabulary: Vocabulary, date: str | UnsetType
     ) -> None:
-        """`version` is the generation's, whose prompts no upgrade may change."""
-        self._version = version
+        special_tokens = vocabulary.named
+        self._think_tags = think, thought = vocabulary.think_tags
         environment = _environment()
         trees = {name: environment.parse(source) for name, source in sources.items()}
         read = {name for tree in trees.values() for name in meta.find_undeclared_variables(tree)}
@@ -111,10 +107,8 @@ class ChatTemplate:
             self._try(Chat([_QUESTION], variables=dict.fromkeys(_THINKING_SWITCHES, value)))
             for value in (True, False)
         )
-        self._thinks_unasked = (
-            version > 1 and on == off and (has_think_token or THOUGHT in self.literals)
-        )
-        self.knows_thinking = has_think_token or THINK in self.literals or THOUGHT in self.literals
+        has_think_token = vocabulary.tokenizer.token_to_id(think) is not None
+        self._thinks_unasked = on == off and (has_think_token or thought in self.literals)
 
     def frames_turns(self) -> Callable[[str], bool]:
         """Return a test for whether the template writes a token around a user's or tool's text."""
@@ -131,7 +125,8 @@ class ChatTemplate:
         if any(chat.variables.get(name) is False for name in _THINKING_SWITCHES):
             chat = replace(chat, may_think=False)
         text = self._render(chat)
-        thinks = chat.add_generation_prompt and text.rstrip().endswith(THINK)
+        think, thought = self._think_tags
+        thinks = chat.add_generation_prompt and text.rstrip().endswith(think)
         for name, value in chat.variables.items():
             honoured = name in _THINKING_SWITCHES and (value is False or (value is True and thinks))
             if name not in self._variables and not honoured:
@@ -139,9 +134,9 @@ class ChatTemplate:
                 message = f"the model's chat template does not take `{name[:64]}`; it takes {known}"
                 raise PromptError(message, "chat_template_kwargs", unsupported=True)
         if thinks and (chat.at_once or not chat.may_think):
-            text = f"{text.rstrip()}\n\n{THOUGHT}\n\n"
+            text = f"{text.rstrip()}\n\n{thought}\n\n"
         elif self._thinks_unasked and chat.add_generation_prompt and not chat.may_think:
-            text += "" if text.rstrip().endswith(THOUGHT) else f"{THINK}\n\n{THOUGHT}\n\n"
+            text += "" if text.rstrip().endswith(thought) else f"{think}\n\n{thought}\n\n"
         if check_parts:
             self._check_parts(chat)
         return text
@@ -182,9 +177,7 @@ class ChatTemplate:
             raise PromptError(f"the model's chat template refuses this chat: {error}") from error
 
     def _adapt(self, message: dict[str, Any]) -> dict[str, Any]:
-        if self._version == 1:
-            message = {k: v for k, v in message.items() if k not in ("thinking", "reasoning")}
-        elif reasoning := message.get("reasoning_content") or message.get("thinking"):
+        if reasoning := message.get("reasoning_content") or message.get("thinking"):
             # Templates know it by either name, and `transformers` fills in both.
             message = dict(message, reasoning_content=reasoning)
             message.setdefault("thinking", reasoning)
@@ -201,10 +194,9 @@ class ChatTemplate:
         return message
 
 
-def load_template(
-    checkpoint: Checkpoint, configured: Any, special_tokens: dict[str, str], has_think_token: bool
-) -> ChatTemplate | None:
+def load_template(checkpoint: Checkpoint, vocabulary: Vocabulary) -> ChatTemplate | None:
     """Template files win over the `chat_template` that is configured."""
+    configured = vocabulary.settings.get("chat_template")
     today = datetime.datetime.now(datetime.UTC).date().isoformat()
     date = checkpoint.pin.date if checkpoint.pin else today
     try:
@@ -219,7 +211,7 @@ def load_template(
         used = {name: sources[name] for name in FILES if name in sources}
         if not sources:
             return None
-        return ChatTemplate(used, special_tokens, date, has_think_token, checkpoint.version)
+        return ChatTemplate(used, vocabulary, date)
     except (jinja2.TemplateError, UnicodeDecodeError, KeyError, TypeError) as error:
         problem = f"there is no {error}" if isinstance(error, KeyError) else error
         raise ModelError(

@@ -23,12 +23,11 @@ from tokenizers import Tokenizer
 
 from ringserve.backends.features import (
     RESULT_TAGS,
-    THINK,
-    THOUGHT,
     CallFormat,
     Chat,
     Features,
     Sampling,
+    ThinkTags,
 )
 from ringserve.backends.interface import ModelError, PromptError
 from ringserve.backends.llama.checkpoint import Checkpoint
@@ -51,14 +50,11 @@ class LlamaTokenizer:
 
     def __init__(self, checkpoint: Checkpoint) -> None:
         self.vocabulary = vocabulary = Vocabulary(checkpoint)
-        configured = vocabulary.settings.get("chat_template")
-        has_think_token = vocabulary.tokenizer.token_to_id(THINK) is not None
-        self.template = load_template(checkpoint, configured, vocabulary.named, has_think_token)
+        self.think_tags = vocabulary.think_tags
+        self.template = load_template(checkpoint, vocabulary)
         self.features: Features | None = self
-        self.version = checkpoint.version
         self.has_chat = self.template is not None
         self.call_format: CallFormat | None = self.template.call_format if self.template else None
-        self.knows_thinking = bool(self.template and self.template.knows_thinking)
         frames_turns = self.template.frames_turns() if self.template else lambda _: False
         self._control = {
             added.content: token
@@ -67,18 +63,12 @@ class LlamaTokenizer:
         }
         literals = self.template.literals if self.template else ""
         guarded = _guarded(vocabulary, literals)
-        self._refused: set[str] = set()
-        """A generation of version 1 has answered chats that spell these, taking them for tokens."""
-        self._always_hidden: set[str] = set()
-        if checkpoint.version == 1:
-            self._refused = guarded.keys() - self._control.keys()
-        else:
-            self._always_hidden = set(guarded)
+        self._always_hidden = set(guarded)
         self._control |= guarded
         spellings = sorted(self._control, key=len, reverse=True)
         self._spelling = re.compile("|".join(map(re.escape, spellings)) or "(?!)")
         self._normalized = [n for n, t in self._control.items() if vocabulary.added[t].normalized]
-        self._template_tags = {*re.findall(_TAG, literals), THINK, THOUGHT, *RESULT_TAGS}
+        self._template_tags = {*re.findall(_TAG, literals), *self.think_tags, *RESULT_TAGS}
         signs = {sign for each in spellings for sign in re.findall(r"[^\w\s]", each)[:1]}
         self._sign = re.compile("|".join(map(re.escape, signs)) or "(?!)")
         """Matches a character of each control token."""
@@ -113,7 +103,7 @@ class LlamaTokenizer:
         if self.template is None:
             raise PromptError("this model has no chat template; use /v1/completions")
         messages = [
-            self._hide(message, _own_tags(before, message))
+            self._hide(message, _own_tags(before, message, self.think_tags))
             for before, message in itertools.pairwise([{}, *chat.messages])
         ]
         tools, variables = self._hide([chat.tools, chat.variables], ())
@@ -162,9 +152,6 @@ class LlamaTokenizer:
         def hidden(found: re.Match[str]) -> str:
             if found[0] in kept and found[0] not in self._always_hidden:
                 return found[0]
-            if found[0] in self._refused:
-                problem = f"the chat spells {found[0]}, which this generation cannot keep as text"
-                raise PromptError(f"{problem} until its plan is loaded again")
             return f"{_HIDDEN}h{self._control[found[0]]}h"
 
         return _with_texts(value, functools.partial(self._spelling.sub, hidden))
@@ -246,10 +233,12 @@ def _with_texts(value: Any, change: Callable[[str], str]) -> Any:
     return value
 
 
-def _own_tags(before: dict[str, Any], message: dict[str, Any]) -> tuple[str, ...]:
+def _own_tags(
+    before: dict[str, Any], message: dict[str, Any], think_tags: ThinkTags
+) -> tuple[str, ...]:
     """The control tokens that a message may spell, which templates look for in it."""
     if message["role"] == "assistant":
-        return THINK, THOUGHT
+        return think_tags
     if message["role"] != "user" or before.get("role") != "assistant":
         return ()
     text = message["content"].strip()

@@ -13,6 +13,7 @@ from typing import Any
 from tokenizers import AddedToken, Tokenizer
 
 from ringserve.backends import folder as files
+from ringserve.backends.features import THINK, THOUGHT
 from ringserve.backends.interface import ModelError
 from ringserve.backends.llama.checkpoint import GENERATION_CONFIG, TOKENIZER, Checkpoint
 
@@ -47,6 +48,8 @@ _KNOWN = frozenset(
 )
 """Settings that are read here, or with which `transformers` gives the same ids."""
 _AS_WRITTEN = ("TokenizersBackend", "PreTrainedTokenizer")
+_BRACKETED = "[THINK]", "[/THINK]"
+"""The thinking tags of Mistral's models."""
 _END_OF_TEXT = "<|endoftext|>"
 _REBUILT = {
     "LlamaTokenizer": {"unk_token": "<unk>", "bos_token": "<s>", "eos_token": "</s>"},
@@ -80,17 +83,22 @@ class Vocabulary:
         if not self._byte_level and '"▁"' not in decoder:
             raise self._error(TOKENIZER, f"the decoder {decoder} is not supported")
         self.end_tokens = self._end_tokens()
-        self.unsaid = self.end_tokens if checkpoint.version > 1 else []
-        """Tokens that have no text, even if they are not special."""
+        has_brackets = self.tokenizer.token_to_id(_BRACKETED[0]) in self.added
+        self.think_tags = _BRACKETED if has_brackets else (THINK, THOUGHT)
 
     def texts(self) -> list[bytes]:
-        """Return each id's bytes. Special tokens, and ids that only pad the model, have none."""
+        """Return each id's bytes.
+
+        End tokens, special tokens and ids that only pad the model have none. Thinking tags always
+        have theirs, or a thought would run into its answer.
+        """
         to_bytes = _byte_level if self._byte_level else _sentence_piece
         texts = [to_bytes(self.tokenizer.id_to_token(token) or "") for token in range(self.size)]
         for token, added in self.added.items():
             if token < self.size and (added.special or self._byte_level):
-                texts[token] = b"" if added.special else added.content.encode()
-        for token in self.unsaid:
+                silent = added.special and added.content not in self.think_tags
+                texts[token] = b"" if silent else added.content.encode()
+        for token in self.end_tokens:
             texts[token] = b""
         return texts
 

@@ -10,10 +10,10 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
 
-from ringserve.backends.interface import ModelError, Pin
-from ringserve.backends.registry import backend_named, earlier_pins
+from ringserve.backends.folder import has_arithmetic
+from ringserve.backends.interface import Pin
+from ringserve.backends.registry import renewed
 from ringserve.cli.changes import new_save
 from ringserve.cli.client import Client, whoami
 from ringserve.cli.init import create_cluster
@@ -23,7 +23,7 @@ from ringserve.cli.local.processes import Listing, Node, find_running
 from ringserve.cli.terminal import say
 from ringserve.cluster import SETTINGS_FILE, Cluster, Settings
 from ringserve.errors import RingserveError
-from ringserve.plan.diff import contents
+from ringserve.plan.diff import same_model
 from ringserve.plan.schema import Limits, Plan
 from ringserve.protocol.control import Load
 from ringserve.protocol.operator import (
@@ -106,7 +106,7 @@ async def load_or_resume(
     if given and not live:  # A journal that is old or lost learns its loads from the nodes.
         await _wait_for_nodes(client, nodes)
         live = (await client.ask(GetLoad("newest"), Fetched)).load
-    if given and live and await _was_loaded_before_an_upgrade(client, memory, *given, live.pin):
+    if given and live and await _has_other_pin(client, memory, *given):
         memory.plan = next(_digests(*given))
         memory.write(client.cluster.folder)
     if given is None or (live and _stays(live, memory, *given)):
@@ -133,7 +133,7 @@ async def _wait_for_nodes(client: Client, nodes: list[Node]) -> None:
 
 def _stays(live: Load, memory: Memory, plan: Plan, pin: Pin) -> bool:
     if memory.example:  # It lies in the cluster's folder, and moves with it.
-        return not (_has_moved(live) and contents(live.pin) == contents(pin))
+        return not (_has_moved(live) and same_model(live.pin, pin))
     return memory.plan in _digests(plan, pin)
 
 
@@ -141,30 +141,18 @@ def _has_moved(load: Load) -> bool:
     return not Path(load.plan.model).exists()
 
 
-async def _was_loaded_before_an_upgrade(
-    client: Client, memory: Memory, plan: Plan, pin: Pin, newest: Pin
-) -> bool:
-    """The stored digest then holds an earlier release's pin. A plug-in's is only in the journal.
-
-    Arithmetic that this machine cannot repeat does need a new load.
-    """
+async def _has_other_pin(client: Client, memory: Memory, plan: Plan, pin: Pin) -> bool:
+    """Whether `up` last loaded this plan and these weights, under a pin that has been renewed."""
     if not memory.plan or memory.plan in _digests(plan, pin):
         return False
-    for earlier in await asyncio.to_thread(earlier_pins, Path(plan.model), pin):
-        if memory.plan in _digests(plan, earlier):
-            return True
-    pins = [newest]
     own = [row for row in (await client.ask(GetHistory(), History)).loads if row.reason == REASON]
-    if own and (load := (await client.ask(GetLoad(own[-1].generation), Fetched)).load):
-        pins.append(load.pin)
-    for each in pins:
-        earlier = replace(pin, arithmetic=each.arithmetic, digests=contents(pin))
-        if memory.plan in _digests(plan, earlier):
-            with suppress(ModelError):
-                verify = backend_named(pin.backend).verify
-                await asyncio.to_thread(verify, Path(plan.model), earlier, range(1))
-                return True
-    return False
+    load = (await client.ask(GetLoad(own[-1].generation), Fetched)).load if own else None
+    return bool(
+        load
+        and memory.plan in _digests(plan, load.pin)
+        and same_model(load.pin, pin)
+        and has_arithmetic(renewed(load.pin), pin.arithmetic)
+    )
 
 
 def _digests(plan: Plan, pin: Pin) -> Iterator[str]:
