@@ -1,8 +1,8 @@
 """What becomes of each field of a request that ringserve does not act on.
 
-A field of OpenAI's, vLLM's or SGLang's API that would change the answer is refused by name unless
-its value asks for nothing, and so is a misspelling of a field that is supported. Ignoring either
-would be a silent wrong answer. Labels, and fields that no known server takes, are accepted.
+A field of another server's API that would change the answer is refused by name unless its value asks
+for nothing, and so is a misspelling of a field that is supported. Ignoring either would be a silent
+wrong answer. Labels, and fields that no known server takes, are accepted.
 """
 
 import difflib
@@ -23,25 +23,29 @@ LABELS = frozenset(
     user safety_identifier metadata store service_tier prediction prompt_cache_key
     prompt_cache_options prompt_cache_retention request_id rid session_id custom_labels
     stream_interval
+
+    cache_prompt id_slot keep_alive timings_per_token
+
+    dry_allowed_length dry_base dry_penalty_last_n dry_sequence_breakers dynatemp_exponent
+    dynatemp_high dynatemp_low min_keep mirostat_eta mirostat_tau smoothing_curve xtc_threshold
     """.split()  # noqa: SIM905
 )
-"""Labels and hints, with which the answer is the same."""
+"""Labels, hints, and settings of samplers that are refused unless they are off. With any of these
+the answer is the same."""
 
 _ONLY_NULL = """
     audio moderation web_search_options
 
-    allowed_token_ids chat_template ec_transfer_params guided_choice guided_decoding_backend
-    guided_grammar guided_json guided_regex guided_whitespace_pattern kv_transfer_params
-    logprob_token_ids prompt_embeds prompt_logprobs repetition_detection structural_tag
-    thinking_token_budget truncate_prompt_tokens truncation_side
+    chat_template ec_transfer_params guided_decoding_backend guided_json guided_whitespace_pattern
+    kv_transfer_params prompt_embeds prompt_logprobs repetition_detection structural_tag
+    truncate_prompt_tokens truncation_side
 
     bootstrap_host bootstrap_port bootstrap_room custom_logit_processor data_parallel_rank
     disagg_prefill_dp_rank ebnf images_config input_ids json_schema lora_path max_dynamic_patch
     min_dynamic_patch reasoning regex routed_dp_rank sampling_logprobs_mode session_params
-    stop_regex task video_config watermark
+    task video_config watermark
 
-    adapter_id enable_thinking grammar max_new_tokens max_output_tokens n_predict num_predict
-    stop_sequences system thinking top_a
+    adapter_id enable_thinking max_new_tokens max_output_tokens think thinking
 """
 _ONLY_FALSE = """
     echo
@@ -53,35 +57,50 @@ _ONLY_FALSE = """
     return_flat_raw_output_top_logprobs return_hidden_states return_input_ids_in_sglext
     return_meta_info return_output_ids_in_sglext return_prompt_token_ids return_routed_experts
     return_sampling_mask return_spec_tokens_details use_audio_in_video
+
+    ban_eos_token dynamic_temperature post_sampling_probs token_healing
 """
 _ONLY_EMPTY = """
     media_io_kwargs mm_processor_kwargs structured_outputs vllm_xargs custom_params
     bad_words documents functions logits_processors
+    allowed_token_ids guided_choice guided_grammar guided_regex logprob_token_ids stop_regex
+
+    banned_strings banned_tokens custom_token_bans grammar grammar_string lora negative_prompt
+    stop_sequence stop_sequences stopping_strings system
 """
+_ONLY_ZERO = """
+    priority routed_experts_prompt_start routed_experts_start_len
+
+    dry_multiplier dynatemp_range epsilon_cutoff eta_cutoff min_length mirostat mirostat_mode
+    n_probs no_repeat_ngram_size nsigma penalty_alpha rep_pen_range repetition_penalty_range
+    smoothing_factor top_a xtc_probability
+"""
+_ONLY_ONE = """
+    n best_of length_penalty
+
+    encoder_repetition_penalty guidance_scale num_beams num_return_sequences rep_pen repeat_penalty
+    tfs tfs_z typical typical_p
+"""
+_NO_LIMIT = "n_predict num_predict reasoning_budget thinking_token_budget"
 _EITHER_WAY = """
     return_flat_raw_top_logprobs_b64 return_mm_kwargs spaces_between_special_tokens
-    separate_reasoning stream_reasoning
+    stream_reasoning
 """
 NEUTRAL: dict[str, tuple[Any, ...]] = {
     **dict.fromkeys(_ONLY_NULL.split(), ()),
     **dict.fromkeys(_ONLY_FALSE.split(), (False,)),
-    **dict.fromkeys(_ONLY_EMPTY.split(), ({}, [])),
+    **dict.fromkeys(_ONLY_EMPTY.split(), ({}, [], "")),
+    **dict.fromkeys(_ONLY_ZERO.split(), (0,)),
+    **dict.fromkeys(_ONLY_ONE.split(), (1,)),
+    **dict.fromkeys(_NO_LIMIT.split(), (-1,)),
     **dict.fromkeys(_EITHER_WAY.split(), (False, True)),
-    "n": (1,),
-    "best_of": (1,),
     "function_call": ("none", "auto"),
     "modalities": (["text"],),
     "verbosity": ("medium",),
     "suffix": ("",),
-    "length_penalty": (1,),
-    "priority": (0,),
     "skip_special_tokens": (True,),
-    "include_reasoning": (True,),
-    "routed_experts_prompt_start": (0,),
-    "routed_experts_start_len": (0,),
-    "typical_p": (1,),
-    "repeat_penalty": (1,),
-    "mirostat": (0,),
+    "do_sample": (True,),
+    "top_n_sigma": (-1, 0),
 }
 """The unsupported fields, each with the values besides null that ask for nothing."""
 

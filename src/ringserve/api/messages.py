@@ -1,7 +1,8 @@
 """Reads a chat's messages into what a chat template takes.
 
 A role or a part that a template would not know is refused by name, because a template would pass
-over it in silence.
+over it in silence. Whatever a client makes of an answer is taken back, also if that answer was
+empty, or was cut off in its thinking or in a call.
 """
 
 from typing import Annotated, Any, Literal
@@ -13,6 +14,9 @@ from ringserve.api.tool_calls import read_arguments
 
 ROLES = ("system", "developer", "user", "assistant", "tool", "function")
 
+_THOUGHTS = ("reasoning", "thinking")
+"""The types of the parts in which some clients keep an answer's thinking."""
+_MAY_BE_EMPTY = ("assistant", "tool", "function")
 _ABSENT = Raw(b"null")
 _Name = Annotated[str, Meta(max_length=256)]
 
@@ -21,11 +25,13 @@ class _Part(Struct):
     type: str
     text: str | None = None
     refusal: str | None = None
+    reasoning: str | None = None
+    thinking: str | None = None
 
 
 class _Invocation(Struct):
     name: _Name
-    arguments: str | dict[str, Any] = ""
+    arguments: str | dict[str, Any] | None = None
 
 
 class _Call(Struct):
@@ -66,7 +72,7 @@ def read_message(message: Message, field: str) -> tuple[str, dict[str, Any]]:
     read: dict[str, Any] = {"role": message.role, "content": "\n".join(texts)}
     if message.name:
         read["name"] = message.name
-    if reasoning := message.reasoning_content or message.reasoning:
+    if reasoning := message.reasoning_content or message.reasoning or _thoughts(message):
         read["reasoning_content"] = reasoning
     for name in ("thinking", "reasoning"):
         if (text := getattr(message, name)) and isinstance(text, str):
@@ -82,14 +88,24 @@ def read_message(message: Message, field: str) -> tuple[str, dict[str, Any]]:
 
 def _texts(message: Message, field: str) -> list[str]:
     content = message.content
-    if content is None and message.refusal is None and not message.tool_calls:
+    if content is None and message.refusal is None and message.role not in _MAY_BE_EMPTY:
         raise invalid(field, "is missing")
     texts = []
     if isinstance(content, list):
-        texts = [_part_text(part, f"{field}[{index}]") for index, part in enumerate(content)]
+        texts = [
+            _part_text(part, f"{field}[{index}]")
+            for index, part in enumerate(content)
+            if not (message.role == "assistant" and part.type in _THOUGHTS)
+        ]
     elif content:
         texts = [content]
     return [*texts, message.refusal] if message.refusal else texts
+
+
+def _thoughts(message: Message) -> str:
+    parts = message.content if isinstance(message.content, list) else []
+    thoughts = (part for part in parts if part.type in _THOUGHTS)
+    return "\n".join(part.reasoning or part.thinking or part.text or "" for part in thoughts)
 
 
 def _part_text(part: _Part, field: str) -> str:
@@ -106,7 +122,7 @@ def _read_call(call: _Call) -> dict[str, Any]:
 
     A model may have written any text there, and its chat must still be able to go on.
     """
-    arguments = call.function.arguments
+    arguments = call.function.arguments or {}
     if isinstance(arguments, str):
         read = read_arguments(arguments.strip() or "{}")
         arguments = {"invalid_json": arguments} if read is None else read

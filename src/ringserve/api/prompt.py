@@ -17,11 +17,13 @@ from ringserve.api.errors import ApiError
 from ringserve.api.fields import invalid, unsupported
 from ringserve.api.grammar.answers import grammar
 from ringserve.api.ids import digest
-from ringserve.api.logprobs import Notes
-from ringserve.api.request import PLAIN, Ask, Extras
-from ringserve.api.response import Calling, Style
+from ringserve.api.reading import Style
+from ringserve.api.request import PLAIN, Ask, Endpoint, Extras
+from ringserve.api.response import ENCODERS
 from ringserve.api.text import AnswerText
-from ringserve.backends.features import THINK, Chat, Features
+from ringserve.api.thinking import Thinking
+from ringserve.api.tool_calls import Calling
+from ringserve.backends.features import Chat, Features
 from ringserve.backends.interface import PromptError, Tokenizer
 from ringserve.confined import Postponed, postponable
 from ringserve.rows import TokenIds
@@ -41,10 +43,11 @@ class Prompt(Struct, frozen=True):
     drawn_seed: int | None = None
     """The seed, if the request left the choice to us. The response reports it."""
     style: Style = Style()
-    chat: bool = False
+    endpoint: Endpoint = "completions"
 
     def answer_text(self) -> AnswerText:
-        return AnswerText(self.options.stop, Notes(self.chat) if self.options.logprobs else None)
+        notes = ENCODERS[self.endpoint].NOTES() if self.options.logprobs else None
+        return AnswerText(self.options.stop, notes)
 
 
 def check_size(ask: Ask, context_tokens: int) -> None:
@@ -153,7 +156,8 @@ def prepare(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes)
         top_p=ask.top_p,
         cache_salt=ask.cache_salt,
     )
-    prompt = Prompt(tokens, options, drawn, chat=ask.chat)
+    style = Style(_thinking(ask, tokens, tokenizer.features) if ask.chat else None)
+    prompt = Prompt(tokens, options, drawn, style, ask.endpoint)
     if tokenizer.features and (ask.extras is not PLAIN or ask.stop):
         return postponable(partial(_with_extras, prompt, ask, tokenizer.features))
     return prompt
@@ -168,32 +172,40 @@ def least_length(min_tokens: int, tokenizer: Tokenizer) -> int:
     return min_tokens + 1 if min_tokens and tokenizer.features else min_tokens
 
 
+def _thinking(ask: Ask, tokens: TokenIds, features: Features | None) -> Thinking | None:
+    if ask.extras.constraint.from_first_token:
+        return None
+    if features is None:
+        return Thinking(shown=ask.extras.thinking)
+    with blaming("messages"):
+        ending = features.decode(tokens[-16:].tolist()).rstrip()
+    tags = features.think_tags
+    return Thinking(tags, ending.endswith(tags[0]), ask.extras.thinking)
+
+
 def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
     constraint = ask.extras.constraint
     calling = None
-    knows_thinking = getattr(features, "knows_thinking", True)
     if constraint.functions:
         if features.call_format is None:
             raise unsupported("tools", "needs a model that writes its calls in a known format")
         names = frozenset(function.name for function in constraint.functions)
         salt = digest(prompt.tokens.tobytes() + prompt.options.seed.to_bytes(8))
-        with blaming("messages"):
-            thinking = features.decode(prompt.tokens[-16:].tolist()).rstrip().endswith(THINK)
-        how = thinking, constraint.schema is not None, knows_thinking, constraint.has_grammar
-        calling = Calling(features.call_format, names, constraint.one_call, salt, *how)
+        or_json = constraint.schema is not None
+        calling = Calling(features.call_format, names, constraint.one_call, salt, or_json)
+    thinking = prompt.style.thinking
+    opened = bool(thinking and thinking.opened)
     with blaming("tools" if constraint.schema is None else "response_format"):
-        thinking = bool(calling and calling.thinking)
-        in_force = grammar(constraint, features.call_format, thinking, features.think_tags)
         sampling = replace(
             ask.extras.sampling,
-            grammar=in_force,
+            grammar=grammar(constraint, features.call_format, opened, features.think_tags),
             spell_markers=calling is not None,
             spelled_tokens=features.special_tokens(ask.stop),
         )
         sampler = features.sampler(sampling, len(prompt.tokens), ask.min_tokens)
     logprobs = sampling.logprobs is not None
     options = replace(prompt.options, sampler=sampler, logprobs=logprobs)
-    return replace(prompt, options=options, style=Style(calling, logprobs))
+    return replace(prompt, options=options, style=Style(thinking, calling, logprobs))
 
 
 def _beyond_plain(extras: Extras) -> str | None:

@@ -24,6 +24,7 @@ from ringserve.api.errors import ApiError
 from ringserve.api.fields import check_other_fields, invalid, labels_hash, unsupported
 from ringserve.api.ids import digest
 from ringserve.api.messages import Message, read_message
+from ringserve.api.thinking import Shown
 from ringserve.backends.features import RESULT_TAGS, THINK, THOUGHT, Chat, Sampling
 
 MAX_BODY_BYTES = 4 << 20
@@ -37,8 +38,12 @@ MAX_STOP_TOKENS = 256
 MAX_LOGPROBS = 20
 COMPLETION_TOKENS = 16
 """OpenAI's default length for a plain completion. A chat answer may fill the context."""
+UNSET = -1
+"""What many front ends send for no `seed`, no `top_k` and no limit on an answer's length."""
 
-_Count = Annotated[float, Meta(ge=1, le=1 << 31, multiple_of=1)]
+Endpoint = Literal["chat", "completions"]
+
+_Limit = Annotated[float, Meta(ge=UNSET, le=1 << 31, multiple_of=1)]
 """JSON has one kind of number, so a client may write the integer 4 as 4.0."""
 _Index = Annotated[float, Meta(ge=0, le=1 << 31, multiple_of=1)]
 _Whole = int | Annotated[float, Meta(ge=-(2**53), le=2**53, multiple_of=1)]
@@ -46,7 +51,14 @@ _Penalty = Annotated[float, Meta(ge=-2, le=2)]
 _Share = Annotated[float, Meta(ge=0, le=1)]
 _Logprobs = Annotated[float, Meta(ge=0, le=MAX_LOGPROBS, multiple_of=1)]
 _Biases = dict[Annotated[int, Meta(ge=0, le=1 << 31)], Annotated[float, Meta(ge=-100, le=100)]]
+_Nothing = Annotated[list[None], Meta(max_length=0)]
 _Salt = Annotated[str, Meta(max_length=1024)]
+_REASONING_FORMATS: dict[str, Shown] = {
+    **dict.fromkeys(("auto", "deepseek", "parsed"), "apart"),
+    **dict.fromkeys(("none", "raw"), "inline"),
+    "hidden": "hidden",
+}
+"""The values of llama.cpp and of Groq."""
 
 
 class Extras(Struct, frozen=True, omit_defaults=True):
@@ -58,6 +70,7 @@ class Extras(Struct, frozen=True, omit_defaults=True):
     """For a plain completion."""
     sampling: Sampling = Sampling()
     constraint: Constraint = Constraint()
+    thinking: Shown = "apart"
 
 
 PLAIN = Extras()
@@ -98,6 +111,10 @@ class Ask(Struct, frozen=True):
         return bool(self.messages)
 
     @property
+    def endpoint(self) -> Endpoint:
+        return "chat" if self.messages else "completions"
+
+    @property
     def has_grammar(self) -> bool:
         """Whether preparing it may compile a grammar, which must not hold up any stream."""
         return self.extras.constraint.has_grammar
@@ -130,8 +147,8 @@ class _Body(Struct):
     messages: Annotated[list[Message], Meta(max_length=MAX_MESSAGES)] | None = None
     prompt: str | list[str | _Whole | list[_Whole]] | None = None
     model: Annotated[str, Meta(max_length=256)] | None = None
-    max_tokens: _Count | None = None
-    max_completion_tokens: _Count | None = None
+    max_tokens: _Limit | None = None
+    max_completion_tokens: _Limit | None = None
     min_tokens: _Index | None = None
     ignore_eos: bool | None = None
     stop: str | Annotated[list[str], Meta(max_length=MAX_STOPS)] | None = None
@@ -150,12 +167,15 @@ class _Body(Struct):
     add_generation_prompt: bool | None = None
     add_special_tokens: bool | None = None
     reasoning_effort: str | None = None
-    top_k: Annotated[float, Meta(ge=-1, le=1 << 31, multiple_of=1)] | None = None
+    reasoning_format: str | None = None
+    separate_reasoning: bool | None = None
+    include_reasoning: bool | None = None
+    top_k: _Limit | None = None
     min_p: _Share | None = None
     presence_penalty: _Penalty | None = None
     frequency_penalty: _Penalty | None = None
     repetition_penalty: Annotated[float, Meta(ge=0.01, le=100)] | None = None
-    logit_bias: Annotated[_Biases, Meta(max_length=MAX_BIASES)] | None = None
+    logit_bias: Annotated[_Biases, Meta(max_length=MAX_BIASES)] | _Nothing | None = None
     stop_token_ids: Annotated[list[_Index], Meta(max_length=MAX_STOP_TOKENS)] | None = None
     logprobs: bool | _Logprobs | None = None
     top_logprobs: _Logprobs | None = None
@@ -207,23 +227,23 @@ def _ask(body: _Body, is_chat: bool, labels: bytes) -> Ask:
         if getattr(body, name) and constraint.has_grammar:
             raise unsupported(name, "cannot be used where a schema decides the answer's end")
     add_special_tokens = is_chat or body.add_special_tokens is not False
-    extras = Extras(chat, add_special_tokens, _sampling(body, is_chat), constraint)
+    shown = _shown(body) if is_chat else PLAIN.thinking
+    extras = Extras(chat, add_special_tokens, _sampling(body, is_chat), constraint, shown)
     plain = extras == PLAIN
     salts = [body.cache_salt or "", body.extra_key or ""]
     usage = body.stream_options or _StreamOptions()
     min_tokens = int(body.min_tokens or 0)
-    max_tokens = int(body.max_completion_tokens or body.max_tokens or 0)
     stops = _stops(body.stop)
     spells_tokens = _may_spell_tokens(messages, stops)
     return Ask(
         messages=messages,
         prompt=prompt,
         model=body.model or None,
-        max_tokens=max_tokens or (None if is_chat else max(COMPLETION_TOKENS, min_tokens)),
+        max_tokens=_max_tokens(body, None if is_chat else max(COMPLETION_TOKENS, min_tokens)),
         min_tokens=min_tokens,
         ignore_eos=bool(body.ignore_eos),
         stop=stops,
-        seed=None if body.seed is None else int(body.seed) % (1 << 64),
+        seed=None if body.seed is None or body.seed == UNSET else int(body.seed) % (1 << 64),
         temperature=1.0 if body.temperature is None else body.temperature,
         top_p=1.0 if body.top_p is None else body.top_p,
         stream=bool(body.stream),
@@ -235,6 +255,24 @@ def _ask(body: _Body, is_chat: bool, labels: bytes) -> Ask:
         chat_size=len(msgspec.json.encode(chat)) if chat else 0,
         labels_hash=labels,
     )
+
+
+def _max_tokens(body: _Body, default: int | None) -> int | None:
+    """None stands for the rest of the context."""
+    for name in ("max_completion_tokens", "max_tokens"):
+        if getattr(body, name) == 0:
+            raise invalid(name, f"must be at least 1, or {UNSET} for no limit")
+    limit = body.max_completion_tokens or body.max_tokens or default
+    return None if limit is None or limit == UNSET else int(limit)
+
+
+def _shown(body: _Body) -> Shown:
+    shown = _REASONING_FORMATS.get(body.reasoning_format or "auto")
+    if shown is None:
+        raise unsupported("reasoning_format", f"must be one of {', '.join(_REASONING_FORMATS)}")
+    if body.include_reasoning is False:
+        return "hidden"
+    return "inline" if body.separate_reasoning is False and shown == "apart" else shown
 
 
 def _may_spell_tokens(messages: tuple[tuple[str, str], ...], stops: tuple[bytes, ...]) -> bool:
@@ -304,13 +342,14 @@ def _sampling(body: _Body, is_chat: bool) -> Sampling:
         if is_chat:
             raise invalid("logprobs", "is true or false in a chat; see `top_logprobs`")
         logprobs = int(body.logprobs)
+    biases = body.logit_bias if isinstance(body.logit_bias, dict) else {}
     return Sampling(
         top_k=max(0, int(body.top_k or 0)),
         min_p=body.min_p or 0.0,
         presence_penalty=body.presence_penalty or 0.0,
         frequency_penalty=body.frequency_penalty or 0.0,
         repetition_penalty=body.repetition_penalty or 1.0,
-        logit_bias=dict(sorted((body.logit_bias or {}).items())),
+        logit_bias=dict(sorted(biases.items())),
         stop_token_ids=tuple(sorted(set(map(int, body.stop_token_ids or ())))),
         logprobs=logprobs,
     )

@@ -1,68 +1,23 @@
-"""Writes a completion: whole, or as server-sent events.
+"""Writes an answer's events as each endpoint spells them: whole, or as server-sent events.
 
 A stream ends with a finish reason, then usage if it was asked for, then `[DONE]`. A stream that
 fails ends with an error event and none of those, because the stock client takes a stream that
 merely ends for a complete answer.
 """
 
-from typing import Any
+from abc import ABC, abstractmethod
+from typing import Any, ClassVar
 
-from msgspec import Raw, Struct
+from msgspec import Struct
 from msgspec.json import encode
 
 from ringserve.answer import Finish
 from ringserve.api.errors import ApiError
-from ringserve.api.ids import CompletionId, digest
-from ringserve.api.logprobs import splice
-from ringserve.api.request import Ask
-from ringserve.api.tool_calls import CallParser, CallPiece
-from ringserve.backends.features import NEWEST, CallFormat
-
-
-class Calling(Struct, frozen=True):
-    format: CallFormat
-    names: frozenset[str]
-    one_call: bool
-    salt: bytes
-    """Calls get their ids from it, so that a resend and the reference give the same ones."""
-    thinking: bool = False
-    """The prompt has opened a thinking block."""
-    or_json: bool = False
-    """A grammar holds the answer to be calls alone, or JSON alone."""
-    knows_thinking: bool = True
-    masked: bool = False
-    """Some grammar is in force."""
-
-    def parser(self, version: int = NEWEST) -> CallParser:
-        how = self.one_call, self.thinking, self.or_json, self.knows_thinking, self.masked
-        return CallParser(self.format, self.names, *how, version=version)
-
-
-class Style(Struct, frozen=True):
-    """How an answer is written out, beyond plain text."""
-
-    calling: Calling | None = None
-    logprobs: bool = False
-    pinned: "Pinned | None" = None
-
-    @property
-    def reading(self) -> int:
-        """The version of the rules by which the answer is divided into content and calls.
-
-        Version 1 took a `<think>` after some text for a mention. With a model that knows no
-        thinking, that is as good a guess as today's, until the tag is closed.
-        """
-        calling, is_first = self.calling, self.pinned and self.pinned.version == 1
-        keeps = is_first and calling and not (calling.knows_thinking or calling.or_json)
-        return 1 if keeps else NEWEST
-
-
-class Pinned(Struct, frozen=True):
-    """An answer that is made by a generation's old rules, and must also pass today's."""
-
-    version: int
-    old_grammar: str
-    grammar: str
+from ringserve.api.events import Arguments, Call, Content, End, Event, Reasoning, joined
+from ringserve.api.ids import CompletionId
+from ringserve.api.logprobs import ChatNotes, CompletionNotes, Notes
+from ringserve.api.reading import Style
+from ringserve.api.request import Ask, Endpoint
 
 
 class Heading(Struct, frozen=True):
@@ -76,136 +31,192 @@ class Heading(Struct, frozen=True):
     style: Style = Style()
 
 
+class Body(Struct, frozen=True):
+    """A whole answer, in three parts, so that a body that is cut can be billed for its share."""
+
+    before: bytes
+    said: bytes
+    """What the model wrote, in about the order in which it did."""
+    after: bytes
+
+    def __bytes__(self) -> bytes:
+        return self.before + self.said + self.after
+
+
 def finish_reason(finish: int) -> str:
+    """How the model stopped, whatever its text holds."""
     return "length" if finish == Finish.LENGTH else "stop"
-
-
-def whole(
-    heading: Heading, created: int, text: str, tokens: int, finish: int, notes: bytes = b""
-) -> bytes:
-    choice = _Choices(heading).write(text, finish, notes)
-    if message := choice.pop("delta", None):
-        for call in message.get("tool_calls", ()):
-            del call["index"]
-        choice = {"index": 0, "message": message | {"refusal": None}} | choice
-    kind = "chat.completion" if heading.id.chat else "text_completion"
-    opening = _opening(heading, kind, created)
-    return b'%b"choices":[%b],%b}' % (opening, encode(choice), _usage(heading, tokens))
 
 
 def error_event(error: ApiError) -> bytes:
     return b"event: error\ndata: %b\n\n" % error.body()
 
 
-class Events:
-    """The events of one stream. All that they have in common is encoded once."""
+class Encoder(ABC):
+    """Writes one answer. `tokens` is always its length so far, and `notes` come from `NOTES`."""
 
-    __slots__ = ("_after", "_ask", "_before", "_choices", "_heading", "_opening", "_quick")
+    NOTES: ClassVar[type[Notes]]
+
+    @abstractmethod
+    def __init__(self, heading: Heading, created: int, ask: Ask) -> None: ...
+
+    @abstractmethod
+    def chunk(self, events: list[Event], tokens: int, notes: bytes) -> bytes:
+        """Return the next part of a stream, which is empty if there is nothing to say."""
+
+    @abstractmethod
+    def whole(self, events: list[Event], tokens: int, notes: bytes) -> Body: ...
+
+
+class _ChoiceEncoder(Encoder):
+    """The envelope of OpenAI's two completion APIs, which differ only within their one choice."""
+
+    CHUNK: ClassVar[str]
+    WHOLE: ClassVar[str]
 
     def __init__(self, heading: Heading, created: int, ask: Ask) -> None:
         self._heading = heading
+        self._created = created
         self._ask = ask
-        self._choices = _Choices(heading)
-        kind = "chat.completion.chunk" if ask.chat else "text_completion"
-        self._opening = b"data: " + _opening(heading, kind, created)
-        self._quick = False
-        """The stream has begun, and its events differ only in their text."""
-        field = b'"delta":{"content":' if ask.chat else b'"text":'
-        self._before = self._opening + b'"choices":[{"index":0,' + field
-        self._after = b'%b,"logprobs":null,"finish_reason":null}]%b}\n\n' % (
-            b"}" if ask.chat else b"",
-            b',"usage":null' if ask.include_usage else b"",
+        self._begun = False
+        # All that a stream's chunks have in common is encoded once.
+        self._chunk_opening = b"data: " + self._opening(self.CHUNK)
+        self._no_usage = b',"usage":null' if ask.include_usage else b""
+
+    @abstractmethod
+    def _delta(self, events: list[Event]) -> bytes:
+        """The fields of a chunk's choice that say these events."""
+
+    @abstractmethod
+    def _message(self, events: list[Event]) -> Body:
+        """The fields of a whole answer's choice that say its events."""
+
+    def chunk(self, events: list[Event], tokens: int, notes: bytes) -> bytes:
+        if self._begun and not (events or notes):
+            return b""
+        ask, opening, end = self._ask, self._chunk_opening, _end(events)
+        usage = b"," + self._usage(tokens) if ask.continuous_usage else self._no_usage
+        data = b'%b"choices":[{"index":0,%b%b%b}\n\n' % (
+            opening,
+            self._delta(events),
+            self._closing(end, notes),
+            usage,
+        )
+        self._begun = True
+        if not end:
+            return data
+        if ask.include_usage:
+            data += b'%b"choices":[],%b}\n\n' % (opening, self._usage(tokens))
+        return data + b"data: [DONE]\n\n"
+
+    def whole(self, events: list[Event], tokens: int, notes: bytes) -> Body:
+        message = self._message(events)
+        return Body(
+            b'%b"choices":[{"index":0,%b' % (self._opening(self.WHOLE), message.before),
+            message.said,
+            b"%b%b,%b}" % (message.after, self._closing(_end(events), notes), self._usage(tokens)),
         )
 
-    def text(self, text: str, tokens: int, finish: int, notes: bytes = b"") -> bytes:
-        """The events for more text, with which the answer has `tokens` tokens, if any."""
-        if self._quick and not finish:
-            return self._before + encode(text) + self._after
-        ask = self._ask
-        self._quick = self._heading.style == Style() and not ask.continuous_usage
-        choice = self._choices.write(text, finish, notes)
-        if choice.get("delta") == {} and not (finish or notes):
-            return b""
-        usage = b',"usage":null' if ask.include_usage else b""
-        if ask.continuous_usage:
-            usage = b"," + _usage(self._heading, tokens)
-        event = b'%b"choices":[%b]%b}\n\n' % (self._opening, encode(choice), usage)
-        if not finish:
-            return event
-        if ask.include_usage:
-            event += b'%b"choices":[],%b}\n\n' % (self._opening, _usage(self._heading, tokens))
-        return event + b"data: [DONE]\n\n"
+    def _opening(self, kind: str) -> bytes:
+        """The fields that every response and chunk begins with, ready for more."""
+        heading = self._heading
+        fields = {
+            "id": str(heading.id),
+            "object": kind,
+            "created": self._created,
+            "model": heading.model,
+            "system_fingerprint": f"generation-{heading.id.generation}",
+        }
+        if heading.drawn_seed is not None:
+            fields["seed"] = heading.drawn_seed
+        return b"{%b," % _fields(fields)
+
+    def _closing(self, end: End | None, notes: bytes) -> bytes:
+        logprobs = self.NOTES.splice(notes) if self._heading.style.logprobs else b"null"
+        reason = encode(end.reason) if end else b"null"
+        return b',"logprobs":%b,"finish_reason":%b}]' % (logprobs, reason)
+
+    def _usage(self, tokens: int) -> bytes:
+        prompt, cached = self._heading.prompt_tokens, self._heading.cached_tokens
+        return (
+            b'"usage":{"prompt_tokens":%d,"completion_tokens":%d,"total_tokens":%d,'
+            b'"prompt_tokens_details":{"cached_tokens":%d}}'
+        ) % (prompt, tokens, prompt + tokens, cached)
 
 
-class _Choices:
-    """Writes the `choices[0]` of each chunk in turn. A whole answer is one such chunk."""
+class CompletionEncoder(_ChoiceEncoder):
+    NOTES = CompletionNotes
+    CHUNK = WHOLE = "text_completion"
 
-    __slots__ = ("_begun", "_chat", "_parser", "_style")
+    def _delta(self, events: list[Event]) -> bytes:
+        return b'"text":' + encode(_text(events, Content))
 
-    def __init__(self, heading: Heading) -> None:
-        self._chat = heading.id.chat
-        self._style = heading.style
-        self._begun = False
-        calling = heading.style.calling
-        self._parser = calling.parser(heading.style.reading) if calling else None
+    def _message(self, events: list[Event]) -> Body:
+        return Body(b'"text":', encode(_text(events, Content)), b"")
 
-    def write(self, text: str, finish: int, notes: bytes) -> dict[str, Any]:
-        choice: dict[str, Any] = {"index": 0}
-        if self._chat:
-            choice["delta"] = self._delta(text, finish)
-        else:
-            choice["text"] = text
-        choice["logprobs"] = Raw(splice(notes, self._chat)) if self._style.logprobs else None
-        reason = finish_reason(finish) if finish else None
-        if reason == "stop" and self._parser and self._parser.calls:
-            # Clients run the calls after `stop` too. Only `length` tells them that one is unfit.
-            reason = "tool_calls" if self._parser.all_whole else "length"
-        choice["finish_reason"] = reason
-        return choice
 
-    def _delta(self, text: str, finish: int) -> dict[str, Any]:
+class ChatEncoder(_ChoiceEncoder):
+    """Thinking goes out twice: vLLM's clients read `reasoning`, and others `reasoning_content`."""
+
+    NOTES = ChatNotes
+    CHUNK = "chat.completion.chunk"
+    WHOLE = "chat.completion"
+    _has_calls = False
+
+    def _delta(self, events: list[Event]) -> bytes:
+        if self._begun and len(events) == 1 and type(only := events[0]) is Content:
+            return b'"delta":{"content":%b}' % encode(only.text)  # Nearly every chunk is such.
         delta: dict[str, Any] = {} if self._begun else {"role": "assistant"}
-        self._begun = True
-        if not (self._parser and self._style.calling):
-            return delta | {"content": text}
-        content, pieces = self._parser.feed(text, last=finish != 0)
-        if content or (finish and not self._parser.calls):
-            delta["content"] = content
-        elif delta:
-            delta["content"] = None
-        if pieces:
-            delta["tool_calls"] = [_call(piece, self._style.calling.salt) for piece in pieces]
-        return delta
+        if reasoning := _text(events, Reasoning):
+            delta["reasoning"] = delta["reasoning_content"] = reasoning
+        delta["content"] = self._content(events)
+        if calls := _calls(events):
+            delta["tool_calls"] = [{"index": index} | call for index, call in calls.items()]
+        return b'"delta":' + encode(delta)
+
+    def _message(self, events: list[Event]) -> Body:
+        before = b'"message":{"role":"assistant",'
+        said = encode(self._content(events))
+        after: dict[str, Any] = {"refusal": None}
+        if reasoning := _text(events, Reasoning):
+            before += b'"reasoning":'
+            said = b'%b,"content":%b' % (encode(reasoning), said)
+            after["reasoning_content"] = reasoning
+        else:
+            before += b'"content":'
+        if calls := _calls(events):
+            said += b',"tool_calls":' + encode(list(calls.values()))
+        return Body(before, said, b",%b}" % _fields(after))
+
+    def _content(self, events: list[Event]) -> str | None:
+        """As at OpenAI, an answer that is only calls has null for its content."""
+        self._has_calls |= any(isinstance(event, Call) for event in events)
+        may_be_calls = self._has_calls or (self._heading.style.calling and not _end(events))
+        return _text(events, Content) or (None if may_be_calls else "")
 
 
-def _call(piece: CallPiece, salt: bytes) -> dict[str, Any]:
-    arguments = "".join(piece.arguments)
-    if piece.name is None:
-        return {"index": piece.index, "function": {"arguments": arguments}}
-    return {
-        "index": piece.index,
-        "id": "call_" + digest(salt + str(piece.index).encode()).hex()[:24],
-        "type": "function",
-        "function": {"name": piece.name, "arguments": arguments},
-    }
+ENCODERS: dict[Endpoint, type[Encoder]] = {"chat": ChatEncoder, "completions": CompletionEncoder}
 
 
-def _opening(heading: Heading, kind: str, created: int) -> bytes:
-    """The fields that every response and chunk begins with, ready for more."""
-    fields = {
-        "id": str(heading.id),
-        "object": kind,
-        "created": created,
-        "model": heading.model,
-        "system_fingerprint": f"generation-{heading.id.generation}",
-    }
-    if heading.drawn_seed is not None:
-        fields["seed"] = heading.drawn_seed
-    return encode(fields)[:-1] + b","
+def _end(events: list[Event]) -> End | None:
+    return events[-1] if events and isinstance(events[-1], End) else None
 
 
-def _usage(heading: Heading, tokens: int) -> bytes:
-    return (
-        b'"usage":{"prompt_tokens":%d,"completion_tokens":%d,"total_tokens":%d,'
-        b'"prompt_tokens_details":{"cached_tokens":%d}}'
-    ) % (heading.prompt_tokens, tokens, heading.prompt_tokens + tokens, heading.cached_tokens)
+def _text(events: list[Event], kind: type[Content] | type[Reasoning]) -> str:
+    return "".join([event.text for event in events if isinstance(event, kind)])
+
+
+def _calls(events: list[Event]) -> dict[int, dict[str, Any]]:
+    """By index. A call that began in an earlier chunk has only its arguments."""
+    calls: dict[int, dict[str, Any]] = {}
+    for event in joined(events):
+        if isinstance(event, Call):
+            function = {"name": event.name, "arguments": ""}
+            calls[event.index] = {"id": event.id, "type": "function", "function": function}
+        elif isinstance(event, Arguments):
+            calls.setdefault(event.index, {"function": {}})["function"]["arguments"] = event.text
+    return calls
+
+
+def _fields(fields: dict[str, Any]) -> bytes:
+    return encode(fields)[1:-1]

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import closing, suppress
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
-from typing import Any
+from typing import Any, TextIO
 from urllib.parse import urlsplit
 
 from ringserve.cli import options
@@ -70,21 +70,34 @@ def _lines(interactive: bool) -> Iterator[str]:
 
 
 def _print_answer(url: str, body: dict[str, Any]) -> str:
+    """Thinking goes to standard error, so that a pipe gets the answer alone."""
     pieces = []
+    thinking = False
     try:
-        for text in _stream(url, body):
-            pieces.append(text)
-            shown = "".join(c if c in "\n\t" else plain(c) for c in text)
-            print(shown if sys.stdout.isatty() else text, end="", flush=True)
+        for delta in _stream(url, body):
+            if thought := delta.get("reasoning"):
+                _show(thought, sys.stderr)
+                thinking = True
+            if text := delta.get("content"):
+                if thinking:
+                    _show("\n\n", sys.stderr)
+                    thinking = False
+                pieces.append(text)
+                _show(text, sys.stdout)
     except (OSError, HTTPException, ValueError) as error:
         raise RingserveError(f"cannot talk to the gateway at {url}: {error}") from error
     finally:
-        if pieces:
-            print(flush=True)
+        if thinking or pieces:
+            _show("\n", sys.stderr if thinking else sys.stdout)
     return "".join(pieces)
 
 
-def _stream(url: str, body: dict[str, Any]) -> Iterator[str]:
+def _show(text: str, file: TextIO) -> None:
+    shown = "".join(c if c in "\n\t" else plain(c) for c in text)
+    print(shown if file.isatty() else text, end="", file=file, flush=True)
+
+
+def _stream(url: str, body: dict[str, Any]) -> Iterator[dict[str, Any]]:
     parts = urlsplit(url if "://" in url else f"http://{url}")
     headers = {"Content-Type": "application/json"}
     if key := os.environ.get("RINGSERVE_API_KEY", "").strip():
@@ -107,7 +120,7 @@ def _stream(url: str, body: dict[str, Any]) -> Iterator[str]:
                 event = json.loads(line[6:])
                 if "error" in event:
                     raise RingserveError(_complaint(line[6:]))
-                yield event["choices"][0]["delta"]["content"]
+                yield event["choices"][0]["delta"]
     raise RingserveError("the answer was cut short")
 
 

@@ -8,10 +8,10 @@ from pathlib import Path
 
 from ringserve.api.errors import ApiError
 from ringserve.api.ids import ID_BYTES, CompletionId
-from ringserve.api.pinned import check_answer
 from ringserve.api.prompt import prepare
+from ringserve.api.reading import Reader
 from ringserve.api.request import parse
-from ringserve.api.response import Heading, whole
+from ringserve.api.response import ENCODERS, Heading
 from ringserve.backends.interface import ModelError
 from ringserve.backends.reference import Reference
 from ringserve.backends.registry import resolve_model
@@ -68,9 +68,9 @@ def answer(reference: Reference, body: bytes, context_tokens: int, model: str) -
         raise ApiError("model_error", str(error)) from None
     text = prompt.answer_text()
     pieces = [text.add(piece, finish) for _, piece, finish in tokens]
-    check_answer(prompt.style, "".join(pieces))
     heading = Heading(
         name, ask.model or model, len(prompt.tokens), 0, prompt.drawn_seed, prompt.style
     )
-    finish = tokens[-1][2]
-    return whole(heading, int(time.time()), "".join(pieces), len(tokens), finish, text.take_notes())
+    events = Reader(prompt.style).read("".join(pieces), tokens[-1][2])
+    encoder = ENCODERS[ask.endpoint](heading, int(time.time()), ask)
+    return bytes(encoder.whole(events, len(tokens), text.take_notes()))

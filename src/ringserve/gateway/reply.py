@@ -8,10 +8,9 @@ import struct
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from msgspec.json import encode
-
 from ringserve.api.ids import CompletionId
-from ringserve.api.response import Events, Heading, whole
+from ringserve.api.reading import Reader
+from ringserve.api.response import ENCODERS, Encoder, Heading
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.instructions import Text
 from ringserve.gateway.requests import Arrival
@@ -91,11 +90,10 @@ class Reply:
         self.silent = False
         self.finished = False
         """The connection has its last piece."""
-        self.made: list[str] = []
-        """The text so far, if the whole answer is to be checked."""
         self._bills = bills
         self._hold = hold
-        self._events: Events | None = None
+        self._reader: Reader
+        self._encoder: Encoder
         self._waiting = _Queue()
 
     def announce(self, name: CompletionId | None) -> None:
@@ -105,17 +103,17 @@ class Reply:
 
     def begin(self, heading: Heading) -> None:
         self.heading = heading
-        if self.arrival.ask.stream:
-            self._events = Events(heading, int(self.arrival.unix_time), self.arrival.ask)
+        ask = self.arrival.ask
+        self._reader = Reader(heading.style)
+        self._encoder = ENCODERS[ask.endpoint](heading, int(self.arrival.unix_time), ask)
+        if ask.stream:
             self.announce(heading.id)
 
     def add(self, text: Text) -> None:
-        events = self._events
-        if events and not self._waiting.count and self.connection.writable:
-            data = events.text(text.text, text.tokens, text.finish, text.notes)
-            self._write(data, text.tokens, text.finish)
+        if self.streaming and not self._waiting.count and self.connection.writable:
+            self._write_chunk(text.text, text.tokens, text.finish, text.notes)
             return
-        if events:
+        if self.streaming:
             self._add_to_stream(_Piece(text.text.encode(), text.tokens, text.finish, text.notes))
         else:
             self._add_body(text)
@@ -125,10 +123,10 @@ class Reply:
         waiting = self._waiting
         while waiting.count and self.connection.writable:
             piece = waiting.take()
-            data = piece.data
-            if self._events:
-                data = self._events.text(data.decode(), piece.tokens, piece.finish, piece.notes)
-            self._write(data, piece.tokens, piece.finish)
+            if self.streaming:
+                self._write_chunk(piece.data.decode(), piece.tokens, piece.finish, piece.notes)
+            else:
+                self._write(piece.data, piece.tokens, piece.finish)
         if not (self.finished or self._hold(waiting.size)):
             is_growing = waiting.last and not waiting.last.finish
             if is_growing and waiting.size > BEHIND_BYTES:
@@ -145,16 +143,20 @@ class Reply:
 
     def _add_body(self, text: Text) -> None:
         assert self.heading
-        created = int(self.arrival.unix_time)
-        body = whole(self.heading, created, text.text, text.tokens, text.finish, text.notes)
+        events = self._reader.read(text.text, text.finish)
+        parts = self._encoder.whole(events, text.tokens, text.notes)
+        body = bytes(parts)
         self.connection.begin_response(JSON + _names(self.heading.id), len(body))
-        # The text comes early in the body, so a cut body holds about this share of its tokens.
-        key = b'"content":' if self.heading.id.chat else b'"text":'
-        start, text_bytes = body.index(key) + len(key), len(encode(text.text))
+        # A cut body is billed for its share of what the model said.
+        start, text_bytes = len(parts.before), len(parts.said)
         for end in range(BODY_PIECE_BYTES, len(body) + BODY_PIECE_BYTES, BODY_PIECE_BYTES):
             tokens = min(text.tokens, text.tokens * max(0, end - start) // text_bytes)
             tokens, finish = (text.tokens, text.finish) if end >= len(body) else (tokens, 0)
             self._waiting.add(_Piece(body[end - BODY_PIECE_BYTES : end], tokens, finish))
+
+    def _write_chunk(self, text: str, tokens: int, finish: int, notes: bytes) -> None:
+        events = self._reader.read(text, finish)
+        self._write(self._encoder.chunk(events, tokens, notes), tokens, finish)
 
     def _write(self, data: bytes, tokens: int, finish: int) -> None:
         if finish:
@@ -162,7 +164,7 @@ class Reply:
             self._bills.finishing(self.arrival.client, self.connection)
             self.connection.end_stream(data, tokens)
             return
-        if data:  # The parser of calls may hold text back.
+        if data:  # The reader may hold text back.
             self._bills.writing(self.arrival.client, tokens, self.connection)
             self.silent = False
             self.connection.stream(data, tokens)

@@ -25,7 +25,6 @@ from msgspec.structs import replace
 
 from ringserve import clock
 from ringserve.api.errors import ApiError
-from ringserve.api.pinned import check_answer
 from ringserve.api.prompt import Prompt, prepare
 from ringserve.api.request import Ask, parse
 from ringserve.api.response import error_event
@@ -236,30 +235,7 @@ class Site:
 
     def text(self, instruction: Text) -> None:
         client = self._clients[instruction.client]
-        if client.heading and client.heading.style.pinned:
-            client.made.append(instruction.text)
-            if instruction.finish:
-                check = partial(check_answer, client.heading.style, "".join(client.made))
-                done = partial(self._checked, client, instruction)
-                self.parse_pool.add(client.arrival.tenant, client, check, done)
-                return
-        self._add(client, instruction)
-
-    def _checked(self, client: Reply, last: Text, error: ApiError | None) -> None:
-        if last.client not in self._clients:
-            return
-        if error is None:
-            self._add(client, last)
-            return
-        assert client.heading
-        generation = client.heading.id.generation
-        if not client.streaming:
-            client.heading = None  # Nothing has left, so it can still get an HTTP error.
-        self._bills.cut(last.client, "failed" if client.streaming else "refused")
-        self.fail(Fail(last.client, error, generation))
-
-    def _add(self, client: Reply, text: Text) -> None:
-        client.add(text)
+        client.add(instruction)
         if client.finished:
             self._dismiss(client)
 

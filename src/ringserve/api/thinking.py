@@ -1,0 +1,85 @@
+"""Divides an answer's text into the model's thinking and the rest, as the text arrives.
+
+Thinking is known by its position alone. A block exists only if the prompt opened it or the answer
+begins with the opening tag, and the first closing tag ends it. Any other tag is text. A grammar
+applies the same rule, so the two always agree about which calls are only drafts.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from ringserve.backends.features import THINK, THOUGHT
+
+Shown = Literal["apart", "inline", "hidden"]
+"""Where thinking goes: in a field of its own, in the content with its tags, or nowhere."""
+
+_SPACE = " \t\r\n"
+_BREAKS = "\r\n"
+"""Line breaks next to a tag belong to the tag. Other white space may be a line's indentation."""
+
+
+class Thinking(Struct, frozen=True):
+    tags: tuple[str, str] = (THINK, THOUGHT)
+    opened: bool = False
+    """The prompt ends with the opening tag."""
+    shown: Shown = "apart"
+
+
+class ThoughtParser:
+    __slots__ = ("_after_tag", "_breaks", "_held", "_keeps_tags", "_place", "_tags")
+
+    def __init__(self, thinking: Thinking) -> None:
+        self._tags = thinking.tags
+        self._keeps_tags = thinking.shown == "inline"
+        self._breaks = "" if self._keeps_tags else _BREAKS
+        self._place: Literal["start", "inside", "past"] = "inside" if thinking.opened else "start"
+        self._after_tag = thinking.opened
+        """Only line breaks have come since a tag."""
+        self._held = ""
+        """Text that may yet turn out to belong to a tag."""
+
+    def feed(self, text: str, last: bool) -> tuple[str, str]:
+        """Take more text, and return the thinking and then the other text that it releases."""
+        thought = ""
+        if self._place == "start":
+            thought, text = self._at_start(self._held + text, last)
+        if self._place == "inside":
+            more, text = self._inside(self._held + text, last)
+            thought += more
+        return thought, self._trimmed(text) if self._after_tag else text
+
+    def _at_start(self, text: str, last: bool) -> tuple[str, str]:
+        opener, begun = self._tags[0], text.lstrip(_SPACE)
+        self._held = ""
+        if begun.startswith(opener):
+            self._place, self._after_tag = "inside", True
+            space, _, rest = text.partition(opener)
+            return space + opener if self._keeps_tags else "", rest
+        if opener.startswith(begun) and not last:
+            self._held = text
+            return "", ""
+        self._place = "past"
+        return "", text
+
+    def _inside(self, text: str, last: bool) -> tuple[str, str]:
+        closer = self._tags[1]
+        thought, closed, rest = self._trimmed(text).partition(closer)
+        if closed:
+            self._place, self._after_tag = "past", True
+            return thought + closer if self._keeps_tags else thought.rstrip(_BREAKS), rest
+        if last:
+            return thought, ""
+        # The tag's first character occurs only once in it.
+        start = thought.rfind(closer[0])
+        if start < 0 or not closer.startswith(thought[start:]):
+            start = len(thought)
+        sure = thought[:start].rstrip(self._breaks)
+        self._held = thought[len(sure) :]
+        return sure, ""
+
+    def _trimmed(self, text: str) -> str:
+        if self._after_tag:
+            text = text.lstrip(self._breaks)
+            self._after_tag = not text
+        return text
