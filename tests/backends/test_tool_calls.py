@@ -6,23 +6,29 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from ringserve.api.tool_calls import CallParser
+from ringserve.answer import Finish
+from ringserve.api.events import Arguments, Call, Content
+from ringserve.api.reading import Reader, Style
+from ringserve.api.thinking import Thinking
+from ringserve.api.tool_calls import Calling, CallParser
 
 ARGUMENTS = r'{"a": {"b": "}\" </tool_call> \\"}, "c": [1, {}]}'
 CALL = '{"name": "f", "arguments": ' + ARGUMENTS + "}"
 F = ("f", ARGUMENTS)
 
 
-def parsed(call_format, pieces, one_call=False, **how):
-    parser, content, calls = CallParser(call_format, {"f", "g"}, one_call, **how), "", []
+def parsed(call_format, pieces, one_call=False, or_json=False, opened=False):
+    calling = Calling(call_format, frozenset("fg"), one_call, or_json=or_json)
+    reader, content, calls = Reader(Style(Thinking(opened=opened, shown="inline"), calling)), "", []
     for number, piece in enumerate(pieces, 1):
-        text, found = parser.feed(piece, number == len(pieces))
-        content += text
-        for each in found:
-            if each.name is not None:
-                calls.append((each.name, ""))
-            assert each.index == len(calls) - 1
-            calls[-1] = (calls[-1][0], calls[-1][1] + "".join(each.arguments))
+        for event in reader.read(piece, Finish.END_TOKEN if number == len(pieces) else 0):
+            if isinstance(event, Content):
+                content += event.text
+            elif isinstance(event, Call):
+                calls.append((event.name, ""))
+            elif isinstance(event, Arguments):
+                assert event.index == len(calls) - 1
+                calls[-1] = (calls[-1][0], calls[-1][1] + event.text)
     return content, calls
 
 
@@ -50,16 +56,21 @@ def parsed(call_format, pieces, one_call=False, **how):
             "<think><tool_call>{}</think>",
             [F],
         ),
-        ("hermes", f"a <think><tool_call>{CALL}", None, []),
-        ("hermes", f"<think></think><think><tool_call>{CALL}</think>", None, []),
+        ("hermes", f"a <think><tool_call>{CALL}", "a <think>", [F]),
+        ("hermes", f"<think></think><think><tool_call>{CALL}", "<think></think><think>", [F]),
         ("hermes", f"a <think>b</think> <tool_call>{CALL}", "a <think>b</think>", [F]),
         (
             "hermes",
             f"<tool_call>{CALL}</tool_call><think><tool_call>{CALL}",
-            f"<think><tool_call>{CALL}",
-            [F],
+            "<think>",
+            [F, F],
         ),
-        ("mistral_args", "[TOOL_CALLS] <think> { [TOOL_CALLS]f[ARGS]{}", None, []),
+        (
+            "mistral_args",
+            "[TOOL_CALLS] <think> { [TOOL_CALLS]f[ARGS]{}",
+            "[TOOL_CALLS] <think> {",
+            [("f", "{}")],
+        ),
         ("hermes", '<tool_call>{"name": "no name", "arguments": {}}', None, []),
         ("llama3", f"<think>{CALL}</think>\n{CALL}", f"<think>{CALL}</think>", [F]),
         (
@@ -103,10 +114,10 @@ def test_an_answer_in_json_is_never_read_as_a_call(call_format, text, calls):
 
 
 def test_arguments_are_released_as_they_come():
-    parser = CallParser("hermes", {"f"}, False)
-    _, [first] = parser.feed('<tool_call>{"name": "f", "arguments": {"a', False)
-    _, [second] = parser.feed('": 1', False)
-    assert (first.name, "".join(first.arguments + second.arguments)) == ("f", '{"a": 1')
+    parser = CallParser(Calling("hermes", frozenset("f")))
+    call, first = parser.feed('<tool_call>{"name": "f", "arguments": {"a', False)
+    [second] = parser.feed('": 1', False)
+    assert (call.name, first.text + second.text) == ("f", '{"a": 1')
 
 
 def test_only_the_first_call_is_kept_if_one_is_asked_for():
@@ -114,9 +125,9 @@ def test_only_the_first_call_is_kept_if_one_is_asked_for():
 
 
 def test_thinking_that_the_prompt_has_opened_holds_no_call():
-    parser, thought = CallParser("hermes", {"f"}, True, thinking=True), f"<tool_call>{CALL}</think>"
-    content, [call] = parser.feed(thought + '<tool_call>{"name": "g"}', True)
-    assert (content, call.name) == (thought, "g")
+    thought = f"<tool_call>{CALL}</think>"
+    found = parsed("hermes", [thought + '<tool_call>{"name": "g"}'], one_call=True, opened=True)
+    assert found == (thought, [("g", "{}")])
 
 
 WORDS = [

@@ -64,6 +64,33 @@ def test_the_defaults_that_routers_fill_in_ask_for_nothing():
     assert read(prompt="x", **filled) == read(prompt="x")
 
 
+def test_a_front_end_s_samplers_that_are_switched_off_ask_for_nothing():
+    off = {"seed": -1, "top_k": -1, "max_tokens": -1, "n_predict": -1, "top_a": 0, "tfs_z": 1}
+    off |= {"typical_p": 1, "mirostat": 0, "dry_multiplier": 0, "xtc_probability": 0, "n_probs": 0}
+    off |= {"grammar": "", "logit_bias": [], "stop": [], "reasoning_format": "auto"}
+    off |= {"repetition_penalty_range": 0, "top_n_sigma": -1, "reasoning_budget": -1}
+    assert read(messages=HELLO, **off) == read(messages=HELLO)
+    idle = {"mirostat_tau": 5, "dry_base": 1.75, "xtc_threshold": 0.1, "cache_prompt": True}
+    assert read(messages=HELLO, **idle).input_hash("t") == read(messages=HELLO).input_hash("t")
+
+
+def test_a_seed_of_minus_one_is_drawn_anew_for_each_request_and_kept_for_a_resend(monkeypatch):
+    monkeypatch.setattr(StandInTokenizer, "random_seed", True)
+
+    def seeds(seed):
+        ask, requests = read(messages=HELLO, seed=seed), (b"a" * 16, b"a" * 16, b"b" * 16)
+        return [prepare(ask, StandInTokenizer(), 100, each).options.seed for each in requests]
+
+    first, resent, other = seeds(-1)
+    assert first == resent != other
+    assert seeds(0) == [0] * 3 and seeds(-2) == [2**64 - 2] * 3
+
+
+def test_a_limit_of_minus_one_lets_a_plain_completion_fill_the_context():
+    prompt = prepare(read(prompt="a b", max_tokens=-1), StandInTokenizer(), 100, bytes(16))
+    assert len(prompt.tokens) + prompt.options.max_tokens == 100
+
+
 def test_an_earlier_refusal_is_the_assistants_text():
     said = read(messages=[{"role": "assistant", "content": "No."}])
     part = {"type": "refusal", "refusal": "No."}
@@ -87,7 +114,7 @@ def test_the_hash_covers_what_shapes_the_answer_and_nothing_else():
     changes |= {"logit_bias": {"1": 1}, "stop_token_ids": [1], "tools": TOOLS}
     changes |= {"response_format": {"type": "json_object"}, "chat_template_kwargs": {"a": 1}}
     changes |= {"add_generation_prompt": False, "add_special_tokens": True}
-    changes |= {"reasoning_effort": "none"}
+    changes |= {"reasoning_effort": "none", "separate_reasoning": False, "include_reasoning": False}
     hashes = {read(messages=HELLO, **{name: to}).input_hash("t") for name, to in changes.items()}
     hashes |= {base, read(messages=HELLO).input_hash("u"), read(prompt="Hello").input_hash("t")}
     streamed = read(messages=HELLO, stream=True, stream_options={"include_usage": True})
@@ -177,6 +204,18 @@ def test_the_hash_stays_as_released():
         ({"logprobs": 0.0}, "logprobs"),
         ({"moderation": {"model": "any"}}, "moderation"),
         ({"max_tokens": 0}, "max_tokens"),
+        ({"max_tokens": -2}, "max_tokens"),
+        ({"max_tokens": 5, "max_completion_tokens": 0}, "max_completion_tokens"),
+        ({"reasoning_format": "deepseek-legacy"}, "reasoning_format"),
+        ({"top_a": 0.1}, "top_a"),
+        ({"xtc_probability": 0.5}, "xtc_probability"),
+        ({"dry_multiplier": 0.8}, "dry_multiplier"),
+        ({"tfs_z": 0.9}, "tfs_z"),
+        ({"do_sample": False}, "do_sample"),
+        ({"think": False}, "think"),
+        ({"n_predict": 5}, "n_predict"),
+        ({"grammar": "root ::= x"}, "grammar"),
+        ({"logit_bias": [[1, 2]]}, "logit_bias[0]"),
         ({"max_tokens": 4.5}, "max_tokens"),
         ({"max_tokens": True}, "max_tokens"),
         ({"seed": 1e300}, "seed"),

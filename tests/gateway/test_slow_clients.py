@@ -12,11 +12,9 @@ from unittest.mock import Mock
 
 import pytest
 import uvloop
-from msgspec.structs import replace
 
 from ringserve import clock
 from ringserve.answer import Finish
-from ringserve.api.response import Calling, Pinned, Style
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.instructions import Begin, Fail, Passed, Text
 from ringserve.gateway.origins import Origins
@@ -273,30 +271,6 @@ def test_under_tls_even_an_http_1_0_stream_has_chunks_to_show_its_end(tmp_path):
             assert b"Transfer-Encoding: chunked\r\n" in data and data.endswith(b"\r\n0\r\n\r\n")
 
     uvloop.run(main())
-
-
-@pytest.mark.parametrize("stream", [0, 1])
-@pytest.mark.parametrize("lead", [b"So ", b"So <think>"])
-def test_an_earlier_release_s_answer_ends_well_only_once_it_is_checked(tmp_path, stream, lead):
-    style = Style(Calling("hermes", frozenset("f"), False, b""), pinned=Pinned(1, "", ""))
-
-    async def main():
-        async with asked(tmp_path, False, b"1.1", stream) as (front, sock):
-            (request,) = front.core.answers.requests.values()
-            request.draft.prompt = replace(request.draft.prompt, style=style)
-            front.give(front.opens[0], 0, lead)
-            call = b'<tool_call>{"name": "f", "arguments": {}}</tool_call>'
-            front.give(front.opens[0], 1, call, Finish.END_TOKEN)
-            return (await read(sock))[0], front.booked[-1]
-
-    data, bill = uvloop.run(main())
-    if b"<think>" in lead:
-        assert b"model_error" in data and b"tool_calls" not in data and b"[DONE]" not in data
-        assert data.startswith(b"HTTP/1.1 200" if stream else b"HTTP/1.1 500")
-        assert (bill.result, bill.completion_tokens) == ("failed" if stream else "refused", stream)
-    else:
-        assert b'"finish_reason":"tool_calls"' in data
-        assert (bill.result, bill.completion_tokens) == ("completed", 2)
 
 
 @pytest.mark.parametrize("ending", ["it is dropped", "it hangs up"])

@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from msgspec import msgpack
 
 from ringserve.answer import Ending, Finish, Options
-from ringserve.api.logprobs import Notes, splice
+from ringserve.api.logprobs import ChatNotes, CompletionNotes
 from ringserve.api.text import AnswerText
 
 WORDS = st.text("abé🙂", max_size=6)
@@ -61,15 +61,15 @@ def test_only_what_may_become_a_stop_string_is_held():
     assert text.add(b"", Finish.LENGTH) == "STO"
 
 
-@pytest.mark.parametrize("chat", [True, False])
-def test_log_probabilities_are_written_as_tokens_arrive_and_only_spliced_later(chat):
-    text, notes = AnswerText((), Notes(chat)), []
+@pytest.mark.parametrize("kind", [ChatNotes, CompletionNotes])
+def test_log_probabilities_are_written_as_tokens_arrive_and_only_spliced_later(kind):
+    text, notes = AnswerText((), kind()), []
     for piece in (b"a\n", b"\xc3", b"\xa9"):
         text.add(msgpack.encode((piece, [(piece, -1.5, ""), (b"", -2.5, "<end>")])), 0)
         notes.append(text.take_notes())
         assert b"-1.5" in notes[-1] and b'"<end>"' in notes[-1]
-    joined = json.loads(splice(b"".join(notes), chat))
-    parts = [json.loads(splice(each, chat)) for each in (*notes, b"")]
+    joined = json.loads(kind.splice(b"".join(notes)))
+    parts = [json.loads(kind.splice(each)) for each in (*notes, b"")]
     for name in joined.keys() - {"refusal"}:
         assert len(joined[name]) == 3
         assert joined[name] == [cell for part in parts for cell in part[name]]

@@ -1,0 +1,97 @@
+"""Whatever a client makes of an answer can be sent back, also through a strict template."""
+
+import itertools
+
+import pytest
+
+pytest.importorskip("tokenizers")
+pytest.importorskip("ml_dtypes")
+
+from ringserve.api.errors import ApiError
+from tests.api.turns import HI, prompt, scripted, tools
+from tests.backends.models import CALLING_TEMPLATES
+
+STRICT = (
+    "{% set due = namespace(user=true, results=0) %}{% for m in messages %}"
+    "{% if m.role == 'tool' %}{% set due.results = due.results - 1 %}"
+    "{% elif due.results %}{{ raise_exception('a call has no result') }}"
+    "{% elif m.tool_calls %}{% set due.results = m.tool_calls | length %}"
+    "{% elif not (loop.first and m.role == 'system') %}"
+    "{% if m.role != ('user' if due.user else 'assistant') %}"
+    "{{ raise_exception('turns must alternate') }}{% endif %}"
+    "{% if not m.content and m.role == 'assistant' %}{{ raise_exception('empty') }}{% endif %}"
+    "{% set due.user = not due.user %}{% endif %}{% endfor %}"
+) + CALLING_TEMPLATES["mistral_args"]
+
+
+def say(role, content, **more):
+    return {"role": role, "content": content, **more}
+
+
+def calling(*ids, content=None, arguments="{}"):
+    calls = [{"id": each, "function": {"name": "f", "arguments": arguments}} for each in ids]
+    return say("assistant", content, tool_calls=calls)
+
+
+def result(call_id, content):
+    return say("tool", content, tool_call_id=call_id)
+
+
+OUTCOMES = [
+    [],
+    [say("assistant", "ANSWER")],
+    [say("assistant", "HALF"), say("assistant", "REST")],
+    [say("assistant", None)],
+    [{"role": "assistant", "reasoning_content": "Hm", "tool_calls": []}],
+    [calling("a", arguments=None)],
+    [calling("a", arguments='{"city": "Os')],
+    [calling("a"), result("a", "FOUND")],
+    [calling("a"), result("a", None)],
+    [calling("a", "b"), result("b", "SECOND")],
+    [calling("a", content="LOOKING"), result("a", "FOUND")],
+    [calling("a"), result("a", "FOUND"), say("assistant", "DONE")],
+]
+"""What may be left of a turn when the user types again."""
+
+
+@pytest.mark.parametrize(
+    "opening",
+    [[], [say("system", "BRIEF"), say("developer", "KIND")], [say("assistant", "WELCOME")]],
+)
+def test_any_interrupted_chat_reaches_a_strict_template_with_all_its_text(tmp_path, opening):
+    model = scripted(tmp_path, ["<:>"], template=STRICT)
+    for first, second in itertools.product(OUTCOMES, repeat=2):
+        users = [say("user", text) for text in ("ONE", "TWO", "THREE")]
+        chat = [*opening, users[0], *first, users[1], *second, users[2]]
+        rest = prompt(model, chat, tools=tools())
+        for text in filter(None, (message.get("content") for message in chat)):
+            _, found, rest = rest.partition(text)
+            assert found, chat
+
+
+def test_a_chat_that_a_template_takes_as_it_is_stays_so(tmp_path):
+    text = prompt(scripted(tmp_path, ["<:>"]), HI * 2)
+    assert text.count("<|start|>user") == 2
+
+
+def test_a_chat_that_no_form_fits_is_refused_with_the_template_s_reason(tmp_path):
+    model = scripted(tmp_path, ["<:>"], template=STRICT)
+    with pytest.raises(ApiError, match="turns must alternate"):
+        prompt(model, [*HI, say("system", "Late."), *HI])
+
+
+@pytest.mark.parametrize(
+    "part",
+    [
+        {"type": "thinking", "thinking": "BECAUSE"},
+        {"type": "reasoning", "reasoning": "BECAUSE"},
+        {"type": "reasoning", "text": "BECAUSE"},
+    ],
+)
+def test_thinking_that_a_client_keeps_as_a_part_is_reasoning(tmp_path, part):
+    template = CALLING_TEMPLATES["hermes"] + "{{ messages[-1].reasoning_content }}"
+    model = scripted(tmp_path, ["<:>"], template=template)
+    as_part = say("assistant", [part, {"type": "text", "text": "No."}])
+    as_field = say("assistant", "No.", reasoning="BECAUSE")
+    assert prompt(model, [*HI, as_part]) == prompt(model, [*HI, as_field])
+    assert prompt(model, [*HI, as_part]).endswith("BECAUSE")

@@ -1,0 +1,42 @@
+"""Asks a scripted model as the gateway would, with no cluster."""
+
+import json
+
+from ringserve.api import tokenize
+from ringserve.backends.reference import Reference
+from ringserve.cli.reference import answer
+from tests.backends.models import CALLING_TEMPLATES, scripted_model
+
+HI = [{"role": "user", "content": "Hi"}]
+PLACE = {
+    "type": "object",
+    "properties": {"city": {"type": "string"}, "unit": {"enum": ["°C", "°F"]}},
+}
+OPENING = '<tool_call>{"name": "f", "arguments": '
+THINKS = CALLING_TEMPLATES["hermes"] + "{% if add_generation_prompt %}<think>{% endif %}"
+
+
+def tools(**function):
+    return [{"type": "function", "function": {"name": "f", "parameters": PLACE, **function}}]
+
+
+def scripted(folder, *scripts, template=None, **options):
+    scripted_model(folder, scripts, **options)
+    if template:
+        (folder / "chat_template.jinja").write_text(template)
+    return Reference(folder)
+
+
+def choice(model, messages=HI, **body):
+    body = {"messages": messages, "temperature": 0, "max_tokens": 60} | body
+    return json.loads(answer(model, json.dumps(body).encode(), 8192, "m"))["choices"][0]
+
+
+def pieces(model, messages=HI, **body):
+    body = json.dumps({"messages": messages, "return_token_strs": True} | body).encode()
+    job = tokenize.parse(body, detokenize=False)
+    return json.loads(job.answer(model.tokenizer, 8192))
+
+
+def prompt(model, messages=HI, **body):
+    return model.tokenizer.decode(pieces(model, messages, **body)["tokens"])
