@@ -1,8 +1,8 @@
 """What becomes of each field of a request that ringserve does not act on.
 
-A field of another server's API that would change the answer is refused by name unless its value asks
-for nothing, and so is a misspelling of a field that is supported. Ignoring either would be a silent
-wrong answer. Labels, and fields that no known server takes, are accepted.
+A field of another server's API that would change the answer is refused by name unless its value
+asks for nothing, and so is a misspelling of a field that is supported. Ignoring either would be a
+silent wrong answer. Labels, and fields that no known server takes, are accepted.
 """
 
 import difflib
