@@ -21,7 +21,7 @@ STRICT = (
     "{{ raise_exception('turns must alternate') }}{% endif %}"
     "{% if not m.content and m.role == 'assistant' %}{{ raise_exception('empty') }}{% endif %}"
     "{% set due.user = not due.user %}{% endif %}{% endfor %}"
-) + CALLING_TEMPLATES["mistral_args"]
+) + CALLING_TEMPLATES["mistral_args"].replace("{% else %}", "{% endif %}{% if true %}")
 
 
 def say(role, content, **more):

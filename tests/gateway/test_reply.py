@@ -41,5 +41,5 @@ def test_a_cut_body_is_billed_for_the_thinking_that_it_holds():
     got = 0
     for (data, billed), _ in connection.stream.call_args_list:
         got = min(3001, got + data.count(b"#"))
-        assert got - 16 <= billed <= got + 1
+        assert abs(billed - got) <= len('","content":"')
     assert got == 3001

@@ -179,7 +179,7 @@ def _thinking(ask: Ask, tokens: TokenIds, features: Features | None) -> Thinking
         return Thinking(shown=ask.extras.thinking)
     with blaming("messages"):
         ending = features.decode(tokens[-16:].tolist()).rstrip()
-    tags = features.think_tags
+    tags = getattr(features, "think_tags", Thinking().tags)  # A plug-in need not name any.
     return Thinking(tags, ending.endswith(tags[0]), ask.extras.thinking)
 
 
@@ -194,11 +194,11 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
         or_json = constraint.schema is not None
         calling = Calling(features.call_format, names, constraint.one_call, salt, or_json)
     thinking = prompt.style.thinking
-    opened = bool(thinking and thinking.opened)
+    block = thinking or Thinking()
     with blaming("tools" if constraint.schema is None else "response_format"):
         sampling = replace(
             ask.extras.sampling,
-            grammar=grammar(constraint, features.call_format, opened, features.think_tags),
+            grammar=grammar(constraint, features.call_format, block.opened, block.tags),
             spell_markers=calling is not None,
             spelled_tokens=features.special_tokens(ask.stop),
         )

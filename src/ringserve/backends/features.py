@@ -13,7 +13,6 @@ CallFormat = Literal["hermes", "llama3", "mistral", "mistral_args"]
 RULES = 6
 """The version of the rules for prompts, grammars and calls, which a generation pins. Raise it with
 any change to `api` or `backends.llama` that changes an answer: see `registry.renewed`."""
-NEWEST = 5
 
 THINK, THOUGHT = "<think>", "</think>"
 """What opens and closes most models' thinking."""

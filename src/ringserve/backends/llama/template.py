@@ -30,6 +30,7 @@ from msgspec.structs import replace
 from ringserve.backends.features import CallFormat, Chat
 from ringserve.backends.interface import ModelError, PromptError
 from ringserve.backends.llama.checkpoint import Checkpoint
+from ringserve.backends.llama.turns import alternating
 from ringserve.backends.llama.vocabulary import Vocabulary
 
 FILES = {"default": "chat_template.jinja", "tool_use": "additional_chat_templates/tool_use.jinja"}
@@ -158,6 +159,13 @@ class ChatTemplate:
             return ""
 
     def _render(self, chat: Chat) -> str:
+        """A chat that the template takes as it is stays so, as `transformers` would render it."""
+        try:
+            return self._fill(chat)
+        except PromptError:
+            return self._fill(replace(chat, messages=alternating(chat.messages)))
+
+    def _fill(self, chat: Chat) -> str:
         switches = {} if chat.may_think else dict.fromkeys(_THINKING_SWITCHES, False)
         taken = {name: value for name, value in chat.variables.items() if name in self._variables}
         variables = self._given | switches | taken

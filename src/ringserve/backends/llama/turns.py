@@ -14,6 +14,8 @@ def alternating(messages: list[_Message]) -> list[_Message]:
     turns: list[_Message] = []
     unanswered: list[str] = []
     for message in messages:
+        if message["role"] == "developer":
+            message = message | {"role": "system"}
         role = message["role"]
         if role == "tool":
             unanswered = [each for each in unanswered if each != message.get("tool_call_id")]
@@ -21,13 +23,13 @@ def alternating(messages: list[_Message]) -> list[_Message]:
             continue
         turns += ({"role": "tool", "content": "", "tool_call_id": each} for each in unanswered)
         unanswered = [call["id"] for call in message.get("tool_calls", ())]
-        last = turns[-1] if turns else {"role": None}
+        last = turns[-1] if turns else {"role": ""}
         if role == last["role"]:
             turns[-1] = last | message | {"content": _join(last["content"], message["content"])}
             continue
         if role == "user" and last["role"] == "tool":
             turns.append({"role": "assistant", "content": ""})
-        elif role == "assistant" and last["role"] in (None, "system"):
+        elif role == "assistant" and last["role"] in ("", "system"):
             turns.append({"role": "user", "content": ""})
         turns.append(message)
     return turns
