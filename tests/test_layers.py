@@ -84,3 +84,11 @@ def test_no_statement_needs_a_newer_sqlite_than_rhel_9_has():
         if isinstance(node, ast.Constant) and isinstance(node.value, str)
     )
     assert [text for text in strings if "RETURNING" in text] == []
+
+
+def test_only_a_function_that_has_met_old_data_imports_its_reader():
+    """No module imports `migrate` as it loads. `tests/migrate` shows that new data never does."""
+    for path in set(SOURCE.rglob("*.py")) - set((SOURCE / "migrate").rglob("*.py")):
+        statements = ast.parse(path.read_text()).body
+        at_load = [node for node in statements if isinstance(node, ast.Import | ast.ImportFrom)]
+        assert [text for text in map(ast.unparse, at_load) if "migrate" in text] == [], path

@@ -359,3 +359,29 @@ def test_a_host_of_the_plan_takes_anothers_stage_only_after_it_was_given_up(move
 def test_a_move_leaves_one_process_for_each_stage_and_disturbs_no_other(moved, stages, rule):
     moved["replace"] = ReplaceCommand(20, 22, "h2", "h3")
     assert rule in rules(moved | {"late list": Processes(50, stages)})
+
+
+@pytest.fixture
+def two_models(models):
+    def asked(exchange, name):
+        return replace(exchange, body=BODY | {"model": name})
+
+    return {
+        "load a": LoadCommand(0, 1, models[1], RINGS, 1, True, name="a"),
+        "load b": LoadCommand(10, 12, models[2], RINGS, 2, True, name="b"),
+        "a": asked(answer(models, 14, 1, "c1"), "a"),
+        "b": asked(answer(models, 16, 2, "c2"), "b"),
+        "list": Processes(50, OLD + NEW),
+        "settled": Settled(51, (1, 2)),
+    }
+
+
+def test_a_load_retires_only_its_own_models_generations(two_models):
+    assert rules(two_models) == set()
+    ended = {"list": Processes(50, NEW), "settled": Settled(51, (2,))}
+    assert rules(two_models | ended) == {(3, "load lost")}
+
+
+def test_a_request_is_answered_by_the_model_that_it_names(two_models):
+    two_models["a"] = replace(two_models["a"], body=BODY | {"model": "b"})
+    assert rules(two_models) == {(1, "wrong model")}

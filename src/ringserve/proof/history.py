@@ -100,10 +100,12 @@ class LoadCommand(Struct, frozen=True, tag=True):
     generation: int | None
     """None if the command never told. The load may have been saved all the same."""
     complete: bool
-    """It reported that the load serves and that all older generations are retired."""
+    """It reported that the load serves and that its model's older generations are retired."""
     error: str = ""
     amends: bool = False
     """It changes the rings of a generation that is already live."""
+    name: str = ""
+    """The model's name in requests. A history with only one model may leave it out."""
 
 
 class UnloadCommand(Struct, frozen=True, tag=True):

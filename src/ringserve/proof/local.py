@@ -172,7 +172,9 @@ class LocalCluster:
             raise RingserveError(f"`up` failed: {(self.root / 'up.log').read_text()}")
         self.adopt()
         generation = self.json("status")["loads"][-1]["generation"]
-        self.history.append(LoadCommand(at, now(), str(plan.model), plan.rings, generation, True))
+        self.history.append(
+            LoadCommand(at, now(), str(plan.model), plan.rings, generation, True, name=plan.name)
+        )
 
     def adopt(self) -> None:
         """Take the nodes that `up` has listed in the cluster folder."""
@@ -232,7 +234,7 @@ class LocalCluster:
         generation = said.get("generation", saved[-1])
         amends = "--amend" in options
         command = LoadCommand(
-            at, now(), str(plan.model), plan.rings, generation, complete, error, amends
+            at, now(), str(plan.model), plan.rings, generation, complete, error, amends, plan.name
         )
         self.history.append(command)
         if check and error:

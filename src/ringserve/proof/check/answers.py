@@ -27,6 +27,8 @@ def _check_answer(facts: Facts, verdict: Verdict, exchange: Exchange) -> None:
     if (why := mixed_generations(exchange)) or generation is None:
         verdict.convict(1, "mixed generations", why, exchange)
         return
+    if (name := exchange.body.get("model")) and not facts.is_of(generation, name):
+        verdict.convict(1, "wrong model", f"generation {generation} is not {name}", exchange)
     model = facts.models.get(generation) or _find_model(facts, generation, exchange)
     if model is None:
         why = f"no load explains this answer of generation {generation}"

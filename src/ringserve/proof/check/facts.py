@@ -60,6 +60,9 @@ class Facts:
                 self.first_load.setdefault(load.generation, load)
         self.models = {generation: load.model for generation, load in self.first_load.items()}
         """The weights of each generation. Promise 1 adds those whose `load` never told."""
+        self.names = {load.name for load in self.loads} - {""}
+        self._name_of = {e.generation: e.body.get("model") for e in self.exchanges if e.generation}
+        self._name_of |= {generation: load.name for generation, load in self.first_load.items()}
         self.requests = _requests(self.exchanges)
         """Each request's exchanges: its first, and then its resends."""
         self._retirements: dict[int, LoadCommand | UnloadCommand | None] = {}
@@ -102,11 +105,20 @@ class Facts:
                 *(each for each in self.unloads if not each.error),
             ]
             self._retirements[generation] = min(
-                (each for each in commands if _retires(each, generation)),
+                (each for each in commands if self._retires(each, generation)),
                 key=lambda command: command.ended_at,
                 default=None,
             )
         return self._retirements[generation]
+
+    def _retires(self, command: LoadCommand | UnloadCommand, generation: int) -> bool:
+        if isinstance(command, UnloadCommand):
+            return command.generation == generation
+        return generation < (command.generation or 0) and self.is_of(generation, command.name)
+
+    def is_of(self, generation: int, name: str) -> bool:
+        """Whether the generation is known to be one of this model's."""
+        return len(self.names) < 2 or self._name_of.get(generation) == name
 
     def retired_at(self, generation: int) -> float:
         command = self.retirement(generation)
@@ -114,7 +126,7 @@ class Facts:
 
     def replacement(self, generation: int) -> LoadCommand | None:
         """The first newer load to be reported complete, also if an unload came before it."""
-        newer = (load for load in self.loads if load.complete and _retires(load, generation))
+        newer = (load for load in self.loads if load.complete and self._retires(load, generation))
         return min(newer, key=lambda load: load.ended_at, default=None)
 
     def stopped_at(self, generation: int) -> float:
@@ -157,12 +169,6 @@ class Facts:
             if fault.at - slack.skew_s <= end
             and start <= fault.ended_at + slack.skew_s + slack.restart_s * (fault.kind != "pause")
         ]
-
-
-def _retires(command: LoadCommand | UnloadCommand, generation: int) -> bool:
-    if isinstance(command, UnloadCommand):
-        return command.generation == generation
-    return generation < (command.generation or 0)
 
 
 def _requests(exchanges: list[Exchange]) -> list[list[Exchange]]:

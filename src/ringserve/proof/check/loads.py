@@ -138,10 +138,11 @@ def _converged(facts: Facts, verdict: Verdict, settled: Settled) -> None:
         if (command := facts.retirement(number)) and settled.at > facts.retired_at(number):
             why = f"generation {number} is live after it retired"
             verdict.convict(3, "generation revived", why, command, settled)
-    whole = _must_be_whole(facts, settled)
-    if whole and whole.generation not in settled.serving:
-        why = f"generation {whole.generation} was complete, and nothing replaced it"
-        verdict.convict(3, "load lost", why, whole, settled)
+    wholes = [_must_be_whole(facts, settled, name) for name in sorted(facts.names) or [""]]
+    for whole in wholes:
+        if whole and whole.generation not in settled.serving:
+            why = f"generation {whole.generation} was complete, and nothing replaced it"
+            verdict.convict(3, "load lost", why, whole, settled)
     latest = {each.hosts: each for each in facts.lists if each.at <= settled.at}
     if not latest:
         return
@@ -160,7 +161,7 @@ def _converged(facts: Facts, verdict: Verdict, settled: Settled) -> None:
             }
             # A rollout that stopped part of the way leaves some rings, but no part of a ring.
             rings = {ring for ring, _, _ in found}
-            wanted = {p for p in _places(load) if load is whole or p[0] in rings or not rings}
+            wanted = {p for p in _places(load) if load in wholes or p[0] in rings or not rings}
             if missing := sorted(wanted - found):
                 why = f"generation {number} lacks {missing}"
                 verdict.convict(3, "missing stage", why, load, listing, settled)
@@ -178,9 +179,9 @@ def _latest_plan(facts: Facts, number: int, settled: Settled) -> LoadCommand | N
     return amendments[-1] if amendments else facts.first_load.get(number)
 
 
-def _must_be_whole(facts: Facts, settled: Settled) -> LoadCommand | None:
-    """The newest complete load, unless another command may have taken some of it away."""
-    loads = [load for load in facts.loads if load.at < settled.at]
+def _must_be_whole(facts: Facts, settled: Settled, name: str) -> LoadCommand | None:
+    """The model's newest complete load, unless another command may have taken some of it away."""
+    loads = [load for load in facts.loads if load.at < settled.at and load.name in (name, "")]
     number = max((load.generation or 0 for load in loads if load.complete), default=0)
     if not (whole := _latest_plan(facts, number, settled)):
         return None
