@@ -17,6 +17,7 @@ from ringserve.migrate.journal.records import (
     RingId,
     RingState,
 )
+from ringserve.migrate.runs import Run
 
 KEPT_PLANS = 50
 KEPT_EVENTS = 1000
@@ -155,7 +156,7 @@ class State(Struct):
     resting_hosts: frozenset[str] = frozenset()
     resting_rings: frozenset[str] = frozenset()
     events: list[records.Event] = []
-    runs: dict[int, records.Run] = {}
+    runs: dict[int, Run] = {}
 
     def load(self, generation: int) -> LiveLoad | None:
         return self.live.get(generation) or self.recent.get(generation)

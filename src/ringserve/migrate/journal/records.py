@@ -10,8 +10,9 @@ from typing import Any, Literal
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
+from ringserve.migrate.runs import Run
+
 NodeRole = Literal["agent", "gateway"]
-NEVER = 1e12
 
 
 class Stage(Struct, frozen=True):
@@ -198,36 +199,6 @@ class Event(Struct, frozen=True):
     detail: str = ""
     by: str = ""
     reason: str = ""
-
-
-class Gap(Struct, frozen=True):
-    id: str
-    cause: str
-    since: float
-    until: float
-    accepted: bool = False
-
-
-class Cut(Struct, frozen=True, array_like=True):
-    position: int
-    resumed_at: float = NEVER
-    accepted: Gap | None = None
-    number: int = 0
-    left: int = 0
-
-
-class Run(Struct, frozen=True, array_like=True):
-    number: int
-    role: str
-    name: str
-    since: float
-    idle_since: float = NEVER
-    revised_at: float = 0
-    ended_at: float = NEVER
-    cuts: tuple[Cut, ...] = ()
-    rest: tuple[float, float] = (0, 0)
-    digest: int = 0
-    came_blank: bool = False
 
 
 class _Record(Struct, frozen=True, tag=True):
