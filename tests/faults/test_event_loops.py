@@ -32,7 +32,7 @@ def test_no_loop_makes_a_call_that_could_block(cluster, tmp_path):
 
         def start(role, name, address=None, *options):
             cluster.command = (sys.executable, str(GUARD), str(findings))
-            cluster._start(role, name, address or free(), *options)
+            cluster.start(role, name, address or free(), *options)
             cluster.command = RINGSERVE
 
         def free():
@@ -47,7 +47,7 @@ def test_no_loop_makes_a_call_that_could_block(cluster, tmp_path):
         start("gateway", "gw1", plain)
         start("gateway", "gw2", secure, "--api-keys", keys, "--tls-cert", pem)
         cluster.gateways = [f"http://{plain}"] * 2  # The traffic has no certificate or key.
-        wait_for(cluster._all_joined, "every node to join")
+        wait_for(cluster.all_joined, "every node to join")
 
         east = ring("east", "h1 h2 h3", 12, standby="spare")
         plan = cluster.plan(east, stand_in={"batch_ms": 1})

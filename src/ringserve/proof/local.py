@@ -192,17 +192,17 @@ class LocalCluster:
         self.machines = network
         loader = f"{BRIDGE_ADDRESS}:7400"
         self.run("init", "--loaders", loader)
-        self._start("loader", "loader", loader)
+        self.start("loader", "loader", loader)
         for host in hosts:
-            self._start("agent", host, f"{network.add(host)}:7401")
+            self.start("agent", host, f"{network.add(host)}:7401")
         for number in range(gateways):
-            gateway = self._start(
+            gateway = self.start(
                 "gateway", f"gw{number + 1}", f"127.0.0.1:{8000 + number}", *options
             )
             self.gateways.append(f"http://{gateway.address}")
-        wait_for(self._all_joined, "every node to join")
+        wait_for(self.all_joined, "every node to join")
 
-    def _start(self, role: Role, name: str, address: str, *options: object) -> Node:
+    def start(self, role: Role, name: str, address: str, *options: object) -> Node:
         state_dir = self.folder / f"{role}-{name}"
         argv = [*self.command, role, "--name", name, "--listen", address, *map(str, options)]
         argv += ["--cluster", str(self.folder), "--state-dir", str(state_dir)]
@@ -215,7 +215,7 @@ class LocalCluster:
         with machine, (self.root / f"{role}-{name}.log").open("ab") as log:
             return psutil.Process(self.spawn(argv, log).pid)
 
-    def _all_joined(self) -> bool:
+    def all_joined(self) -> bool:
         if not all(alive(node.process) for node in self.nodes):
             raise RingserveError(f"a node did not start:\n{self.logs(5)}")
         status = json.loads(self.run("status", "--json", check=False).stdout or "{}")
