@@ -85,9 +85,9 @@ class Client:
 
 
 class Rig:
-    def __init__(self, *loads, seed=0):
+    def __init__(self, *loads, seed=0, **options):
         self.now = 100.0
-        self.core = Gateway(self.now, Random(seed))
+        self.core = Gateway(self.now, Random(seed), **options)
         self.clients, self.reports = {}, {}
         self.sent = defaultdict(list)
         """Every instruction or message but the clients', by type."""

@@ -30,7 +30,7 @@ def test_a_trial_passes_once_with_the_same_digest_from_every_gateway():
         answer(rig, rig.opens[0])
         rig.wait(2 * RETRY_S)
         assert len(rig.opens) == 1 and not rig.sent[Delivery]
-        assert not rig.core.tally.generation_tokens
+        assert not rig.core.tally.models["m"].generation_tokens
     [trial] = rigs[0].status.trials
     assert trial.answer and rigs[1].status.trials == (trial,)
     rigs[0].assign(load(1, a=SERVING))

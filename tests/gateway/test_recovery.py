@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.answer import Finish
+from ringserve.gateway import metrics
 from ringserve.gateway.answers import ANNOUNCE_S
 from ringserve.gateway.core import STOPPING_WAIT_S
 from ringserve.gateway.instructions import Dial, Tokenize
@@ -413,16 +414,21 @@ def test_a_request_that_every_head_refused_leaves_no_outcome():
     assert client.code == "overloaded" and not rig.sent[Delivery]
 
 
+def queued(rig):
+    page = metrics.render(rig.core, 0, 0, None).decode()
+    return float(page.split('vllm:num_requests_waiting{model_name="m"} ')[1].split()[0])
+
+
 def test_a_prompt_in_prefill_is_not_counted_as_waiting():
     rig = Rig(load(1, a=SERVING))
     for _ in range(5):
         rig.ask()
     rig.report(1, "a", running=5)
-    assert rig.core.answers.queued() == 0
+    assert queued(rig) == 0
     rig.report(1, "a", running=3, waiting=2)
-    assert rig.core.answers.queued() == 2
+    assert queued(rig) == 2
     rig.report(1, "a", healthy=False)
-    assert rig.core.answers.queued() == 5
+    assert queued(rig) == 5
 
 
 def test_a_refused_request_that_was_logged_as_running_gets_its_end():

@@ -43,7 +43,7 @@ from ringserve.protocol.control import (
 from ringserve.protocol.fence import Refused, RingId, admits
 from ringserve.protocol.health import Intake, Pulse
 from ringserve.protocol.ring import Alarm, Ask, Heartbeat, Returned, RingMessage
-from ringserve.protocol.sessions import Cancel, Confirm, Ended, GatewayToHead, Open
+from ringserve.protocol.sessions import Cancel, Confirm, Ended, GatewayToHead, Open, Wrote
 from ringserve.stage.messages import Done, NearlyDone, NotStarted, StageMessage
 from ringserve.stage.seals import Seals
 
@@ -264,6 +264,7 @@ class AgentCore:
             pipeline.member.tick(elapsed_s, now)
             pipeline.dispatch(now)
             self._flush(pipeline, now, report)
+            self._tell_written(pipeline.member)
         self._tick_watch(elapsed_s)
         # The loader's answer to a status confirms a head's rings, so it must outpace a lease.
         period_s = STATUS_S / 2 if any(member.head for member in self.members) else STATUS_S
@@ -446,6 +447,7 @@ class AgentCore:
             if member.head:
                 report = member.head.greet(member.lease.holds(now), now)
                 self.out.append(do.ToGateway(gateway, report))
+                self.out += (do.ToGateway(gateway, each) for each in member.written.recent())
 
     def gateway_left(self, gateway: int) -> None:
         self._gateways.remove(gateway)
@@ -475,10 +477,18 @@ class AgentCore:
                 head.cancel(message)
             case Confirm():
                 pipeline.member.confirm(message.asked_at, now)
+            case Wrote():
+                pipeline.member.written.add(message)
+                if message.at_once:
+                    self._tell_written(pipeline.member)
             case _:
                 assert_never(message)
         pipeline.dispatch(now)
         self._flush(pipeline, now)
+
+    def _tell_written(self, member: Membership) -> None:
+        for news in member.written.take_news():
+            self.out += (do.ToGateway(gateway, news) for gateway in self._gateways)
 
     def _flush_all(self, now: float) -> None:
         for pipeline in self.pipelines:

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from ringserve.agent.instructions import Instruction, ToPeer
 from ringserve.agent.lease import Lease
+from ringserve.agent.written import Written
 from ringserve.head import survey
 from ringserve.head.core import Head
 from ringserve.mirror.feed import Standby
@@ -68,6 +69,7 @@ class Membership:
         out: list[Instruction],
     ) -> None:
         self.id = load.ring_id(ring.name)
+        self.written = Written(self.id)
         self.ring = ring
         self.lease = Lease()
         self.head = (

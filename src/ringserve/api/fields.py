@@ -129,6 +129,12 @@ def labels_hash(fields: Mapping[str, Raw], supported: frozenset[str]) -> bytes:
     return digest(msgspec.msgpack.encode(given, order="sorted"))
 
 
+def label_hash(fields: Mapping[str, Raw], name: str) -> bytes:
+    """Empty if the label is. Some clients send an empty one with every request."""
+    is_given = name in fields and bytes(fields[name]) not in (b"null", b'""')
+    return _plainly(fields[name]) if is_given else b""
+
+
 def _plainly(raw: Raw) -> bytes:
     try:
         return digest(msgspec.json.encode(msgspec.json.decode(raw), order="sorted"))

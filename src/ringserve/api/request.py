@@ -21,7 +21,7 @@ from ringserve.api.constraints import (
     read_constraint,
 )
 from ringserve.api.errors import ApiError
-from ringserve.api.fields import check_other_fields, invalid, labels_hash, unsupported
+from ringserve.api.fields import check_other_fields, invalid, label_hash, labels_hash, unsupported
 from ringserve.api.ids import digest
 from ringserve.api.messages import Message, read_message
 from ringserve.api.thinking import Shown
@@ -105,6 +105,8 @@ class Ask(Struct, frozen=True):
     chat_size: int = 0
     """The length of `extras.chat` as JSON."""
     labels_hash: bytes = b""
+    session: bytes = b""
+    """A hash of the `session_id`, if there is one."""
 
     @property
     def chat(self) -> bool:
@@ -193,7 +195,8 @@ def parse(data: bytes | bytearray, *, chat: bool | None) -> Ask:
         fields = _decode_fields(text)
         check_other_fields(fields, SUPPORTED)
         is_chat = body.prompt is None if chat is None else chat
-        return _ask(body, is_chat, labels_hash(fields, SUPPORTED))
+        ask = _ask(body, is_chat, labels_hash(fields, SUPPORTED))
+        return msgspec.structs.replace(ask, session=label_hash(fields, "session_id"))
 
 
 @contextmanager

@@ -16,6 +16,7 @@
 """
 
 import math
+from functools import cache
 from random import Random
 
 from ringserve.answer import Finish
@@ -42,6 +43,7 @@ from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.gateway.routing import Router
 from ringserve.gateway.tally import Tally
 from ringserve.head import closing
+from ringserve.plan.schema import Limits
 from ringserve.protocol.control import Bind, Bound
 from ringserve.protocol.fence import admits
 from ringserve.protocol.sessions import Cancel, Ended, Open, Progress, Tokens
@@ -126,7 +128,8 @@ class Answers:
 
     def hang_up(self, now: float, client: int) -> None:
         if request := self.requests.get(client):
-            self._tally.hung_up(now, request.draft.generation.number if request.draft else 0)
+            generation = request.draft.generation.number if request.draft else 0
+            self._tally.hung_up(now, self._router.model_of(request), generation)
             self._close(request, "cancelled")
 
     def tokenized(self, now: float, client: int, load_id: int, result: Prompt | ApiError) -> None:
@@ -143,8 +146,8 @@ class Answers:
 
     def tokens(self, now: float, message: Tokens) -> None:
         sessions = self._sessions
-        tally = self._tally
         ring_id = message.ring
+        tally = self._tally.of_model(self._rings.generations[ring_id.generation].model)
         for session, index, token, text, finish in message.tokens:
             request = sessions.get(session)
             if request is None:
@@ -153,7 +156,7 @@ class Answers:
             draft = request.draft
             # Safeguard: equality, for a token
             if ring is None or draft is None or not admits(ring.id, ring_id):
-                tally.stale_messages += 1
+                self._tally.stale_messages += 1
                 continue
             if finish == Finish.FAILED:
                 self.fail(request, ApiError("model_error", text.decode(errors="replace")))
@@ -316,11 +319,10 @@ class Answers:
 
     def expire(self, now: float) -> None:
         """End the requests that have waited too long."""
-        limits = self._rings.limits
-        swapping = self._rings.drain_left_s > 0
-        longest_s = max(map(_longest_silence_s, self._rings.generations.values()), default=math.inf)
+        patience = cache(self._patience)
         for request in list(self.requests.values()):
             draft = request.draft
+            limits, swapping, longest_s = patience(self._router.model_of(request))
             if swapping and draft is None and request.fixed is None and not request.tokenizing:
                 request.progress_at = now  # The drain brings its ring nearer.
             if now - request.arrived_at > ANNOUNCE_S and not (draft and draft.flowing):
@@ -354,17 +356,12 @@ class Answers:
                     text = f"no ring of generation {draft.generation.number} gave a token"
                     self.fail(request, ApiError("stalled", f"{text} for {idle_s:.0f} s"))
 
-    def queued(self) -> int:
-        """How many requests wait, here or at a head, and are in neither prefill nor decode.
-
-        A head says only how many prompts it has queued, so with several gateways this may be high.
-        """
-        count = len(self.waiting)
-        for view in self._rings.views.values():
-            if view.healthy and view.report.waiting:
-                unanswered = sum(not request.made for request in view.sessions.values())
-                count += min(unanswered, view.report.waiting)
-        return min(count, len(self.requests))
+    def _patience(self, model: str) -> tuple[Limits, bool, float]:
+        """A model's limits, whether it waits for a drain, and its longest silence."""
+        rings = self._rings
+        generations = rings.of(model) or rings.generations.values()
+        longest_s = max(map(_longest_silence_s, generations), default=math.inf)
+        return rings.limits(model), rings.drain_left_s(model) > 0, longest_s
 
     def running(self) -> dict[int, Delivery]:
         """What has been passed on so far, for each client whose request a ring has been given."""
@@ -422,9 +419,10 @@ class Answers:
         self._out.append(Announce(request.arrival.client, name))
 
     def _ring_is_coming(self, now: float, request: Request, waited_s: float) -> bool:
+        model = self._router.model_of(request)
         for generation in self._rings.generations.values():
             if request.fixed is None:
-                suits = generation.is_default(request.arrival.ask.model)
+                suits = generation.is_default and generation.model == model
             else:
                 suits = request.fixed == generation.number
             if suits and generation.is_coming(now) and waited_s < generation.recovery_s:
@@ -471,7 +469,8 @@ class Answers:
 
     def _hold(self, now: float, request: Request) -> None:
         """Have a request wait for a ring. A key may show that it needs none, or a draining one."""
-        newest = next(reversed(self._rings.generations.values()), None)
+        generations = self._rings.of(self._router.model_of(request))
+        newest = next(reversed(generations or self._rings.generations.values()), None)
         if newest and request.must_bind and not request.looked_up:
             request.looking = newest.load
             self._begin_question(now, request)
@@ -608,7 +607,7 @@ class Answers:
             request.ring = None
 
     def _count_first(self, now: float, request: Request, draft: Draft, cached: int) -> None:
-        tally = self._tally
+        tally = self._tally.of_model(draft.generation.model)
         length = len(draft.prompt.tokens)
         draft.first_token_at = now
         draft.cached_tokens = min(cached, length)

@@ -4,10 +4,10 @@ A request may wait if the rings, once they are there, could read its prompt and 
 within `limits.queue_s`. Any more are refused at once, which is kinder than a refusal after the
 wait. While a swap's drain has longer than that to go, the bound is only `limits.first_token_s`,
 which keeps the room for those who will not wait long. Past the bound, a tenant may still fill its
-equal share of it, so a flood shuts nobody out.
+equal share of it, so a flood shuts nobody out. Each model has a bound of its own.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from ringserve.api.errors import ApiError
@@ -24,26 +24,33 @@ class Backlog:
 
     def __init__(self, rings: Rings) -> None:
         self._rings = rings
-        self._rows: Counter[str] = Counter()
-        """By tenant."""
+        self._rows: defaultdict[str, Counter[str]] = defaultdict(Counter)
+        """By model and tenant."""
 
     def join(self, request: Request) -> None:
         """Count a request that must wait, or raise its refusal."""
         tenant = request.arrival.tenant
-        limits = self._rings.limits
-        is_far = self._rings.drain_left_s > limits.queue_s
-        bound = (limits.first_token_s if is_far else limits.queue_s) * self._rings.rows_per_s
-        tenants = len(self._rows) + (tenant not in self._rows)
-        if self._rows.total() >= bound and self._rows[tenant] >= bound / tenants:
+        model = self._model(request)
+        rows = self._rows[model]
+        limits = self._rings.limits(model)
+        is_far = self._rings.drain_left_s(model) > limits.queue_s
+        bound = (limits.first_token_s if is_far else limits.queue_s) * self._rings.rows_per_s(model)
+        tenants = len(rows) + (tenant not in rows)
+        if rows.total() >= bound and rows[tenant] >= bound / tenants:
             text = "no ring can take this request yet, and too many are waiting for one"
             raise ApiError("overloaded", text, retry_after_s=limits.queue_s)
-        self._rows[tenant] += likely_rows(request)
+        rows[tenant] += likely_rows(request)
 
     def recount(self, waiting: Iterable[Request]) -> None:
         self._rows.clear()
         for request in waiting:
             if request.held and request.draft is None:
-                self._rows[request.arrival.tenant] += likely_rows(request)
+                self._rows[self._model(request)][request.arrival.tenant] += likely_rows(request)
+
+    def _model(self, request: Request) -> str:
+        """Unknown names share one bound, or a client could have a new one with each name."""
+        model = self._rings.model_for(request.arrival.ask.model, request.fixed)
+        return model if self._rings.of(model) else ""
 
 
 def likely_rows(request: Request) -> int:

@@ -10,7 +10,9 @@
 """
 
 from collections.abc import Iterable
+from typing import NamedTuple
 
+from ringserve.gateway.recent import Recent
 from ringserve.gateway.requests import Request
 from ringserve.gateway.rings import RingView
 from ringserve.protocol.fence import RingId
@@ -32,27 +34,27 @@ FAR_SLOWER = 2
 shorter by the first factor, and later turns by the second."""
 
 
-class Homes:
-    """The ring and the cached rows of each recent conversation, by its key."""
+class Home(NamedTuple):
+    ring: RingId
+    rows: int
+    other: RingId | None = None
+    """Its last ring in another generation. A canary or another model may get the same text, and
+    must not cost the conversation its cache."""
 
-    def __init__(self, least: int) -> None:
-        """At least so many of the newest are remembered, and at most twice as many."""
-        self._least = least
-        self._newer: dict[int, tuple[RingId, int]] = {}
-        self._older: dict[int, tuple[RingId, int]] = {}
+
+class Homes(Recent[Home]):
+    """The ring and the cached rows of each recent conversation, by its key."""
 
     def note(self, key: int, ring: RingId, rows: int) -> None:
         known = self.find(key)
-        # A draining ring's late report must not call back a conversation that has moved on.
-        if known and known[0].generation > ring.generation and known[1] >= rows:
-            return
-        self._newer[key] = ring, rows
-        if len(self._newer) >= self._least:
-            self._older = self._newer
-            self._newer = {}
-
-    def find(self, key: int) -> tuple[RingId, int] | None:
-        return self._newer.get(key) or self._older.get(key)
+        if known is None or known.ring.generation == ring.generation:
+            home = Home(ring, rows, known.other if known else None)
+        elif known.ring.generation > ring.generation and known.rows >= rows:
+            # A draining ring's late report must not call back a conversation that has moved on.
+            home = known._replace(other=ring)
+        else:
+            home = Home(ring, rows, known.ring)
+        self.put(key, home)
 
 
 class Pool:
@@ -69,7 +71,9 @@ class Pool:
     def pick(self, request: Request, homes: Homes) -> RingView:
         conversation = request.conversation
         known = homes.find(conversation.key)
-        cached_on = self._members.get(known[0].unplaced) if known else None
+        cached_on = self._members.get(known.ring.unplaced) if known else None
+        if known and known.other and not cached_on:
+            cached_on = self._members.get(known.other.unplaced)
         home = cached_on or self._home(conversation.prefix)
         rival = self._rival(home)
         cached_rows = conversation.earlier_rows if cached_on else 0

@@ -1,19 +1,28 @@
-"""Recognises the turns of one conversation from their text alone, so that gateways agree.
+"""Recognises the turns of a conversation, and its answers, by their text, so that gateways agree.
 
 These hashes only guide routing. A collision can cost a cache hit, but never an answer, because the
 head compares the tokens themselves.
 """
 
+from collections.abc import Sequence
+
 from msgspec import Struct, msgpack
 from xxhash import xxh3_64_intdigest
 
 from ringserve.api.request import Ask
+from ringserve.backends.features import THOUGHT
 
 PREFIX_BYTES = 4096
 """Conversations that share this much of their opening have one home, where it stays cached."""
 OPENING_SIZE = 1024
 """How many characters or ids of a plain prompt stand for its opening."""
 CHARACTERS_A_TOKEN = 5
+ENDING_SIZE = 256
+"""An answer is known by this many characters up to its end. A long one is thus found in a history
+that the client has cut or changed. A short one, such as "Yes", needs what came before it too."""
+ENDING_MESSAGES = 4
+TAIL_SIZE = 4 * ENDING_SIZE
+"""How much of a message's end is read for those characters, since white space does not count."""
 
 
 class Conversation(Struct, frozen=True, gc=False):
@@ -23,12 +32,10 @@ class Conversation(Struct, frozen=True, gc=False):
     """A hash of the start of that."""
     earlier_rows: int
     """A guess at the length of the earlier turns. It is 0 in a first turn."""
-    is_apart: bool = False
-
-    def apart(self, generation: int) -> "Conversation":
-        """The same, with a home of its own for those turns that are tied to this generation."""
-        key = self.key if self.is_apart else xxh3_64_intdigest(self.key.to_bytes(8), generation)
-        return Conversation(key, self.prefix, self.earlier_rows, is_apart=True)
+    last_answer: int = 0
+    """The `answer_key` of its last assistant message, or 0 if it has none."""
+    session: int | None = None
+    """A hash of the tenant and the `session_id`."""
 
 
 def recognise(tenant: str, ask: Ask) -> Conversation:
@@ -46,4 +53,29 @@ def recognise(tenant: str, ask: Ask) -> Conversation:
         xxh3_64_intdigest(text),
         xxh3_64_intdigest(text[:PREFIX_BYTES]),
         earlier // CHARACTERS_A_TOKEN,
+        _key_of_message(tenant, ask, answers[-1]) if answers else 0,
+        _hash(tenant, ask.session.hex()) if ask.session else None,
     )
+
+
+def answer_key(tenant: str, before: Sequence[tuple[str, str]], content: str, call_id: str) -> int:
+    """The same for an answer as it is given, and as a client sends it back.
+
+    Clients trim white space, drop reasoning and spell a call's arguments afresh. So none of those
+    count, and an answer with calls is known by the id of the first.
+    """
+    if call_id:
+        return _hash(tenant, "", call_id)
+    texts = [*(text for _, text in before[-ENDING_MESSAGES:]), content]
+    words = (word for text in texts for word in text[-TAIL_SIZE:].split(THOUGHT)[-1].split())
+    return _hash(tenant, "".join(words)[-ENDING_SIZE:])
+
+
+def _key_of_message(tenant: str, ask: Ask, at: int) -> int:
+    calls = ask.extras.chat.messages[at].get("tool_calls") if ask.extras.chat else None
+    call_id = calls[0]["id"] if calls else ""
+    return answer_key(tenant, ask.messages[:at], ask.messages[at][1], call_id)
+
+
+def _hash(*texts: str) -> int:
+    return xxh3_64_intdigest(msgpack.encode(texts))

@@ -41,7 +41,15 @@ from ringserve.protocol.control import (
     Unreachable,
 )
 from ringserve.protocol.fence import Refused
-from ringserve.protocol.sessions import Confirm, Ended, HeadToGateway, Progress, RingReport, Tokens
+from ringserve.protocol.sessions import (
+    Confirm,
+    Ended,
+    HeadToGateway,
+    Progress,
+    RingReport,
+    Tokens,
+    Wrote,
+)
 from ringserve.protocol.traffic import Traffic
 
 TICK_S = 0.25
@@ -87,7 +95,11 @@ class Gateway:
 
     @property
     def healthy(self) -> bool:
-        return self.router.can_answer and not (self.router.is_shut_out or self.stopping)
+        """One model's outage must not take every gateway out of the load balancer."""
+        return any(map(self.serves, self.rings.names))
+
+    def serves(self, model: str) -> bool:
+        return self.router.is_open(model) and not self.stopping
 
     def check_invariants(self) -> None:
         self.answers.check_invariants()
@@ -103,7 +115,7 @@ class Gateway:
         self.answers.arrive(now, arrival)
         request = self.answers.requests.get(arrival.client)
         if request and not request.conversation.earlier_rows:
-            self.warming.count(arrival.tenant, arrival.ask)
+            self.warming.count(self.router.model_of(request), arrival.tenant, arrival.ask)
 
     def hung_up(self, now: float, client: int) -> None:
         self.answers.hang_up(now, client)
@@ -111,6 +123,15 @@ class Gateway:
 
     def tokenized(self, now: float, client: int, load_id: int, result: Prompt | ApiError) -> None:
         self.answers.tokenized(now, client, load_id, result)
+
+    def answered(self, now: float, number: int, answer: int) -> None:
+        """A client has been given this `answer_key` by this generation."""
+        self.router.canaries.note(answer, number)
+        generation = self.rings.generations.get(number)
+        if generation and (linked := [each for each in generation.rings if each.healthy]):
+            view = linked[answer % len(linked)]
+            at_once = self.router.canaries.of(generation.model) is not None
+            self.out.append(ToHead(view.head, Wrote(view.id, (answer,), at_once)))
 
     # Heads.
 
@@ -155,6 +176,9 @@ class Gateway:
             self.warming.ended(message)
         elif isinstance(message, Progress):
             self.answers.progress(now, message)
+        elif isinstance(message, Wrote):
+            for answer in message.answers:
+                self.router.canaries.note(answer, view.id.generation)
         else:
             # Safeguard: a head's news of retirement is kept
             for broken in self.rings.retire(message) or [view]:
@@ -238,6 +262,7 @@ class Gateway:
         before = list(self.rings.generations.values())
         for view in self.rings.assign(assignment, self._current_at):
             self._break(now, view, lost=True)
+        self.tally.follow(self.rings)
         for generation in self.rings.generations.values():
             if generation not in before:
                 self.out.append(LoadTokenizer(generation.load))
@@ -278,8 +303,7 @@ class Gateway:
     def _hear_report(self, now: float, view: RingView, report: RingReport) -> None:
         was_expected = view.expected
         has_moved = report.handed_over != view.report.handed_over
-        view.hear(now, report)
-        self.rings.ring_rows_per_s = report.rows_per_s or self.rings.ring_rows_per_s
+        self.rings.hear(now, view, report)
         for key, rows in report.conversations:
             self.router.homes.note(key, view.id, rows)
         self.out.append(ToHead(view.head, Confirm(view.id, report.asked_at)))
@@ -312,7 +336,7 @@ class Gateway:
         self.router.reset()
         self.answers.place_waiting(now)
         self.trials.review(now)
-        self.warming.review(now, others_answer=self.router.can_answer)
+        self.warming.review(now, self.router.can_answer)
         self.answers.emptied = True
         self._note_drains(now)
 
@@ -396,7 +420,7 @@ class Gateway:
         self.answers.expire(now)
         self.answers.ask_again(now)
         self.trials.review(now)
-        self.warming.review(now, others_answer=self.router.can_answer)
+        self.warming.review(now, self.router.can_answer)
         if self.stopping:
             self._end_ringless(now)
         for number, due_at in list(self._tokenizer_due.items()):

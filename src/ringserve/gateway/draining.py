@@ -34,7 +34,7 @@ class Drains:
         self, now: float, request: Request, cached_rows: int, old: RingView, new: RingView
     ) -> bool:
         """Whether a later turn stays on `old`, which has its cache, and does not move to `new`."""
-        if not (self._may_take(request, old) and _lingers(now, old)):
+        if not (self._is_open(old) and _lingers(now, old)):
             return False
         target_s = new.generation.first_token_target_s(cached_rows)
         tokens = request.arrival.ask.max_tokens or math.inf
@@ -51,7 +51,7 @@ class Drains:
     def fits_in_drain(self, now: float, request: Request, ring: RingView) -> bool:
         """Whether the answer would end before the ring's longest one does."""
         max_tokens = request.arrival.ask.max_tokens
-        if not (max_tokens and self._may_take(request, ring)):
+        if not (max_tokens and self._is_open(ring)):
             return False
         tokens = max_tokens + _tokens_until_start(ring)
         ends_at = now + tokens * ring.slow_gap_s
@@ -78,8 +78,11 @@ class Drains:
         """Whether the answer could outlast a drain whose end another ring is waiting for."""
         if ring.state != RingState.DRAINING or self.fits_in_drain(now, request, ring):
             return False
-        waiting = (view for view in self._rings.views.values() if view.state == RingState.WAITING)
-        return any(view.generation.load.plan.reload.strategy == "swap" for view in waiting)
+        return any(
+            each.load.plan.reload.strategy == "swap" and view.state == RingState.WAITING
+            for each in self._rings.peers(ring.generation)
+            for view in each.rings
+        )
 
     def is_wanted(self, now: float, ring: RingView, *, successor_up: bool) -> bool:
         """Whether this gateway may yet send the ring a request, though it has none there now.
@@ -107,9 +110,6 @@ class Drains:
     def _is_replaced(self, ring: RingView, *, successor_up: bool) -> bool:
         return successor_up or any(each.begun for each in self._newer(ring))
 
-    def _may_take(self, request: Request, ring: RingView) -> bool:
-        return self._is_open(ring) and ring.generation.is_named(request.arrival.ask.model)
-
     def _is_open(self, ring: RingView) -> bool:
         if not _is_serving_out(ring) or ring.generation.is_canary:
             return False
@@ -117,11 +117,11 @@ class Drains:
         return not any(each.ending for each in self._newer(ring))
 
     def _newer(self, ring: RingView) -> list[Generation]:
-        generations = self._rings.generations.values()
+        generations = self._rings.peers(ring.generation)
         return [each for each in generations if each.number > ring.id.generation]
 
     def _cut_at(self, ring: RingView) -> float:
-        plans = (each.load.plan for each in self._rings.generations.values())
+        plans = (each.load.plan for each in self._rings.peers(ring.generation))
         return ring.draining_since + min(plan.reload.drain_limit_s for plan in plans)
 
 

@@ -1,6 +1,7 @@
 """The gateway's Prometheus page. The names that routers read are vLLM's."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator
 from itertools import accumulate
 from typing import get_args
 
@@ -13,9 +14,14 @@ from prometheus_client.core import (
 )
 
 from ringserve.gateway.core import Gateway
-from ringserve.gateway.tally import GenerationTally, Histogram
+from ringserve.gateway.requests import Request
+from ringserve.gateway.rings import RingView
+from ringserve.gateway.tally import GenerationTally, Histogram, ModelTally
+from ringserve.protocol.fence import written_name
 from ringserve.protocol.traffic import Ending
 from ringserve.rows import BLOCK_ROWS
+
+MODEL = "model_name"
 
 
 def render(core: Gateway, connections: int, held_bytes: int, tenant: str | None) -> bytes:
@@ -31,7 +37,14 @@ class _Page:
         self._connections = connections
         self._held_bytes = held_bytes
         self._tenant = tenant
-        self._labels = {"model_name": next(reversed(core.rings.models), "")}
+        self._models = core.tally.models or {"": ModelTally()}
+        self._open = self._count(core.answers.requests.values())
+        self._ringless = self._count(core.answers.waiting.values())
+
+    def _count(self, requests: Iterable[Request]) -> Counter[str]:
+        """Before the first assignment no name is known, and all count under the empty one."""
+        models = map(self._core.router.model_of, requests)
+        return Counter(model if model in self._models else "" for model in models)
 
     def collect(self) -> Iterable[Metric]:
         yield from self._like_vllm()
@@ -41,56 +54,86 @@ class _Page:
         yield from PROCESS_COLLECTOR.collect()
 
     def _like_vllm(self) -> Iterator[Metric]:
-        tally = self._core.tally
-        waiting = self._core.answers.queued()
-        running = len(self._core.answers.requests) - waiting
-        used = [view.report.cache_used for view in self._core.rings.views.values() if view.usable]
-        for name, text, value in (
-            ("num_requests_running", "Requests in prefill or decode.", running),
-            ("num_requests_waiting", "Requests in a queue.", waiting),
-            ("kv_cache_usage_perc", "The rings' mean cache use.", sum(used) / max(1, len(used))),
+        for name, text, gauge in (
+            ("num_requests_running", "Requests in prefill or decode.", self._running),
+            ("num_requests_waiting", "Requests in a queue.", self._queued),
+            ("kv_cache_usage_perc", "The rings' mean cache use.", self._cache_used),
         ):
-            yield self._gauge(f"vllm:{name}", text, value)
+            yield self._gauge(f"vllm:{name}", text, gauge)
         yield self._cache_config()
-        for name, text, value in (
-            ("prompt_tokens", "Prompt tokens.", tally.prompt_tokens),
-            ("generation_tokens", "Answer tokens.", tally.generation_tokens),
-            ("prefix_cache_queries", "Prompt tokens looked up.", tally.prompt_tokens),
-            ("prefix_cache_hits", "Prompt tokens found cached.", tally.cached_tokens),
+        for name, text, field in (
+            ("prompt_tokens", "Prompt tokens.", "prompt_tokens"),
+            ("generation_tokens", "Answer tokens.", "generation_tokens"),
+            ("prefix_cache_queries", "Prompt tokens looked up.", "prompt_tokens"),
+            ("prefix_cache_hits", "Prompt tokens found cached.", "cached_tokens"),
         ):
-            yield self._counter(f"vllm:{name}", text, value)
-        finished = {"stop": 0, "length": 0, **tally.finished, "abort": tally.cancelled}
-        yield self._counters("vllm:request_success", "Ended answers.", "finished_reason", finished)
-        for name, text, histogram in (
-            ("time_to_first_token_seconds", "Arrival to first token.", tally.first_token_s),
-            ("inter_token_latency_seconds", "Gaps between tokens.", tally.token_gap_s),
-            ("request_time_per_output_token_seconds", "An answer's mean gap.", tally.mean_gap_s),
-            ("request_decode_time_seconds", "First token to last.", tally.decode_s),
-            ("e2e_request_latency_seconds", "Arrival to last token.", tally.request_s),
-            ("request_prompt_tokens", "Lengths of prompts.", tally.prompt_length),
-            ("request_generation_tokens", "Lengths of answers.", tally.answer_length),
+            counter = CounterMetricFamily(f"vllm:{name}", text, labels=[MODEL])
+            for model, tally in self._models.items():
+                counter.add_metric([model], getattr(tally, field))
+            yield counter
+        by = [MODEL, "finished_reason"]
+        ended = CounterMetricFamily("vllm:request_success", "Ended answers.", labels=by)
+        for model, tally in self._models.items():
+            finished = {"stop": 0, "length": 0, **tally.finished, "abort": tally.cancelled}
+            for reason, count in finished.items():
+                ended.add_metric([model, reason], count)
+        yield ended
+        for name, text, field in (
+            ("time_to_first_token_seconds", "Arrival to first token.", "first_token_s"),
+            ("inter_token_latency_seconds", "Gaps between tokens.", "token_gap_s"),
+            ("request_time_per_output_token_seconds", "An answer's mean gap.", "mean_gap_s"),
+            ("request_decode_time_seconds", "First token to last.", "decode_s"),
+            ("e2e_request_latency_seconds", "Arrival to last token.", "request_s"),
+            ("request_prompt_tokens", "Lengths of prompts.", "prompt_length"),
+            ("request_generation_tokens", "Lengths of answers.", "answer_length"),
         ):
-            yield self._histogram(f"vllm:{name}", text, histogram)
+            histogram = HistogramMetricFamily(f"vllm:{name}", text, labels=[MODEL])
+            for model, tally in self._models.items():
+                _add_histogram(histogram, [model], getattr(tally, field))
+            yield histogram
+
+    def _running(self, model: str) -> int:
+        return self._open[model] - self._queued(model)
+
+    def _queued(self, model: str) -> int:
+        """How many requests wait, here or at a head, and are in neither prefill nor decode.
+
+        A head says only how many prompts it has queued, so with several gateways this may be high.
+        """
+        count = self._ringless[model]
+        for view in self._views(model):
+            if view.healthy and view.report.waiting:
+                unanswered = sum(not request.made for request in view.sessions.values())
+                count += min(unanswered, view.report.waiting)
+        return min(count, self._open[model])
+
+    def _cache_used(self, model: str) -> float:
+        used = [view.report.cache_used for view in self._views(model) if view.usable]
+        return sum(used) / max(1, len(used))
+
+    def _views(self, model: str) -> list[RingView]:
+        return [view for view in self._core.rings.views.values() if view.generation.model == model]
 
     def _own(self) -> Iterator[Metric]:
         core = self._core
         tally = core.tally
-        for name, text, value in (
-            ("healthy", "1 while some ring can answer.", int(core.healthy)),
-            ("connections", "Open HTTP connections.", self._connections),
-            ("held_bytes", "Memory charged to requests.", self._held_bytes),
-            ("requests_without_ring", "Requests with no working ring.", len(core.answers.waiting)),
-        ):
-            yield self._gauge(f"ringserve_gateway_{name}", text, value)
+        own = "ringserve_gateway"
+        yield self._gauge(f"{own}_healthy", "1 while some ring can answer.", core.serves)
+        text = "Requests with no working ring."
+        yield self._gauge(f"{own}_requests_without_ring", text, self._ringless.__getitem__)
+        yield GaugeMetricFamily(f"{own}_connections", "Open HTTP connections.", self._connections)
+        yield GaugeMetricFamily(f"{own}_held_bytes", "Charged to requests.", self._held_bytes)
         for name, text, value in (
             ("replays", "Answers continued in a new session.", tally.replays),
             ("restarts", "Unsent answers begun again on another generation.", tally.restarts),
             ("warmed_rows", "Rows computed to warm a new generation's cache.", core.warming.rows),
             ("stale_messages", "Tokens refused by the fence.", tally.stale_messages),
         ):
-            yield self._counter(f"ringserve_gateway_{name}", text, value)
-        errors = {"overloaded": 0, "no_ring": 0, "stalled": 0, **tally.errors}
-        yield self._counters("ringserve_gateway_errors", "Errors sent.", "code", errors)
+            yield CounterMetricFamily(f"{own}_{name}", text, value)
+        errors = CounterMetricFamily(f"{own}_errors", "Errors sent.", labels=["code"])
+        for code, count in {"overloaded": 0, "no_ring": 0, "stalled": 0, **tally.errors}.items():
+            errors.add_metric([code], count)
+        yield errors
         refusals = CounterMetricFamily(
             "ringserve_gateway_refusals", "Errors sent before any token.", labels=("tenant", "code")
         )
@@ -100,11 +143,12 @@ class _Page:
         yield refusals
 
     def _cache_config(self) -> Metric:
-        views = [view for view in self._core.rings.views.values() if view.usable]
-        blocks = sum(view.generation.limits.cache_rows // BLOCK_ROWS for view in views)
-        labels = {"block_size": str(BLOCK_ROWS), "num_gpu_blocks": str(blocks)}
-        family = GaugeMetricFamily("vllm:cache_config_info", "The KV cache.", labels=list(labels))
-        family.add_metric(list(labels.values()), 1)
+        labels = [MODEL, "block_size", "num_gpu_blocks"]
+        family = GaugeMetricFamily("vllm:cache_config_info", "The KV cache.", labels=labels)
+        for model in self._models:
+            views = (view for view in self._views(model) if view.usable)
+            blocks = sum(view.generation.limits.cache_rows // BLOCK_ROWS for view in views)
+            family.add_metric([model, str(BLOCK_ROWS), str(blocks)], 1)
         return family
 
     def _generations(self) -> Iterator[Metric]:
@@ -129,31 +173,19 @@ class _Page:
         labels = ("generation", "ring")
         healthy = GaugeMetricFamily("ringserve_gateway_ring_healthy", "1 or 0.", labels=labels)
         sessions = GaugeMetricFamily("ringserve_gateway_ring_sessions", "Open now.", labels=labels)
+        # A ring that has moved or returned shares its lines with the one that it follows.
+        lines: defaultdict[tuple[str, str], list[RingView]] = defaultdict(list)
         for view in self._core.rings.views.values():
-            values = str(view.id.generation), view.id.ring
-            healthy.add_metric(values, view.healthy)
-            sessions.add_metric(values, len(view.sessions))
+            lines[str(view.id.generation), written_name(view.id.ring)].append(view)
+        for values, views in lines.items():
+            healthy.add_metric(values, any(view.healthy for view in views))
+            sessions.add_metric(values, sum(len(view.sessions) for view in views))
         yield from (healthy, sessions)
 
-    def _gauge(self, name: str, text: str, value: float) -> Metric:
-        family = GaugeMetricFamily(name, text, labels=list(self._labels))
-        family.add_metric(list(self._labels.values()), value)
-        return family
-
-    def _counter(self, name: str, text: str, value: float) -> Metric:
-        family = CounterMetricFamily(name, text, labels=list(self._labels))
-        family.add_metric(list(self._labels.values()), value)
-        return family
-
-    def _counters(self, name: str, text: str, label: str, values: Mapping[str, int]) -> Metric:
-        family = CounterMetricFamily(name, text, labels=[*self._labels, label])
-        for key, value in values.items():
-            family.add_metric([*self._labels.values(), key], value)
-        return family
-
-    def _histogram(self, name: str, text: str, histogram: Histogram) -> Metric:
-        family = HistogramMetricFamily(name, text, labels=list(self._labels))
-        _add_histogram(family, list(self._labels.values()), histogram)
+    def _gauge(self, name: str, text: str, value: Callable[[str], float]) -> Metric:
+        family = GaugeMetricFamily(name, text, labels=[MODEL])
+        for model in self._models:
+            family.add_metric([model], value(model))
         return family
 
 

@@ -8,10 +8,12 @@ import struct
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from ringserve.api.events import Call, Content, Event
 from ringserve.api.ids import CompletionId
 from ringserve.api.reading import Reader
 from ringserve.api.response import ENCODERS, Encoder, Heading
 from ringserve.gateway.bills import Bills
+from ringserve.gateway.conversation import TAIL_SIZE, answer_key
 from ringserve.gateway.instructions import Text
 from ringserve.gateway.requests import Arrival
 from ringserve.web.connection import Connection
@@ -95,6 +97,16 @@ class Reply:
         self._reader: Reader
         self._encoder: Encoder
         self._waiting = _Queue()
+        self._tail = self._call_id = ""
+        """The end of the content so far, and the first call's id."""
+
+    @property
+    def answer(self) -> int | None:
+        """The key of what the client has been given, if a later turn could bring that back."""
+        ask = self.arrival.ask
+        if not (ask.chat and (self._tail or self._call_id)):
+            return None
+        return answer_key(self.arrival.tenant, ask.messages, self._tail, self._call_id)
 
     def announce(self, name: CompletionId | None) -> None:
         if not self.streaming:
@@ -143,7 +155,7 @@ class Reply:
 
     def _add_body(self, text: Text) -> None:
         assert self.heading
-        events = self._reader.read(text.text, text.finish)
+        events = self._read(text.text, text.finish)
         parts = self._encoder.whole(events, text.tokens, text.notes)
         body = bytes(parts)
         self.connection.begin_response(JSON + _names(self.heading.id), len(body))
@@ -155,8 +167,17 @@ class Reply:
             self._waiting.add(_Piece(body[end - BODY_PIECE_BYTES : end], tokens, finish))
 
     def _write_chunk(self, text: str, tokens: int, finish: int, notes: bytes) -> None:
-        events = self._reader.read(text, finish)
+        events = self._read(text, finish)
         self._write(self._encoder.chunk(events, tokens, notes), tokens, finish)
+
+    def _read(self, text: str, finish: int) -> list[Event]:
+        events = self._reader.read(text, finish)
+        for event in events:
+            if type(event) is Content:
+                self._tail = (self._tail + event.text)[-TAIL_SIZE:]
+            elif type(event) is Call and not event.index:
+                self._call_id = event.id
+        return events
 
     def _write(self, data: bytes, tokens: int, finish: int) -> None:
         if finish:

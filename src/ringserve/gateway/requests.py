@@ -122,6 +122,8 @@ class Request:
     """The broken ring that it was on, which may come back with its KV cache."""
     avoid: dict[RingId, float] = field(default_factory=dict)
     """Rings that turned it away, and until when that counts."""
+    draw: float | None = None
+    """Once it has drawn for a canary: a canary with a larger share than this takes it."""
     looked_up: bool = False
     """The store has said whether its key was bound before."""
     looking: Load | None = None

@@ -4,6 +4,7 @@
 - A ring that has been reported as drained is never used again, as the loader may have retired it.
 - A ring that has moved is a new ring with the old one's state. News of the move may come before the
   assignment, and the generation must not be taken for ended meanwhile, or its streams would fail.
+- Each model has its own generations, limits and rings. A request that names none gets the oldest.
 - When a live host is replaced, the outgoing placement finishes its sessions and is given no others.
 """
 
@@ -58,6 +59,10 @@ class Generation:
         return self.load.generation
 
     @property
+    def model(self) -> str:
+        return self.load.plan.name
+
+    @property
     def limits(self) -> Limits:
         return self.load.plan.limits
 
@@ -70,11 +75,12 @@ class Generation:
         return self.load.share is not None
 
     def is_named(self, model: str | None) -> bool:
-        return model in (None, self.load.plan.name)
+        return model in (None, self.model)
 
-    def is_default(self, model: str | None) -> bool:
-        """Whether it may take a new request that names no generation."""
-        return self.is_named(model) and not self.is_canary and not self.closed
+    @property
+    def is_default(self) -> bool:
+        """Whether it may take a new request for its model that names no generation."""
+        return not self.is_canary and not self.closed
 
     def first_token_target_s(self, prompt_rows: int) -> float:
         return self.limits.first_token_s + self.limits.first_token_row_ms * prompt_rows / 1000
@@ -214,32 +220,55 @@ class Rings:
         self.generations: dict[int, Generation] = {}
         """Oldest first."""
         self.views: dict[RingId, RingView] = {}
-        self.ring_rows_per_s: float = UNMEASURED_ROWS_PER_S
-        """The last speed that any head reported. It stands for rings that are not up."""
+        self.names: list[str] = []
+        """The models that a new request may ask for, oldest first. One may have no ring now."""
+        self._by_model: dict[str, list[Generation]] = {}
+        self._ring_rows_per_s: dict[str, float] = {}
+        """The last speed that a head of each model reported. It stands for rings that are down."""
 
-    @property
-    def limits(self) -> Limits:
+    def of(self, model: str) -> list[Generation]:
+        """Oldest first."""
+        return self._by_model.get(model, [])
+
+    def peers(self, generation: Generation) -> list[Generation]:
+        """Those that may succeed it: its model's, or any, if another name has replaced its own."""
+        is_live = generation.model in self.names
+        return self.of(generation.model) if is_live else list(self.generations.values())
+
+    def model_for(self, asked: str | None, number: int | None = None) -> str:
+        """The model of a request, which may be tied to a generation. Empty if there is none."""
+        if generation := self.generations.get(number or 0):
+            return generation.model
+        return next(iter(self.names), "") if asked is None else asked
+
+    def limits(self, model: str) -> Limits:
         """The limits for a request that has no generation yet. A canary's are only for its own."""
-        newest = max(
-            self.generations.values(), key=lambda g: (not g.is_canary, g.number), default=None
-        )
+        newest = max(self.of(model), key=lambda g: (not g.is_canary, g.number), default=None)
         return newest.limits if newest else Limits()
 
-    @property
-    def rows_per_s(self) -> float:
-        """How fast the newest generation's rings together will read prompts."""
-        newest = next(reversed(self.generations.values()), None)
-        return self.ring_rows_per_s * (len(newest.load.plan.rings) if newest else 1)
+    def rows_per_s(self, model: str) -> float:
+        """How fast the rings of the model's newest generation together will read prompts."""
+        generations = self.of(model)
+        rings = len(generations[-1].load.plan.rings) if generations else 1
+        return rings * self._ring_rows_per_s.get(model, UNMEASURED_ROWS_PER_S)
 
-    @property
-    def drain_left_s(self) -> float:
-        """About how long the newest generation must still wait for an older one to make room."""
-        newest = next(reversed(self.generations.values()), None)
-        if newest is None or newest.begun:
+    def drain_left_s(self, model: str) -> float:
+        """About how long the model's newest generation must still wait for another to make room."""
+        generations = self.of(model)
+        if not generations or generations[-1].begun:
             return 0
-        views = self.views.values()
-        draining = (v.report for v in views if v.state == RingState.DRAINING and v.healthy)
+        draining = (
+            view.report
+            for view in self.views.values()
+            if view.state == RingState.DRAINING and view.healthy
+            if generations[-1] in self.peers(view.generation)
+        )
         return min((report.tokens_left * report.lap_s for report in draining), default=0)
+
+    def hear(self, now: float, view: RingView, report: RingReport) -> None:
+        view.hear(now, report)
+        if report.rows_per_s:
+            self._ring_rows_per_s[view.generation.model] = report.rows_per_s
 
     @property
     def tombstones(self) -> Tombstones:
@@ -254,9 +283,9 @@ class Rings:
 
     @property
     def models(self) -> dict[str, Load]:
-        """The newest load under each name that a new request may ask for."""
-        live = (each.load for each in self.generations.values() if not each.closed)
-        return {load.plan.name: load for load in live}
+        """The newest load under each name that a new request may ask for, oldest name first."""
+        live = (each for name in self.names for each in self.of(name) if not each.closed)
+        return {each.model: each.load for each in live}
 
     def holds(self, generation: Generation) -> bool:
         return self.generations.get(generation.number) is generation
@@ -297,6 +326,7 @@ class Rings:
         for generation in generations.values():
             if not self.holds(generation):
                 generation.rings = []  # A cycle would keep its tokenizer: collections are rare.
+        self._index()
         return [view for view in before.values() if view.id not in self.views]
 
     def retire(self, refused: Refused) -> list[RingView]:
@@ -311,7 +341,20 @@ class Rings:
             del self.views[view.id]
             if view.outgoing or known.tombstones.covers_ring(view.id.generation, view.id.ring):
                 view.generation.rings.remove(view)
+        self._index()
         return gone
+
+    def _index(self) -> None:
+        generations = self.generations.values()
+        self._by_model = {}
+        for each in generations:
+            self._by_model.setdefault(each.model, []).append(each)
+        # A name that another is to replace is no longer listed, but serves until it drains.
+        listed = self.assignment.models if self.assignment else ()
+        serving = (each.model for each in generations if not each.closed)
+        self.names = list(dict.fromkeys((*listed, *serving)))
+        speeds = self._ring_rows_per_s
+        self._ring_rows_per_s = {name: speeds[name] for name in speeds.keys() & self._by_model}
 
     def _assign_rings(
         self, generation: Generation, assigned: AssignedLoad, current_at: float

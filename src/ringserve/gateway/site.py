@@ -163,7 +163,7 @@ class Site:
         elif open_metrics and authorization:
             with suppress(ApiError):
                 exchange.tenant = self._keys.tenant(authorization)
-        elif not (preflight or open_metrics or path in (HEALTH, LIVE)):
+        elif not (preflight or open_metrics or path == LIVE or _is_health(path)):
             exchange.tenant = self._keys.tenant(authorization)
         if path in POSTS and not preflight:
             self.charge(exchange, REQUEST_BYTES + exchange.head_bytes)
@@ -282,6 +282,9 @@ class Site:
         self.connections[client.connection] = None
         del self._clients[client.arrival.client]
         self.parse_pool.drop(client.arrival.tenant, client)
+        if client.heading and (answer := client.answer):
+            self._core.answered(clock.now(), client.heading.id.generation, answer)
+            self._act()
 
     def _refuse(
         self,
@@ -315,7 +318,7 @@ class Site:
             self._post(connection, exchange)
         elif exchange.target == METRICS:
             connection.respond(200, METRICS_TYPE, self._metrics(connection, exchange))
-        elif exchange.target == HEALTH and not self._core.healthy:
+        elif _is_health(exchange.target) and not self._is_healthy(exchange.target):
             # A balancer's probe is no request, so this counts as no error.
             _send_error(connection, ApiError("no_ring", "no ring can answer now"))
         else:
@@ -413,13 +416,16 @@ class Site:
         only = None if sees_all else tenant
         return metrics.render(self._core, len(self.connections), self._memory.used, only)
 
+    def _is_healthy(self, path: bytes) -> bool:
+        return self._core.healthy if path == HEALTH else self._core.serves(_name_in(path, HEALTH))
+
     def _page(self, path: bytes) -> tuple[bytes, bytes]:
-        if path in (HEALTH, LIVE):
+        if path == LIVE or _is_health(path):
             return JSON, b'{"status":"ok"}'
         models = {name: self._describe(load) for name, load in self._core.rings.models.items()}
         if path == MODELS:
-            return JSON, encode({"object": "list", "data": list(reversed(models.values()))})
-        name = unquote(path[len(MODELS) + 1 :].decode(errors="replace"))
+            return JSON, encode({"object": "list", "data": list(models.values())})
+        name = _name_in(path, MODELS)
         if name not in models:
             raise ApiError("model_not_found", f"the model {name!r} is not served here")
         return JSON, encode(models[name])
@@ -443,10 +449,19 @@ def _send_error(connection: Connection, error: ApiError, headers: bytes = b"") -
     connection.respond(error.status, headers, error.body())
 
 
+def _is_health(path: bytes) -> bool:
+    return path == HEALTH or path.startswith(HEALTH + b"/")
+
+
+def _name_in(path: bytes, page: bytes) -> str:
+    """The model's name in a path such as `/health/NAME`."""
+    return unquote(path[len(page) + 1 :].decode(errors="replace"))
+
+
 def _methods(path: bytes) -> tuple[bytes, ...]:
     if path in POSTS:
         return (b"POST",)
-    if path in PAGES or path.startswith(MODELS + b"/"):
+    if path in PAGES or path.startswith((MODELS + b"/", HEALTH + b"/")):
         return b"GET", b"HEAD"
     served = b", ".join(POSTS + PAGES).decode()
     raise ApiError("not_found", f"there is no such endpoint; the gateway serves {served}")

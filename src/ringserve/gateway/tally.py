@@ -7,12 +7,13 @@ from dataclasses import dataclass, field
 from ringserve.api.errors import ApiError
 from ringserve.api.response import finish_reason
 from ringserve.gateway.requests import Draft, Request
+from ringserve.gateway.rings import Rings
 from ringserve.protocol.traffic import Ending, RecentTraffic
 
 SECONDS = (0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 1, 2, 3, 5, 10, 20, 40, 80, 160, 640)
 TOKENS = (1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 5000, 10_000, 20_000, 50_000)
 MAX_GENERATIONS = 16
-"""The counts of the newest are kept, so that a retired one can be compared with its successor."""
+"""The counts of the last to end are kept, so that each can be compared with its successor."""
 
 
 class Histogram:
@@ -38,25 +39,13 @@ class GenerationTally:
 
 
 @dataclass(slots=True)
-class Tally:
+class ModelTally:
     prompt_tokens: int = 0
     cached_tokens: int = 0
     generation_tokens: int = 0
-    replays: int = 0
-    restarts: int = 0
     cancelled: int = 0
-    stale_messages: int = 0
     finished: Counter[str] = field(default_factory=Counter)
     """By finish reason."""
-    errors: Counter[str] = field(default_factory=Counter)
-    """By error code."""
-    refusals: Counter[tuple[str, str]] = field(default_factory=Counter)
-    """By tenant and error code."""
-    generations: defaultdict[int, GenerationTally] = field(
-        default_factory=lambda: defaultdict(GenerationTally)
-    )
-    """Generation 0 has the requests that ended before they had one."""
-    recent: RecentTraffic = field(default_factory=RecentTraffic)
     first_token_s: Histogram = field(default_factory=Histogram)
     token_gap_s: Histogram = field(default_factory=Histogram)
     mean_gap_s: Histogram = field(default_factory=Histogram)
@@ -65,30 +54,60 @@ class Tally:
     prompt_length: Histogram = field(default_factory=lambda: Histogram(TOKENS))
     answer_length: Histogram = field(default_factory=lambda: Histogram(TOKENS))
 
+
+@dataclass(slots=True)
+class Tally:
+    replays: int = 0
+    restarts: int = 0
+    stale_messages: int = 0
+    errors: Counter[str] = field(default_factory=Counter)
+    """By error code."""
+    refusals: Counter[tuple[str, str]] = field(default_factory=Counter)
+    """By tenant and error code."""
+    models: dict[str, ModelTally] = field(default_factory=dict)
+    generations: defaultdict[int, GenerationTally] = field(
+        default_factory=lambda: defaultdict(GenerationTally)
+    )
+    """Generation 0 has the requests that ended before they had one."""
+    recent: RecentTraffic = field(default_factory=RecentTraffic)
+
+    def follow(self, rings: Rings) -> None:
+        """Count for the models that are in force, and forget generations that ended long ago."""
+        names = (*rings.names, *(each.model for each in rings.generations.values()))
+        self.models = {name: self.of_model(name) for name in names}
+        ended = sorted(self.generations.keys() - rings.generations.keys() - {0})
+        for number in ended[:-MAX_GENERATIONS]:
+            del self.generations[number]
+
+    def of_model(self, model: str) -> ModelTally:
+        """A name that only a client has used is counted nowhere."""
+        return self.models.get(model) or ModelTally()
+
     def completed(self, now: float, request: Request, draft: Draft) -> None:
         made = len(draft.tokens)
         prompt_tokens = len(draft.prompt.tokens)
         first_token_s = draft.first_token_at - request.arrived_at
         mean_gap_s = (now - draft.first_token_at) / (made - 1) if made > 1 else 0
-        self.finished[finish_reason(draft.finish)] += 1
-        self.request_s.observe(now - request.arrived_at)
-        self.decode_s.observe(now - draft.first_token_at)
-        self.mean_gap_s.observe(mean_gap_s)
-        self.prompt_length.observe(prompt_tokens)
-        self.answer_length.observe(made)
+        model = self.of_model(draft.generation.model)
+        model.finished[finish_reason(draft.finish)] += 1
+        model.request_s.observe(now - request.arrived_at)
+        model.decode_s.observe(now - draft.first_token_at)
+        model.mean_gap_s.observe(mean_gap_s)
+        model.prompt_length.observe(prompt_tokens)
+        model.answer_length.observe(made)
 
         limits = draft.generation.limits
         target_s = limits.first_token_s + limits.first_token_row_ms * prompt_tokens / 1000
         late = first_token_s > target_s or mean_gap_s > limits.token_gap_s
-        tally = self._of(draft.generation.number)
+        tally = self.generations[draft.generation.number]
         tally.endings["completed"] += 1
         tally.late += late
         tally.first_token_s.observe(first_token_s)
         tally.mean_gap_s.observe(mean_gap_s)
         self.recent.completed(now, draft.generation.number, first_token_s, mean_gap_s, late=late)
 
-    def hung_up(self, now: float, generation: int) -> None:
-        self.cancelled += 1
+    def hung_up(self, now: float, model: str, generation: int) -> None:
+        self.of_model(model).cancelled += 1
         self._ended(now, generation, "cancelled")
 
     def refused(self, now: float, generation: int, tenant: str, error: ApiError) -> None:
@@ -103,10 +122,5 @@ class Tally:
         self._ended(now, generation, "cut", error.code)
 
     def _ended(self, now: float, generation: int, ending: Ending, code: str = "") -> None:
-        self._of(generation).endings[ending] += 1
+        self.generations[generation].endings[ending] += 1
         self.recent.ended(now, generation, ending, code)
-
-    def _of(self, generation: int) -> GenerationTally:
-        if generation not in self.generations and len(self.generations) > MAX_GENERATIONS:
-            del self.generations[min(filter(None, self.generations))]
-        return self.generations[generation]

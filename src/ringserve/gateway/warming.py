@@ -3,12 +3,13 @@
 Without this, every chat that arrives during the first trip round the ring prefills the same long
 system prompt again. `journal/reload-warming.md` has the figures.
 
-- A prefix is warmed under its own tenant and salt, so warming shares nothing between them.
+- A prefix is warmed for its own model, tenant and salt, so warming shares nothing between them.
 - Heads take this work only when idle, and count its rows in no tenant's usage.
-- It holds a load back by at most `WARM_S`, and only while an older ring is answering.
+- It holds a load back by at most `WARM_S`, and only while an older ring of its model answers.
 """
 
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
 
@@ -43,6 +44,7 @@ USES_A_RING = 2
 
 @dataclass(eq=False, slots=True)
 class Prefix:
+    model: str
     tenant: str
     ask: Ask
     uses: float = 0
@@ -68,11 +70,11 @@ class Warming:
         self.rows = 0
         """How many rows heads have computed for it."""
 
-    def count(self, tenant: str, ask: Ask) -> None:
+    def count(self, model: str, tenant: str, ask: Ask) -> None:
         """Note the opening of a new conversation."""
         opening = _opening(ask)
         try:
-            data = encode((tenant, opening.cache_salt, opening.messages, opening.extras))
+            data = encode((model, tenant, opening.cache_salt, opening.messages, opening.extras))
         except RecursionError:
             return  # Its tools were nested just shallowly enough to be parsed.
         if not LEAST_BYTES <= len(data) <= MOST_BYTES:
@@ -81,7 +83,7 @@ class Warming:
         if key in self._prefixes:
             self._prefixes[key].uses += 1
         elif key in self._seen_once and len(self._prefixes) < MAX_PREFIXES:
-            self._prefixes[key] = Prefix(tenant, opening, uses=2)
+            self._prefixes[key] = Prefix(model, tenant, opening, uses=2)
         else:
             self._seen_once.add(key)
         self._counted += 1
@@ -95,13 +97,13 @@ class Warming:
         job = self._jobs.get(ring)
         return bool(job and (job.unsent or job.sent))
 
-    def review(self, now: float, *, others_answer: bool) -> None:
+    def review(self, now: float, can_answer: Callable[[str], bool]) -> None:
         """Begin, go on with or end the warming of each ring that is healthy but not serving yet."""
         views = self._rings.views
         self._jobs = {ring: job for ring, job in self._jobs.items() if ring in views}
         for view in views.values():
             placed = view.on_trial and view.healthy and view.state == RingState.PLACING
-            wanted = placed and others_answer
+            wanted = placed and can_answer(view.generation.model)
             job = self._jobs.get(view.id)
             if wanted and job is None and view.generation.tokenizer:
                 job = self._jobs[view.id] = self._plan(now, view)
@@ -132,7 +134,8 @@ class Warming:
     def _plan(self, now: float, view: RingView) -> _Job:
         plan = view.generation.load.plan
         least = USES_A_RING * len(plan.rings)
-        popular = [each for each in self._prefixes.values() if each.uses >= least]
+        own = (each for each in self._prefixes.values() if each.model == plan.name)
+        popular = [each for each in own if each.uses >= least]
         popular.sort(key=lambda prefix: prefix.uses, reverse=True)
         return _Job(now + min(WARM_S, PLACE_SHARE * plan.reload.place_s), deque(popular))
 

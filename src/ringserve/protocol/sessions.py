@@ -75,6 +75,19 @@ class Confirm(Struct, frozen=True, tag=True):
     asked_at: float
 
 
+class Wrote(Struct, frozen=True, tag=True):
+    """The ring's generation wrote these answers, which their conversations are to follow.
+
+    A gateway tells a head, and the head's agent tells every gateway.
+    """
+
+    ring: RingId
+    answers: tuple[int, ...]
+    """Each is a `gateway.conversation.answer_key`."""
+    at_once: bool = False
+    """A canary is held, and the next turn may reach another gateway before the next tick."""
+
+
 class Tokens(Struct, frozen=True, tag=True):
     ring: RingId
     tokens: list[tuple[int, int, int, bytes, int]]
@@ -168,5 +181,5 @@ class RingReport(Struct, frozen=True, tag=True):
     """The ring has moved, and this head only finishes the sessions that it has."""
 
 
-GatewayToHead = Open | Cancel | Confirm | Refused
-HeadToGateway = Tokens | Ended | Progress | RingReport | Refused
+GatewayToHead = Open | Cancel | Confirm | Wrote | Refused
+HeadToGateway = Tokens | Ended | Progress | RingReport | Wrote | Refused

@@ -121,7 +121,7 @@ class Gateway(Process):
         reached["stream replayed"] += tally.replays
         reached["request started over on another generation"] += tally.restarts
         reached["stale tokens refused by a gateway"] += tally.stale_messages
-        reached["prompt tokens cached"] += tally.cached_tokens
+        reached["prompt tokens cached"] += sum(each.cached_tokens for each in tally.models.values())
 
     def _end(self, client: int, outcome: Outcome, failure: do.Fail | None = None) -> None:
         call = self.calls.pop(client)
