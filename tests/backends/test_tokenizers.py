@@ -244,7 +244,7 @@ def test_a_template_that_refuses_a_chat_fails_only_that_prompt(tmp_path):
     source = "{{ raise_exception('too many') if messages[1] else messages[0].content }}"
     (tiny_model(tmp_path) / "chat_template.jinja").write_text(source)
     with pytest.raises(PromptError, match="too many"):
-        tokenizer_of(tmp_path).chat([("user", "Hi")] * 2)
+        tokenizer_of(tmp_path).chat([("user", "Hi"), ("assistant", "Hello"), ("user", "Hi")])
 
 
 def test_a_templates_date_is_the_pins(tmp_path):
