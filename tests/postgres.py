@@ -18,7 +18,9 @@ import psycopg
 import pytest
 
 from ringserve.cli.local.ports import reserve
+from ringserve.errors import RingserveError
 from ringserve.proof.local import wait_for
+from ringserve.replicated.members import check_installed
 
 
 def _binaries():
@@ -26,6 +28,13 @@ def _binaries():
     if not found[-1]:
         pytest.skip("PostgreSQL's server is not installed (Debian: apt install postgresql)")
     return Path(found[-1]).parent
+
+
+def need_replicated_store():
+    try:
+        check_installed()
+    except RingserveError as error:
+        pytest.skip(str(error))
 
 
 class Postgres:

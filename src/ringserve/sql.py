@@ -8,7 +8,6 @@ may not have been committed.
 
 import fcntl
 import os
-import re
 import shutil
 import socket
 import sqlite3
@@ -18,7 +17,7 @@ from itertools import islice
 from pathlib import Path
 from typing import Any
 
-from ringserve import clock
+from ringserve import clock, store_url
 from ringserve.errors import RingserveError
 from ringserve.files import sync_folder
 
@@ -30,6 +29,8 @@ PATIENT_MS = 120_000
 LOCK_MS = 3000
 """A wait for a lock ends after this long, or each call that is given up would keep a session."""
 DEAD_SERVER_MS = 5000
+MAX_NAME = 50
+"""PostgreSQL keeps 63 bytes of an application's name, and the store's own must fit."""
 VALUES_AT_ONCE = 500
 CHECKPOINT_PAGES = 256
 MAX_IDLE_WAL_BYTES = 2 << 20
@@ -45,49 +46,40 @@ NOT_SYNCHRONOUS = (
     "synchronous_standby_names is empty, so a commit waits for no replica, and a failover could "
     "lose it; name the replica there"
 )
-LAGGING = (
-    f"a replica is connected, but {NOT_SYNCHRONOUS} (if it only archives the log, grant "
-    "pg_read_all_stats to the loader's role, which can then tell)"
-)
+LAGGING = f"a replica is connected, but {NOT_SYNCHRONOUS}"
 NO_REPLICA = "an earlier commit is still waiting for the synchronous replica"
 ARCHIVER = (
-    "an archiver of the log confirms commits in the replica's place, so a failover could lose "
-    "them; name only the replica in synchronous_standby_names (without pg_read_all_stats, the "
-    "loader's role takes every archiver that the setting matches for one that confirms)"
+    "an archiver of the log confirms commits in a replica's place, so a failover could lose "
+    "them; name only replicas in synchronous_standby_names"
 )
 LOSES_COMMITS = (LAGGING, ARCHIVER)
 """With these, no load or key is confirmed."""
-BACKUPS = ("pg_basebackup", "barman_streaming_backup")
 STREAMS = (
-    "SELECT sync_state, application_name, application_name NOT IN"
-    " ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup')"
-    " AND (state IS NULL OR replay_lsn IS NOT NULL) AND NOT EXISTS"
+    "SELECT sync_state IN ('sync', 'quorum'), replay_lsn IS NOT NULL AND NOT EXISTS"
     " (SELECT 1 FROM pg_replication_slots WHERE active_pid = pid AND slot_type = 'logical')"
     " FROM pg_stat_replication"
 )
-"""And whether each could be promoted. An archiver replays nothing, but a plain role
-sees only names."""
+"""Whether each confirms commits, and whether it could be promoted. Without pg_read_all_stats a role
+sees neither, and only the nodes' marks show that a failover has lost commits."""
 OUR_SESSIONS = "FROM pg_stat_activity WHERE datname = current_database() AND usename = session_user"
+
+DEFAULTS = {
+    "target_session_attrs": "read-write",
+    "connect_timeout": str(CONNECT_S),
+    "tcp_user_timeout": str(DEAD_SERVER_MS),
+    "keepalives_idle": "1",
+    "keepalives_interval": "1",
+}
+"""For what the URL does not set."""
+
+Server = tuple[tuple[str, str], ...]
+"""The settings that name one server of a URL."""
+_failed_at: dict[Server, float] = {}
+"""The server that failed last is dialled last. So a silent one costs no connection its timeout,
+and a deposed primary that has not noticed does not hold the loader."""
 
 # Without an adapter, each `bytes` that is bound costs a failed search for one.
 sqlite3.register_adapter(bytes, bytearray)
-
-
-def archivers_suffice(setting: str, streams: Sequence[tuple[Any, ...]]) -> bool:
-    """Whether a commit may be confirmed by no replica, given the rows of `STREAMS`."""
-    counted = re.match(r"\s*(?:any|first)?\s*(\d+)\s*\(", setting.lower())
-    names = set(re.split(r'[\s,()"]+', setting.lower()))
-    # A backup comes and goes, so it queues behind a replica that is there. A quorum has no queue.
-    is_quorum = re.match(r"\s*any\s*\d", setting.lower())
-    queued = BACKUPS if not is_quorum and any(is_replica for *_, is_replica in streams) else ()
-    confirming = sum(
-        state in ("sync", "quorum")
-        if state
-        else bool(names & {"*", name.lower()}) and name not in queued
-        for state, name, is_replica in streams
-        if not is_replica
-    )
-    return confirming >= (int(counted[1]) if counted else 1)
 
 
 class StoreError(RingserveError):
@@ -96,6 +88,18 @@ class StoreError(RingserveError):
 
 class FileGoneError(RingserveError):
     """An open SQLite file was deleted or replaced, so all that rests on it must begin again."""
+
+
+def _servers_of(settings: dict[str, str]) -> list[Server]:
+    lists = {
+        key: settings[key].split(",") for key in ("host", "hostaddr", "port") if key in settings
+    }
+    count = max(map(len, lists.values()), default=1)
+    if len(lists.get("port", ())) == 1:
+        lists["port"] *= count
+    if any(len(values) != count for values in lists.values()):
+        raise RingserveError("the store's URL must have one port, or one for each host")
+    return [tuple((key, values[at]) for key, values in lists.items()) for at in range(count)]
 
 
 def _log_of(path: Path) -> Path:
@@ -109,8 +113,9 @@ class Database:
         self._idle_ms = idle_ms
         self._url = location if isinstance(location, str) else None
         self.path = location / f"{name}.sqlite" if isinstance(location, Path) else None
-        self.fails_over = False
-        """Once connected: whether the URL names several servers."""
+        self._servers: list[Server] = []
+        self._server: Server | None = None
+        """The one in use, or being dialled."""
         self.waiting_since: float | None = None
         """When the statement under way began. Any thread may read it."""
         self.tables_seen: set[str] = set()
@@ -125,6 +130,11 @@ class Database:
         self._gone: FileGoneError | None = None
         self._warnings: list[str] = []
         self._errors: tuple[type[Exception], ...] = (sqlite3.Error, OSError)
+
+    @property
+    def fails_over(self) -> bool:
+        """Once connected: whether the URL names several servers."""
+        return len(self._servers) > 1
 
     @contextmanager
     def transaction(self) -> Iterator[None]:
@@ -193,9 +203,9 @@ class Database:
             " current_setting('synchronous_standby_names')"
         )
         streams = self.execute(STREAMS)
-        if self.fails_over and archivers_suffice(synchronous, streams):
+        if self.fails_over and any(confirms and not replays for confirms, replays in streams):
             return ARCHIVER
-        if any(is_replica for *_, is_replica in streams) and not synchronous.strip():
+        if any(replays for _, replays in streams) and not synchronous.strip():
             return LAGGING
         if fsync == "off":
             return NO_FSYNC
@@ -203,6 +213,9 @@ class Database:
             return TORN_PAGES
         if self.fails_over and not synchronous.strip():
             return NOT_SYNCHRONOUS
+        following = sum(replays or confirms is None for confirms, replays in streams)
+        if following < (wanted := len(self._servers) - 1):
+            return f"the primary has {following} of its {wanted} replicas; bring the others back"
         return ""
 
     def lineage(self, table: str) -> int:
@@ -251,6 +264,7 @@ class Database:
 
     def abort(self) -> None:
         """From any thread: fail the statement that waits for a server. A disk cannot be left."""
+        self._note_failure()
         if waited_on := self._socket:
             with suppress(OSError):
                 waited_on.shutdown(socket.SHUT_RDWR)
@@ -329,31 +343,35 @@ class Database:
             raise
         return connection
 
+    def _note_failure(self) -> None:
+        if self._server:
+            _failed_at[self._server] = clock.now()
+
     def _noticed(self, notice: Any) -> None:
         self._warnings.append(notice.message_primary)
 
-    def _dial(self) -> Any:
-        try:
-            import psycopg
-        except ImportError as error:
-            raise RingserveError("for PostgreSQL, install ringserve's postgres extra") from error
+    def _connect(self) -> Any:
+        settings = DEFAULTS | store_url.settings(self._url or "")
+        import psycopg
+
         self._errors = (psycopg.Error, OSError)
-        try:
-            options = psycopg.conninfo.conninfo_to_dict(self._url or "")
-        except psycopg.Error:  # Its text would repeat the URL, and so any password.
-            raise RingserveError("the store is not a valid PostgreSQL URL") from None
-        self.fails_over = "," in f"{options.get('host')}{options.get('hostaddr')}"
-        self._connection = connection = psycopg.connect(
-            self._url or "",
-            autocommit=True,
-            client_encoding="utf8",  # Or a database in SQL_ASCII would give text as bytes.
-            target_session_attrs="read-write",
-            connect_timeout=CONNECT_S,
-            tcp_user_timeout=DEAD_SERVER_MS,
-            keepalives_idle=1,
-            keepalives_interval=1,
-            application_name=f"ringserve {self._name}",
-        )
+        self._servers = _servers_of(settings)
+        given_name = settings.get("application_name", "ringserve")[:MAX_NAME]
+        settings["application_name"] = f"{given_name} {self._name}"
+        settings["client_encoding"] = "utf8"  # Or a database in SQL_ASCII would give text as bytes.
+        failures = {}
+        for server in sorted(self._servers, key=lambda server: _failed_at.get(server, 0)):
+            self._server = server
+            try:
+                conninfo = psycopg.conninfo.make_conninfo("", **settings | dict(server))
+                return psycopg.connect(conninfo, autocommit=True)
+            except psycopg.OperationalError as error:
+                self._note_failure()
+                failures[server] = f"{':'.join(value for _, value in server)}: {error}"
+        raise psycopg.OperationalError("; ".join(failures[server] for server in self._servers))
+
+    def _dial(self) -> Any:
+        self._connection = connection = self._connect()
         self._socket = socket.socket(fileno=os.dup(connection.fileno()))
         connection.add_notice_handler(self._noticed)
         connection.execute("SET client_min_messages = warning")
@@ -363,8 +381,8 @@ class Database:
         # The server's own limit does not run while a client is paused in mid-message.
         connection.execute(
             f"SELECT pg_terminate_backend(pid) {OUR_SESSIONS} AND backend_xid IS NOT NULL"
-            " AND application_name = current_setting('application_name') AND wait_event_type ="
-            f" 'Client' AND state_change < now() - interval '{STALLED_MS} ms'"
+            f" AND application_name LIKE '% {self._name}' AND wait_event_type = 'Client'"
+            f" AND state_change < now() - interval '{STALLED_MS} ms'"
         )
         # Binding a key relies on seeing what another transaction has just committed.
         connection.execute("SET default_transaction_isolation = 'read committed'")

@@ -92,12 +92,13 @@ class Network:
             enter(self._router)
 
     @contextmanager
-    def cut(self, machine, *, sent=True, received=True):
-        """Drop its packets to other machines, or from them. The router still reaches it."""
+    def cut(self, machine, *, sent=True, received=True, port=None):
+        """Drop its packets to or from other machines, or a port's. The router still reaches it."""
         others = [other for other in self._machines if other != machine]
         paths = [(machine, other) for other in others if sent]
         paths += [(other, machine) for other in others if received]
-        rules = [f"iif {source} to {self.address(target)} blackhole" for source, target in paths]
+        ends = [f"ipproto tcp {end} {port}" for end in ("sport", "dport")] if port else [""]
+        rules = [f"iif {a} to {self.address(b)} {end} blackhole" for a, b in paths for end in ends]
         _ip(*(f"rule add {rule}" for rule in rules))
         try:
             yield

@@ -239,16 +239,16 @@ def test_a_backup_of_a_damaged_file_fails(journal, damage):
         back_up(journal.parent)
 
 
-@pytest.mark.parametrize("role", ["ringserve", "plain"])
-def test_an_archiver_does_not_pass_for_the_synchronous_replica(role):
+@pytest.mark.parametrize("names", ["*", "ANY 1 (*)"])
+def test_an_archiver_does_not_pass_for_the_synchronous_replica(names):
     with closing(Postgres()) as server:
-        server.execute("CREATE ROLE plain LOGIN")
-        set_on(server, "synchronous_standby_names", "*")
+        server.execute("CREATE ROLE stats LOGIN IN ROLE pg_read_all_stats")
+        set_on(server, "synchronous_standby_names", names)
         (folder := server._root / "archive").mkdir()
         folder.chmod(0o777)
         argv = [server._bin / "pg_receivewal", "--synchronous", "-D", folder]
-        url = server.url("postgres", server).replace("ringserve@", f"{role}@")
-        in_step = "SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'"
+        url = server.url("postgres", server).replace("ringserve@", "stats@")
+        in_step = "SELECT 1 FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum')"
         with subprocess.Popen([*argv, "-d", server.url("postgres")], **server._user) as archiver:
             try:
                 wait_for(lambda: server.execute(in_step), "the archiver")
@@ -256,29 +256,3 @@ def test_an_archiver_does_not_pass_for_the_synchronous_replica(role):
                     keys.bind(BIND, time.time())
             finally:
                 archiver.kill()
-
-
-REPLICA, ARCHIVER = ("walreceiver", True), ("pg_receivewal", False)
-
-
-@pytest.mark.parametrize(
-    ("setting", "streams", "safe"),
-    [
-        ("*", [(None, *REPLICA), (None, *ARCHIVER)], False),
-        ("FIRST 1 (walreceiver, pg_receivewal)", [(None, *ARCHIVER)], False),
-        ("walreceiver", [(None, *REPLICA), (None, *ARCHIVER)], True),
-        ("*", [(None, *REPLICA), (None, "pg_basebackup", False)], True),
-        ("ANY 1 (*)", [(None, *REPLICA), (None, "pg_basebackup", False)], False),
-        ("ANY 1 (walreceiver)", [(None, *REPLICA), (None, "pg_basebackup", False)], True),
-        ("*", [("sync", *REPLICA), ("potential", *ARCHIVER)], True),
-        (
-            "ANY 1 (*)",
-            [("quorum", *REPLICA), ("quorum", *ARCHIVER)],
-            False,
-        ),
-        ("ANY 2 (walreceiver, pg_receivewal)", [("quorum", *REPLICA), ("quorum", *ARCHIVER)], True),
-        ('any 2("walreceiver",pg_receivewal)', [(None, *REPLICA), (None, *ARCHIVER)], True),
-    ],
-)
-def test_commits_are_unsafe_if_archivers_alone_may_confirm_them(setting, streams, safe):
-    assert sql.archivers_suffice(setting, streams) != safe

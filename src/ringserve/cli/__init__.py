@@ -12,7 +12,7 @@ import signal
 import sys
 from typing import NoReturn
 
-from ringserve import __version__
+from ringserve import __version__, store_url
 from ringserve.cli.terminal import json_results, plain, show_result
 from ringserve.errors import OptionError, RingserveError
 from ringserve.plan.values import suggestion
@@ -23,6 +23,7 @@ COMMANDS = {
     "recover": "rebuild a lost journal from the agents",
     "backup": "copy a running cluster's store",
     "credentials": "export or rotate the cluster's credentials",
+    "store": "set up and run a replicated store",
     "loader": "run a loader",
     "agent": "run a host's agent",
     "gateway": "run an HTTP gateway",
@@ -61,6 +62,7 @@ class TimedOut(KeyboardInterrupt):
 
 class _Parser(argparse.ArgumentParser):
     def error(self, message: str) -> NoReturn:
+        message = store_url.without_passwords(message)
         if "--json" in sys.argv:
             show_result(True, {"error": message})
         super().error(message)
@@ -71,6 +73,7 @@ def _time_out(*_: object) -> NoReturn:
 
 
 def _fail(args: argparse.Namespace, message: str, status: int) -> NoReturn:
+    message = store_url.without_passwords(message)
     if "--json" in sys.argv and not json_results:
         show_result(True, {"error": message, **args.known_so_far})
     print("\n".join(map(plain, f"ringserve: {message}".split("\n"))), file=sys.stderr)

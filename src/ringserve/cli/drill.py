@@ -13,6 +13,7 @@ from dataclasses import asdict
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from ringserve import store_url
 from ringserve.cli import options
 from ringserve.cli.terminal import say, show_result
 from ringserve.errors import OptionError, RingserveError
@@ -57,7 +58,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="reload, reset and move, and judge whether memory, descriptors and disk level off",
     )
-    add("--store", metavar="URL", help="an empty PostgreSQL database: adds a standby loader")
+    add(
+        "--store",
+        type=store_url.from_command_line,
+        metavar="URL",
+        help="an empty PostgreSQL database: adds a standby loader",
+    )
     add("--out", type=Path, metavar="DIR", help="for the results (default: a new drill-* folder)")
     options.add_json(parser)
     apart = parser.add_argument_group("with a cluster on other machines, and no faults injected")
@@ -170,7 +176,8 @@ def _drill(args: argparse.Namespace) -> None:
     if args.soak:
         os.environ.update(SOAK_BOUNDS)
     up: list[object] = ["--gateways", 1 if args.soak else 2]
-    up += ["--store", args.store, "--loaders", 2] if args.store else []
+    if args.store:
+        up += ["--store", store_url.in_file(args.store, cluster.root), "--loaders", 2]
     kinds = [kind for kind in args.faults if not (args.store and kind == "old-disk-loader")]
 
     def tell(at_s: float, strike: Strike) -> None:

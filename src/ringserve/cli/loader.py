@@ -7,6 +7,7 @@ import os
 from functools import partial
 from pathlib import Path
 
+from ringserve import store_url
 from ringserve.cli import options
 from ringserve.cluster import Cluster
 from ringserve.errors import RingserveError
@@ -24,13 +25,16 @@ log = logging.getLogger(__name__)
 def add_store(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--store",
+        type=store_url.from_command_line,
         metavar="URL",
-        help="a PostgreSQL URL (default: $RINGSERVE_STORE, or SQLite in the loader's state folder)",
+        help="a PostgreSQL URL, or @FILE for one in a file "
+        "(default: $RINGSERVE_STORE, or SQLite in the loader's state folder)",
     )
 
 
 def location(args: argparse.Namespace) -> str | Path:
-    return args.store or os.environ.get("RINGSERVE_STORE") or options.state_dir(args, "loader")
+    url = args.store or store_url.read(os.environ.get("RINGSERVE_STORE", ""))
+    return url or options.state_dir(args, "loader")
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -12,10 +12,11 @@ from pathlib import Path
 
 import msgspec
 
+from ringserve import store_url
 from ringserve.backends.interface import Pin
 from ringserve.cli import options
 from ringserve.cli.client import Client
-from ringserve.cli.local import start
+from ringserve.cli.local import replicas, start
 from ringserve.cli.local.example import write_example
 from ringserve.cli.local.layout import Memory, lay_out
 from ringserve.cli.local.processes import Listing, Node, Processes, dismiss_keepers, trim_logs
@@ -61,12 +62,23 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--api-keys", type=Path, metavar="FILE", help='TOML, with one `tenant = "key"` a line'
     )
-    parser.add_argument("--store", metavar="URL", help="keep the journal in this PostgreSQL")
+    stores = parser.add_mutually_exclusive_group()
+    stores.add_argument(
+        "--replicated",
+        action="store_true",
+        help="run a production cluster's store: three loaders on three PostgreSQL servers",
+    )
+    stores.add_argument(
+        "--store",
+        type=store_url.from_command_line,
+        metavar="URL",
+        help="keep the journal in this PostgreSQL",
+    )
     parser.add_argument(
         "--loaders",
         type=options.whole_number(1, 16),
         metavar="N",
-        help="with --store: one leads and the others stand by (default: 1)",
+        help="with PostgreSQL: one leads and the others stand by (default: 1, or 3 if replicated)",
     )
     parser.add_argument(
         "--encrypt-rows",
@@ -86,6 +98,7 @@ def run(args: argparse.Namespace) -> None:
     (folder / "nodes.json").unlink(missing_ok=True)
     given = read_plan(args.plan) if args.plan else None
     memory = Memory.read(folder)
+    members = replicas.lay_out(args, folder, memory)
     memory.store = args.store or memory.store
     memory.api_keys = str(args.api_keys.absolute()) if args.api_keys else memory.api_keys
     if memory.api_keys:
@@ -97,9 +110,8 @@ def run(args: argparse.Namespace) -> None:
     raise_file_limit()
     hosts = [host for ring in given[0].rings for host in ring.hosts + ring.standby] if given else []
     nodes, reservations = lay_out(args, folder, memory, hosts)
-    start.settle_folder(folder, nodes, memory)
     try:
-        asyncio.run(_supervise(args, folder, memory, nodes, given))
+        asyncio.run(_supervise(args, folder, memory, nodes + members, given))
     finally:
         (folder / "nodes.json").unlink(missing_ok=True)
         for reservation in reservations:
@@ -120,12 +132,26 @@ async def _supervise(
 
     async def come_up() -> None:
         try:
+            if members := [node for node in nodes if node.role in replicas.ROLES]:
+                announce_start()
+                processes.start(members)
+                await replicas.wait_if_new(folder, memory)
+            start.settle_folder(folder, nodes, memory)
+            if not members:
+                announce_start()
+            processes.start([node for node in nodes if node not in members])
             client = Client(folder, patient=True, quiet_s=STARTING_S)
             await start.load_or_resume(client, memory, given, nodes)
             _announce(args, folder, memory, nodes, await start.wait_until_serving(client, nodes))
         except Exception:
             stop.set()
             raise
+
+    def announce_start() -> None:
+        roles = [node.role for node in nodes]
+        nouns = {role: replicas.ROLES.get(role, role) for role in roles}
+        counts = ", ".join(count(roles.count(role), noun) for role, noun in nouns.items())
+        say(f"starting {counts}; their logs are under {folder}")
 
     def ended(node: Node, code: int) -> None:
         if code < 0:
@@ -148,21 +174,17 @@ async def _supervise(
             loop.add_signal_handler(number, handler)
 
     on_signals(interrupted)
-    cluster_id = Cluster(folder).id
     processes = Processes(ended)
     coming_up = asyncio.create_task(come_up())
     trimming = asyncio.create_task(trim_logs(nodes))
     try:
-        roles = [node.role for node in nodes]
-        counts = ", ".join(count(roles.count(role), role) for role in dict.fromkeys(roles))
-        say(f"starting {counts}; their logs are under {folder}")
-        processes.start(nodes)
         await stop.wait()
     finally:
         coming_up.cancel()
         trimming.cancel()
         await processes.stop(nodes, hurry)
-        dismiss_keepers(cluster_id, nodes)
+        with suppress(RingserveError):  # The cluster may not have been made.
+            dismiss_keepers(Cluster(folder).id, nodes)
     if early_deaths:
         raise RingserveError(early_deaths[0])
     with suppress(asyncio.CancelledError):

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from ringserve import store_url
 from ringserve.cli.local.ports import FAR_HOST, HOST, reserve
 from ringserve.cli.local.processes import Node
 from ringserve.errors import RingserveError
@@ -80,9 +81,9 @@ def lay_out(
 
 def _names(args: argparse.Namespace, memory: Memory, hosts: Iterable[str]) -> Names:
     before = {role: memory.ports.get(role, {}) for role in ("loader", "agent", "gateway")}
-    standbys = (args.loaders or len(before["loader"]) or 1) - 1
+    standbys = (args.loaders or len(before["loader"]) or (3 if args.replicated else 1)) - 1
     if standbys and not memory.store:
-        raise RingserveError("standby loaders need PostgreSQL: give --store URL with --loaders")
+        raise RingserveError("standby loaders need PostgreSQL: add --replicated or --store URL")
     loaders = ["loader", *(f"loader{number + 2}" for number in range(standbys))]
     gateways = args.gateways or len(before["gateway"]) or 1
     return {
@@ -126,7 +127,8 @@ def _node(folder: Path, role: str, name: str, host: str, memory: Memory) -> Node
     if role == "loader":
         monitor = f"{HOST}:{memory.ports['monitor'][name]}"
         node.monitor = f"http://{monitor}"
-        argv += ["--monitor", monitor, *(["--store", memory.store] if memory.store else [])]
+        argv += ["--monitor", monitor]
+        argv += ["--store", store_url.in_file(memory.store, folder)] if memory.store else []
     if role == "gateway" and memory.api_keys:
         argv += ["--api-keys", memory.api_keys]
     return node

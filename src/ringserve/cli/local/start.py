@@ -186,7 +186,7 @@ def _digests(plan: Plan, pin: Pin) -> Iterator[str]:
 
 
 def _all_joined(status: Status, nodes: list[Node]) -> bool:
-    expected = {(node.role, node.name) for node in nodes if node.role != "loader"}
+    expected = {(node.role, node.name) for node in nodes if node.role in ("agent", "gateway")}
     return expected <= {(row.role, row.name) for row in status.nodes if row.connected}
 
 

@@ -1,0 +1,1 @@
+"""The store of a production cluster: three PostgreSQL servers, which Patroni fails over on etcd."""

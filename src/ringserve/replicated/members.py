@@ -1,0 +1,114 @@
+"""Runs a member's etcd, or its Patroni and PostgreSQL, and leaves none of their processes."""
+
+import fcntl
+import importlib.util
+import os
+import pwd
+import shutil
+import signal
+import subprocess
+import sys
+import sysconfig
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+
+from ringserve.errors import RingserveError
+from ringserve.files import make_folder
+from ringserve.replicated.etcd import rejoin
+from ringserve.stage.linux import adopt_orphans
+
+PACKAGES = {"etcd": "etcd-server", "initdb": "postgresql", "setpriv": "util-linux"}
+
+
+def check_installed() -> None:
+    missing = [
+        f"`{program}` (Debian's package {package})"
+        for program, package in PACKAGES.items()
+        if not shutil.which(program, path=_search_path())
+    ]
+    if not all(map(importlib.util.find_spec, ("patroni", "etcd", "psycopg"))):
+        missing.append("Patroni (ringserve's extra `replicated`)")
+    if missing:
+        raise RingserveError(f"a replicated store needs {', '.join(missing)}")
+
+
+def _search_path() -> str:
+    """Debian keeps the server's programs off the PATH, in a folder for each version."""
+    versions = Path("/usr/lib/postgresql").glob("*/bin")
+    newest_first = sorted(versions, key=lambda folder: -float(folder.parent.name))
+    folders = [sysconfig.get_path("scripts"), *os.get_exec_path(), *map(str, newest_first)]
+    return os.pathsep.join(folders)
+
+
+def run_etcd(folder: Path, state_dir: Path) -> int:
+    lines = (folder / "etcd.env").read_text().splitlines()
+    settings = dict(line.split("=", 1) for line in lines if line.startswith("ETCD_"))
+    lock = _take(state_dir)
+    settings["ETCD_DATA_DIR"] = str(state_dir / "data")
+    settings["ETCD_INITIAL_CLUSTER_STATE"] = "existing" if rejoin(settings) else "new"
+    return _run(["etcd"], settings, state_dir, lock)
+
+
+def run_postgres(folder: Path, state_dir: Path) -> int:
+    initdb = shutil.which("initdb", path=_search_path())
+    assert initdb
+    settings = {
+        "PATRONI_POSTGRESQL_BIN_DIR": str(Path(initdb).resolve().parent),
+        "PATRONI_POSTGRESQL_DATA_DIR": str(state_dir / "data"),
+        "PATRONI_POSTGRESQL_PGPASS": str(state_dir / "pgpass"),
+    }
+    argv = [sys.executable, "-P", "-m", "patroni", str(folder / "patroni.yml")]
+    return _run(argv, settings, state_dir, _take(state_dir))
+
+
+def _take(state_dir: Path) -> int:
+    """Lock the folder. The program inherits the lock, so its successor waits while it stops."""
+    make_folder(state_dir)
+    lock = os.open(state_dir, os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    return lock
+
+
+def _run(argv: list[str], settings: Mapping[str, str], state_dir: Path, lock: int) -> int:
+    # Variables that are meant for another etcd, Patroni or PostgreSQL would override the files.
+    environment = {
+        name: value
+        for name, value in os.environ.items()
+        if not name.startswith(("ETCD", "PATRONI", "PG")) and not name.lower().endswith("_proxy")
+    }
+    environment |= {**settings, "PATH": _search_path(), "HOME": str(state_dir)}
+    adopt_orphans()  # Patroni detaches the server.
+    argv = ["setpriv", "--pdeathsig", "TERM", *_leave_root(state_dir), *argv]
+    program = subprocess.Popen(argv, env=environment, pass_fds=[lock], process_group=0)
+    for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+        signal.signal(number, lambda number, _: os.kill(program.pid, number))
+    while (ended := os.wait())[0] != program.pid:
+        pass
+    # Without its Patroni, a primary would go on as one after another had been promoted.
+    with suppress(ChildProcessError):
+        while True:
+            for child in psutil.Process().children():
+                child.kill()
+            os.wait()
+    status = os.waitstatus_to_exitcode(ended[1])
+    return status if status >= 0 else 128 - status
+
+
+def _leave_root(state_dir: Path) -> list[str]:
+    """PostgreSQL does not run as root. The options for `setpriv` that make it `nobody`.
+
+    It can then write only to its folder. It keeps root's right to read, since that folder, and
+    Python itself, may lie where only root can reach.
+    """
+    if os.geteuid():
+        return []
+    user = pwd.getpwnam("nobody")
+    subprocess.run(["chown", "-R", f"{user.pw_uid}:{user.pw_gid}", state_dir], check=True)
+    options = [f"--reuid={user.pw_uid}", f"--regid={user.pw_gid}", "--clear-groups"]
+    options += ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
+    if subprocess.run(["setpriv", *options, "true"]).returncode:
+        raise RingserveError("PostgreSQL does not run as root; run this as an ordinary user")
+    return options
