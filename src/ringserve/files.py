@@ -6,18 +6,14 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
 
 from ringserve.errors import RingserveError
-from ringserve.writers import Writers
 
 REREAD_S = 0.5
 LOOK_S = 0.1
-WRITER_S = 5.0
-LIKELY_WRITER_S = 60.0
 SETTLED_LOOKS = 7
-"""A file that has looked the same so often is no longer being saved. That is under a second."""
+"""A file that has looked the same so often is no longer being saved. That takes 0.6 s."""
 
 log = logging.getLogger(__name__)
 
@@ -76,37 +72,28 @@ def keep_reading(read: Callable[[], None], every_s: float = REREAD_S) -> None:
 class Watch:
     """Takes up a changed file once it has settled, since a half-saved one may well be valid."""
 
-    def __init__(self, path: Path, in_use: object, what: str) -> None:
-        self._path = path
-        self.writers = Writers(path)
+    def __init__(self, in_use: object, what: str) -> None:
+        self.problem = ""
+        """Why the file, as it last settled, is not in use."""
         self._in_use = self._seen = in_use
         self._what = what
         self._looks = 0
 
     def look(self, found: object, take: Callable[[], None]) -> None:
         """Call every `LOOK_S`. If `take` raises `RingserveError`, it is tried again later."""
-        self.writers.look()
         self._looks = self._looks + 1 if found == self._seen else 1
         self._seen = found
-        if found != self._in_use and self._looks % SETTLED_LOOKS == 0:
-            try:
+        if self._looks % SETTLED_LOOKS:
+            return
+        try:
+            if found != self._in_use:
                 take()
                 self._in_use = found
-            except RingserveError as error:
-                if self._looks == SETTLED_LOOKS:
-                    log.error("keeping the old %s: %s", self._what, error)
-
-    def check_saved(self) -> None:
-        """Raise if the file is open for writing.
-
-        A writer may never close it, so only an empty file is waited for beyond `WRITER_S`.
-        One that is only likely may not exist, and must not put off a revocation for ever.
-        """
-        with suppress(OSError):
-            waited_s = self._looks * LOOK_S
-            is_open = self.writers.any(or_likely=waited_s < LIKELY_WRITER_S)
-            if is_open and (waited_s < WRITER_S or not self._path.stat().st_size):
-                raise RingserveError(f"{self._path} is still open for writing")
+            self.problem = ""
+        except RingserveError as error:
+            if self.problem != str(error):
+                log.error("keeping the old %s: %s", self._what, error)
+            self.problem = str(error)
 
 
 def sync_folder(folder: Path) -> None:

@@ -4,13 +4,12 @@ import os
 import threading
 from contextlib import suppress
 from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 
 from ringserve.api.errors import ApiError
 from ringserve.errors import RingserveError
-from ringserve.files import LIKELY_WRITER_S, LOOK_S, SETTLED_LOOKS, WRITER_S, keep_reading
+from ringserve.files import SETTLED_LOOKS, keep_reading
 from ringserve.gateway.tenants import ApiKeys, Budget
 from ringserve.proof.local import HANG_S
 from ringserve.protocol.sessions import Share
@@ -39,28 +38,6 @@ def test_a_tenant_s_table_gives_its_weight_and_limits(tmp_path):
     assert keys.shares == {"ann": Share(), "bob": Share(3, 20, 9000), "cy": Share()}
 
 
-@pytest.mark.parametrize(
-    "data",
-    [
-        b'[a]\nkey = "secret"\nweight = 0',
-        b'[a]\nkey = "secret"\nwieght = 2',
-        b"[a]\nweight = 2",
-        b'"(ringserve)" = "secret"',
-        b'[a]\nkey = "k"\nsessions = "secret"',
-        b"",
-        b"a = secret",
-        b'a = ""',
-        b"a = 5",
-        b'a = "secret"\nb = "secret"',
-        b'[a]\nb = "secret"',
-    ],
-)
-def test_a_bad_file_is_refused_without_quoting_a_key(tmp_path, data):
-    with pytest.raises(RingserveError, match=r"keys\.toml") as caught:
-        keys_from(tmp_path, data)
-    assert "secret" not in str(caught.value)
-
-
 def look(watched, times=SETTLED_LOOKS):
     for _ in range(times):
         watched.refresh()
@@ -81,15 +58,6 @@ def test_a_half_saved_or_missing_file_changes_nothing(tmp_path):
     assert keys.tenant(b"Bearer new") == "a"
     with pytest.raises(ApiError):
         keys.tenant(b"Bearer old")
-
-
-@pytest.mark.parametrize("left", ["", '# a = "leaked"\n'])
-def test_removing_the_only_key_revokes_it(tmp_path, left):
-    keys = keys_from(tmp_path, b'a = "leaked"')
-    (tmp_path / "keys.toml").write_text(left)
-    look(keys)
-    with pytest.raises(ApiError):
-        keys.tenant(b"Bearer leaked")
 
 
 def test_no_error_ends_the_rereading_of_a_file():
@@ -141,157 +109,6 @@ def test_floods_leave_room_for_the_next_tenant():
     budget.take("c", 1000)
 
 
-@pytest.fixture(params=["owner", "reader"])
-def either_user(request, monkeypatch):
-    """Linux gives a lease only to a file's owner."""
-    if request.param == "reader":
-        monkeypatch.setattr("fcntl.fcntl", Mock(side_effect=PermissionError))
-
-
-@pytest.mark.usefixtures("either_user")
-@pytest.mark.parametrize("is_new", [False, True])
-def test_a_file_that_is_still_open_for_writing_changes_nothing(tmp_path, is_new):
-    keys = keys_from(tmp_path, b'a = "old"')
-    if is_new:
-        (tmp_path / "keys.toml").unlink()
-    with (tmp_path / "keys.toml").open("w") as file:
-        look(keys, 3 * SETTLED_LOOKS)
-        assert keys.tenant(b"Bearer old") == "a"
-        file.write('a = "new"')
-    look(keys)
-    assert keys.tenant(b"Bearer new") == "a"
-
-
-@pytest.mark.usefixtures("either_user")
-def test_no_gateway_s_read_hides_a_new_file_s_writer_from_another(tmp_path):
-    path = tmp_path / "keys.toml"
-    gateways = [keys_from(tmp_path, b'a = "old"'), ApiKeys(path), ApiKeys(path)]
-    path.unlink()
-    with path.open("w"):
-        for keys in gateways * 3 * SETTLED_LOOKS:
-            keys.refresh()
-        assert [keys.tenant(b"Bearer old") for keys in gateways] == ["a"] * 3
-
-
-@pytest.mark.parametrize("written", ["", 'b = "half"'])
-@pytest.mark.parametrize("truncates_first", [False, True])
-def test_readers_whose_opens_are_merged_hide_no_writer(
-    tmp_path, monkeypatch, written, truncates_first
-):
-    monkeypatch.setattr("fcntl.fcntl", Mock(side_effect=PermissionError))
-    keys, path = keys_from(tmp_path, b'a = "old"'), tmp_path / "keys.toml"
-    early = path.open()  # Its close is one too many, as is that of a reader whose open was merged.
-    path.open("a").close()
-    if truncates_first:
-        os.truncate(path, 0)
-    with path.open("a" if truncates_first else "w") as file:
-        print(written, end="", file=file, flush=True)
-        look(keys, 2 * truncates_first)
-        early.close()
-        look(keys, 3 * SETTLED_LOOKS)
-        assert keys.tenant(b"Bearer old") == "a"
-    look(keys)
-    with pytest.raises(ApiError):
-        keys.tenant(b"Bearer old")
-
-
-READER_STAYS = pytest.mark.xfail(strict=True, reason="an open does not say whether it is to write")
-
-
-@pytest.mark.parametrize(
-    ("open_s", "closes", "within_s"),
-    [
-        (0.5, True, 1),
-        (0, True, LIKELY_WRITER_S + 1),
-        pytest.param(0.5, False, 1, marks=READER_STAYS),
-    ],
-)
-def test_a_file_that_is_emptied_beside_a_reader_revokes(
-    tmp_path, monkeypatch, open_s, closes, within_s
-):
-    monkeypatch.setattr("fcntl.fcntl", Mock(side_effect=PermissionError))
-    keys, path = keys_from(tmp_path, b'a = "old"'), tmp_path / "keys.toml"
-    with path.open() as reader:
-        look(keys, round(open_s / LOOK_S))
-        os.truncate(path, 0)
-        look(keys, 3)
-        if closes:
-            reader.close()
-        look(keys, round(within_s / LOOK_S))
-        with pytest.raises(ApiError):
-            keys.tenant(b"Bearer old")
-
-
-def test_a_new_file_s_writer_is_waited_for_though_it_sets_the_mode(tmp_path, monkeypatch):
-    monkeypatch.setattr("fcntl.fcntl", Mock(side_effect=PermissionError))
-    keys, path = keys_from(tmp_path, b'a = "old"'), tmp_path / "keys.toml"
-    path.unlink()
-    with path.open("w"):
-        path.read_bytes()
-        while (found := path.stat()).st_ctime_ns == found.st_mtime_ns:
-            path.chmod(0o644)
-        look(keys, 3 * SETTLED_LOOKS)
-        assert keys.tenant(b"Bearer old") == "a"
-
-
-SECOND_WRITER = pytest.mark.xfail(strict=True, raises=ApiError, reason="a close names no opener")
-
-
-@pytest.mark.parametrize("other", ["r", pytest.param("a", marks=SECOND_WRITER)])
-def test_no_other_program_hides_the_writer_of_another_user_s_file(tmp_path, monkeypatch, other):
-    monkeypatch.setattr("fcntl.fcntl", Mock(side_effect=PermissionError))
-    keys, path = keys_from(tmp_path, b'a = "old"'), tmp_path / "keys.toml"
-    path.unlink()
-    with path.open("w"):
-        path.open(other).close()
-        look(keys, 3 * SETTLED_LOOKS)
-        assert keys.tenant(b"Bearer old") == "a"
-
-
-@pytest.mark.usefixtures("either_user")
-@pytest.mark.parametrize("way", ["truncate", "rename", "link", "touch", "hard link"])
-def test_a_revocation_with_no_writer_left_counts_at_once(tmp_path, way):
-    keys = keys_from(tmp_path, b'a = "old"')
-    path, new = tmp_path / "keys.toml", tmp_path / "new"
-    if way == "truncate":
-        os.truncate(path, 0)
-        look(keys)
-    elif way in ("touch", "hard link"):
-        path.unlink()
-        new.touch()
-        path.touch() if way == "touch" else os.link(new, path)
-        look(keys)
-    else:
-        (tmp_path / "empty").touch()
-        (os.link if way == "rename" else os.symlink)(tmp_path / "empty", new)
-        with path.open("w"):
-            look(keys)
-            new.replace(path)
-            look(keys)
-    with pytest.raises(ApiError):
-        keys.tenant(b"Bearer old")
-
-
-@pytest.mark.usefixtures("either_user")
-@pytest.mark.parametrize(("written", "key"), [('a = "new"', b"new"), ("", b"old")])
-def test_a_writer_that_never_closes_the_file_delays_only_an_empty_one_for_good(
-    tmp_path, written, key
-):
-    keys = keys_from(tmp_path, b'a = "old"')
-    with (tmp_path / "keys.toml").open("w") as file:
-        print(written, end="", file=file, flush=True)
-        look(keys, round(WRITER_S / LOOK_S) + SETTLED_LOOKS)
-        assert keys.tenant(b"Bearer " + key) == "a"
-
-
-@pytest.mark.xfail(strict=True, reason="it looks just like the removal of the only tenant's key")
-def test_a_file_that_a_failed_command_left_empty_changes_nothing(tmp_path):
-    keys = keys_from(tmp_path, b'a = "old"')
-    (tmp_path / "keys.toml").write_bytes(b"")
-    look(keys)
-    assert keys.tenant(b"Bearer old") == "a"
-
-
 def test_keys_from_a_pipe_are_read_once_and_kept():
     reader, writer = os.pipe()
     with open(reader), open(writer, "w") as file:
@@ -300,3 +117,82 @@ def test_keys_from_a_pipe_are_read_once_and_kept():
         keys = ApiKeys(Path(f"/dev/fd/{reader}"))
         look(keys, 3 * SETTLED_LOOKS)
     assert keys.tenant(b"Bearer k") == "a"
+
+
+@pytest.mark.parametrize(
+    ("lines", "line"),
+    [
+        (b'[a]\nkey = "secret"\nweight = 0', 3),
+        (b'[a]\nkey = "secret"\nwieght = 2', 3),
+        (b'[b]\nkey = "k"\nweight = 1\n[a]\nkey = "secret"\nweight = 0', 6),
+        (b'a = {key = "secret", wieght = 2}', 1),
+        (b'a.key = "k"\na.secret = 2', 2),
+        (b"[a]\nweight = 2", 1),
+        (b'"(ringserve)" = "secret"', 1),
+        (b'[a]\nkey = "k"\nsessions = "secret"', 3),
+        (b"a = secret", 1),
+        (b'a = "secret', 1),
+        (b'a = "\xff"', 1),
+        (b'a = ""', 1),
+        (b"secret = 5", 1),
+        (b"[secret]\n[secret]", 2),
+        (b'a = "secret"\nb = "secret"', 2),
+        (b'[a]\nb = "secret"', 2),
+    ],
+)
+def test_a_bad_file_is_refused_by_its_line_and_never_quoted(tmp_path, lines, line):
+    with pytest.raises(RingserveError, match=rf"keys\.toml, line {line + 2}: ") as caught:
+        keys_from(tmp_path, b'\xef\xbb\xbf# a = 1\r\nother = "key"\r\n' + lines)
+    assert "secret" not in str(caught.value)
+
+
+def test_no_gateway_starts_on_an_empty_file(tmp_path):
+    with pytest.raises(RingserveError, match=r"keys\.toml: it is empty"):
+        keys_from(tmp_path, b"")
+
+
+@pytest.mark.parametrize("way", ["in place", "by a writer that stays", "rename", "link"])
+def test_a_file_with_only_a_comment_revokes_every_key_however_it_is_saved(tmp_path, way):
+    keys, path = keys_from(tmp_path, b'a = "leaked"'), tmp_path / "keys.toml"
+    (tmp_path / "new").write_text(comment := '# a = "leaked"\n')
+    with path.open(), path.open("w") as file:
+        if way in ("rename", "link"):
+            (os.link if way == "rename" else os.symlink)(tmp_path / "new", tmp_path / "next")
+            (tmp_path / "next").replace(path)
+        else:
+            print(comment, file=file, flush=True)
+        if way == "in place":
+            file.close()
+        look(keys)
+        for each in (keys, ApiKeys(path)):
+            with pytest.raises(ApiError):
+                each.tenant(b"Bearer leaked")
+    assert (keys.status.keys, keys.status.problem) == (0, "")
+
+
+@pytest.mark.parametrize(
+    ("left", "why"), [("", "it is empty"), ("a =", "line 1"), (None, "No such")]
+)
+@pytest.mark.parametrize("mended", ["old", "new"])
+def test_a_file_that_a_failed_command_left_is_a_problem_until_it_is_mended(
+    tmp_path, left, why, mended
+):
+    keys, path = keys_from(tmp_path, b'a = "old"'), tmp_path / "keys.toml"
+    path.unlink() if left is None else path.write_text(left)
+    look(keys, SETTLED_LOOKS - 1)
+    assert not keys.status.problem
+    look(keys, 2 * SETTLED_LOOKS)
+    assert keys.tenant(b"Bearer old") == "a" and why in keys.status.problem
+    path.write_text(f'a = "{mended}"')
+    look(keys)
+    assert keys.tenant(f"Bearer {mended}".encode()) == "a" and not keys.status.problem
+
+
+def test_files_differ_by_what_they_allow_and_not_by_their_spelling(tmp_path):
+    def digest(text):
+        return keys_from(tmp_path, text).status.digest
+
+    first = digest(b'a = ["k1", "k2"]\nb = "k3"')
+    assert first == digest(b'# ours\nb = "k3"\n[a]\nkey = ["k2", "k1"]\nweight = 1')
+    for other in (b'"k4"', b'{key = "k3", weight = 2}', b'{key = "k3", monitor = true}'):
+        assert first != digest(b'a = ["k1", "k2"]\nb = ' + other)

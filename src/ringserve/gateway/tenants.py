@@ -1,7 +1,8 @@
 """Who a client is, and how much of the gateway and of each ring it may have.
 
-- A keys file that is broken or still being saved changes nothing, so an edit locks nobody out. One
-  that is left with no tenant is neither, and revokes every key.
+- The keys file is judged by its content alone, once that is steady. One that is missing, broken or
+  of zero bytes, as a failed command leaves it, changes nothing. Any other is obeyed.
+- No error quotes the file. A key may stand anywhere in a broken one, even as a name.
 - The more of the gateway's memory or connections is in use, the less one tenant may hold. So a
   flood is refused while there is still room for other tenants.
 """
@@ -9,7 +10,9 @@
 import logging
 import re
 import tomllib
+from codecs import BOM_UTF8
 from collections import Counter
+from dataclasses import dataclass
 from hashlib import sha256
 from pathlib import Path
 from typing import Annotated, Any
@@ -20,6 +23,7 @@ from msgspec import Meta, Struct
 from ringserve.api.errors import ApiError
 from ringserve.errors import RingserveError
 from ringserve.files import Watch
+from ringserve.protocol.api_keys import KeysFile
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.sessions import Share
 
@@ -30,16 +34,17 @@ REQUEST_BYTES = 8 << 10
 """What a request is charged besides its own bytes."""
 GREED = 4
 """A tenant may hold this many times what is free. So one alone leaves a fifth for the others."""
+_ADVICE = 'write tenant = "key"'
 
 log = logging.getLogger(__name__)
 
 
-class Tenant(Struct, frozen=True, forbid_unknown_fields=True):
+class Tenant(Struct, frozen=True):
     """A tenant's table in the keys file."""
 
     key: Any
     """One key, or a list of them while one is replaced."""
-    weight: Annotated[float, Meta(ge=0.001, le=1000)] = 1
+    weight: Annotated[float, Meta(ge=0.001, le=1000)] = 1.0
     sessions: Annotated[int, Meta(ge=1, le=1 << 31)] | None = None
     cache_rows: Annotated[int, Meta(ge=1, le=1 << 48)] | None = None
     monitor: bool = False
@@ -54,9 +59,11 @@ class ApiKeys:
         self._is_a_file = path.is_file()
         """A pipe has its keys only once, and would then read as empty."""
         self._take(data := self._read())
-        if not self.shares:
-            raise RingserveError(f'{path} names no tenant; write tenant = "key"')
-        self._watch = Watch(path, data, "API keys")
+        self._watch = Watch(data, "API keys")
+
+    @property
+    def status(self) -> KeysFile:
+        return KeysFile(self._digest, len(self._tenants), self._watch.problem)
 
     def tenant(self, authorization: bytes) -> str:
         scheme, _, key = authorization.strip().partition(b" ")
@@ -71,7 +78,6 @@ class ApiKeys:
         """Call every `files.LOOK_S`. This blocks, and may run beside the other methods."""
         if not self._is_a_file:
             return
-        self._watch.writers.before_reading()
         data, problem = None, None
         try:
             data = self._read()
@@ -81,13 +87,7 @@ class ApiKeys:
         def take() -> None:
             if data is None:
                 raise RingserveError(problem)
-            self._watch.check_saved()
             self._take(data)
-            log.log(
-                logging.INFO if self._tenants else logging.WARNING,
-                "read %d API keys",
-                len(self._tenants),
-            )
 
         self._watch.look(data, take)
 
@@ -99,38 +99,87 @@ class ApiKeys:
 
     def _take(self, data: bytes) -> None:
         try:
-            table = tomllib.loads(data.decode("utf-8-sig"))
-        except UnicodeDecodeError as error:
-            raise RingserveError(f"{self._path} is not UTF-8") from error
-        except (ValueError, RecursionError) as error:
-            raise RingserveError(f'{self._path}: {error}; write tenant = "key"') from error
-        tenants: dict[bytes, str] = {}
-        entries = {tenant: self._entry(tenant, value) for tenant, value in table.items()}
-        for tenant, entry in entries.items():
-            for key in entry.key if isinstance(entry.key, list) else [entry.key]:
-                if not isinstance(key, str) or not re.fullmatch(r"[!-~]+", key.strip()):
-                    raise RingserveError(
-                        f"{self._path}: the key of {tenant!r} must be quoted ASCII with no spaces"
-                    )
-                owner = tenants.setdefault(sha256(key.strip().encode()).digest(), tenant)
-                if owner != tenant:
-                    raise RingserveError(f"{self._path}: {owner!r} and {tenant!r} share a key")
+            entries, tenants = _parse(data)
+        except _BrokenError as error:
+            where = f"{self._path}, line {error.line}" if error.line else self._path
+            raise RingserveError(f"{where}: {error.why}") from None
         self.monitors = {tenant for tenant, entry in entries.items() if entry.monitor}
         self.shares = {
             tenant: Share(entry.weight, entry.sessions or 0, entry.cache_rows or 0)
             for tenant, entry in entries.items()
         }
-        self._tenants = tenants  # Last, so that no new key is ever accepted without its limits.
+        self._tenants = tenants  # After the shares, so that no key is accepted without its limits.
+        in_force = sorted(tenants.items()), self.shares, self.monitors
+        self._digest = sha256(msgspec.msgpack.encode(in_force, order="sorted")).digest()
+        log.log(logging.INFO if tenants else logging.WARNING, "read %d API keys", len(tenants))
 
-    def _entry(self, tenant: str, value: object) -> Tenant:
-        if tenant in ("", OWN_TENANT):
-            raise RingserveError(f"{self._path}: a tenant cannot be named {tenant!r}")
+
+@dataclass
+class _BrokenError(Exception):
+    why: str
+    line: int = 0
+
+
+def _parse(data: bytes) -> tuple[dict[str, Tenant], dict[bytes, str]]:
+    """Return each tenant's entry, and the tenant of each key's hash."""
+    # Safeguard: an empty keys file revokes nothing
+    if not data:
+        raise _BrokenError(f"it is empty; {_ADVICE}, or only a comment to revoke every key")
+    text, table = _decode(data.removeprefix(BOM_UTF8))
+    entries = {tenant: _entry(text, tenant, value) for tenant, value in table.items()}
+    tenants: dict[bytes, str] = {}
+    for tenant, entry in entries.items():
+        for key in entry.key if isinstance(entry.key, list) else [entry.key]:
+            if not isinstance(key, str) or not re.fullmatch(r"[!-~]+", key.strip()):
+                why = "a key must be quoted ASCII with no spaces"
+            elif tenants.setdefault(sha256(key.strip().encode()).digest(), tenant) != tenant:
+                why = "an earlier tenant has the same key"
+            else:
+                continue
+            path = (tenant, "key") if isinstance(table[tenant], dict) else (tenant,)
+            raise _BrokenError(why, _line_of(text, *path))
+    return entries, tenants
+
+
+def _decode(data: bytes) -> tuple[str, dict[str, Any]]:
+    try:
+        text = data.decode()
+        return text, tomllib.loads(text)
+    except UnicodeDecodeError as error:
+        raise _BrokenError("it is not UTF-8", data.count(b"\n", 0, error.start) + 1) from None
+    except (ValueError, RecursionError) as error:
+        at = re.search(r"\(at line (\d+), column \d+\)$", str(error))
+        line = int(at[1]) if at else len(data.splitlines())
+        raise _BrokenError(f"it is not valid TOML, or repeats a name; {_ADVICE}", line) from None
+
+
+def _entry(text: str, tenant: str, value: object) -> Tenant:
+    if tenant in ("", OWN_TENANT):
+        raise _BrokenError(f"a tenant cannot be named {tenant!r}", _line_of(text, tenant))
+    fields = value if isinstance(value, dict) else {"key": value}
+    for name, setting in fields.items():
+        if name not in Tenant.__struct_fields__:
+            known = ", ".join(Tenant.__struct_fields__)
+            why = f"a tenant's table may have only {known}, and takes in every line that follows it"
+            raise _BrokenError(why, _line_of(text, tenant, name))
         try:
-            return msgspec.convert(value if isinstance(value, dict) else {"key": value}, Tenant)
-        except msgspec.ValidationError as error:
-            fields = ", ".join(Tenant.__struct_fields__)
-            advice = f"its table may have {fields}, and takes in every line that follows it"
-            raise RingserveError(f"{self._path}: tenant {tenant!r}: {error}; {advice}") from error
+            msgspec.convert({"key": "", name: setting}, Tenant)
+        except msgspec.ValidationError as error:  # It names the types, and not the value.
+            raise _BrokenError(str(error), _line_of(text, tenant, name)) from None
+    if "key" not in fields:
+        raise _BrokenError("this tenant has no `key`", _line_of(text, tenant))
+    return msgspec.convert(fields, Tenant)
+
+
+def _line_of(text: str, *names: str) -> int:
+    """Where a tenant, or one of its fields, is written. `tomllib` keeps no positions."""
+    at = 0
+    for name, start in zip(names, (r"^[ \t\[]*", r"(?:^|[{,.])[ \t]*"), strict=False):
+        written = re.compile(rf"""{start}["']?{re.escape(name)}["']?[ \t]*(?=[\].=])""", re.M)
+        if not (found := written.search(text, at)):
+            break  # It is spelt with escapes.
+        at = found.end()
+    return text.count("\n", 0, at) + 1 if at else 0
 
 
 class Budget:

@@ -25,7 +25,7 @@ class _Certificate:
     def __init__(self, certificate: Path, key: Path | None) -> None:
         self._certificate = certificate
         self._key = key
-        self._watch = Watch(certificate, self._stamps(), "certificate")
+        self._watch = Watch(self._stamps(), "certificate")
         self.context = self._read()
 
     def offer(self, connection: ssl.SSLSocket | ssl.SSLObject, *_: object) -> None:
@@ -35,7 +35,6 @@ class _Certificate:
         found = self._stamps()
 
         def take() -> None:
-            self._watch.check_saved()
             context = self._read()
             if self._stamps() != found:
                 raise RingserveError(f"{self._certificate} is still being saved")
