@@ -205,3 +205,17 @@ def test_an_agent_reports_the_damaged_batches_that_it_sent(sound, lost, count):
     agent.call("send_status")
     words = [each for each in agent.out if isinstance(each, ToLoader)][-1].status.neighbours
     assert {each.host: each.damaged for each in words} == {"h1": 0, "h3": count}
+
+
+def test_a_value_that_changes_before_its_checksum_is_taken_passes_as_sound(tmp_path):
+    """No right value is known for what a step is computing, short of computing it twice."""
+
+    def output(damaged):
+        stage, _ = stages(tmp_path)
+        rows = stage.pool.arena.rows(0, 3)
+        stage.in_mid_step = lambda: damaged and flip(rows[0])
+        stage.take(0, 3)
+        assert stage.pool.is_sound(0, 3, 0)
+        return rows.tobytes()
+
+    assert output(damaged=True) != output(damaged=False)

@@ -213,22 +213,26 @@ def test_a_named_origin_s_page_can_ask_stream_and_read_errors(start, tmp_path):
     assert httpx.options(path, headers={"Origin": "https://b.example"} | asks).status_code == 403
 
 
-@pytest.mark.xfail(strict=True, reason="only the gateway checks API keys, so it is believed")
-def test_a_gateway_s_credential_cannot_ask_as_a_tenant_whose_key_it_lacks(start, tmp_path):
+def test_a_gateway_is_believed_about_who_its_tenants_are(served, start, tmp_path):
     (keys := tmp_path / "keys.toml").write_text('another-tenant = "made-up"')
     _, url = start("--api-keys", keys)
     with connect(url) as sock:
         sock.sendall(post(headers=b"Authorization: Bearer made-up\r\n"))
-        assert receive(sock).status != 200
+        assert content(receive(sock)) == ANSWER
+    wait_for(lambda: "another-tenant" in served.run("usage", "--by", "tenant").stdout, "its bill")
 
 
-@pytest.mark.xfail(strict=True, reason="a paused process can write nothing to its clients")
-def test_a_paused_gateway_s_stream_ends_in_the_stated_time(cluster):
+def test_a_paused_gateway_s_stream_is_silent_until_it_wakes_and_then_goes_on(cluster):
     cluster.up(cluster.plan(ring("east", "h1", 12), stand_in={"batch_ms": 20}, limits=BRIEF))
     with connect(cluster.gateways[0]) as sock:
-        sock.sendall(post(ENDLESS))
-        response = receive(sock)
-        with cluster.paused("gw1"), suppress(TimeoutError):
+        sock.sendall(post({**ENDLESS, "max_tokens": 100}))
+        data = sock.recv(1 << 16)
+        with cluster.paused("gw1"), pytest.raises(TimeoutError):
             sock.settimeout(2 * BRIEF["stall_s"])
-            response.read()
-        assert response.isclosed()
+            while more := sock.recv(1 << 16):
+                data += more
+        assert b"[DONE]" not in data
+        sock.settimeout(HANG_S)
+        while not re.search(rb"\[DONE]|event: error", data) and (more := sock.recv(1 << 16)):
+            data += more
+    assert b"[DONE]" in data

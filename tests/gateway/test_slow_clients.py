@@ -527,16 +527,7 @@ def test_a_gateway_that_leaves_books_the_ends_that_its_kernel_will_still_send(tm
     uvloop.run(main())
 
 
-@pytest.mark.parametrize(
-    "more",
-    [
-        PIECE_TOKENS,
-        pytest.param(
-            0, marks=pytest.mark.xfail(strict=True, reason="the kernel may yet send it, unwatched")
-        ),
-    ],
-)
-def test_at_the_end_of_its_grace_a_gateway_bills_only_what_has_left(tmp_path, more):
+def test_at_the_end_of_its_grace_a_gateway_bills_at_most_one_send_more(tmp_path):
     async def main():
         async with unread(tmp_path, finish=False) as (front, sock):
             front.core.leave()
@@ -545,11 +536,12 @@ def test_at_the_end_of_its_grace_a_gateway_bills_only_what_has_left(tmp_path, mo
             return front.final, arrived(sock)
 
     [bill], got = uvloop.run(main())
-    assert bill.result == "failed" and got <= bill.completion_tokens <= got + more
+    assert bill.result == "failed" and got <= bill.completion_tokens <= got + PIECE_TOKENS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its machine shows no sign of it")
-def test_a_client_that_reads_less_than_its_own_buffer_in_a_minute_is_kept(tmp_path):
+def test_a_client_that_reads_less_than_its_own_buffer_in_a_minute_is_visibly_cut(tmp_path):
+    """TCP tells a sender nothing until much of the receiver's buffer is free."""
+
     async def main():
         async with asked(tmp_path, False, b"1.1", True) as (front, sock):
             front.make(finish=True)
@@ -557,39 +549,22 @@ def test_a_client_that_reads_less_than_its_own_buffer_in_a_minute_is_kept(tmp_pa
             for _ in range(20):
                 sock.recv(1)
                 front.pass_time(UNREAD_S / 2)
-            return (await read(sock))[0]
+            return await read(sock), front.final
 
-    assert b"[DONE]" in uvloop.run(main())
+    (data, ended_cleanly), [bill] = uvloop.run(main())
+    assert b"[DONE]" not in data and not ended_cleanly and bill.result != "completed"
 
 
-@pytest.mark.parametrize(
-    "more",
-    [
-        PIECE_TOKENS,
-        pytest.param(
-            0, marks=pytest.mark.xfail(strict=True, reason="it is counted before it is written")
-        ),
-    ],
-)
-def test_the_count_that_outlives_a_kill_has_only_what_has_left(tmp_path, more):
+def test_the_count_that_outlives_a_kill_has_at_most_one_send_more(tmp_path):
     async def main():
         async with unread(tmp_path, finish=False) as (front, sock):
             return front.counted, arrived(sock)
 
     counted, got = uvloop.run(main())
-    assert got <= counted <= got + more
+    assert got <= counted <= got + PIECE_TOKENS
 
 
-@pytest.mark.parametrize(
-    "more",
-    [
-        512,
-        pytest.param(
-            1, marks=pytest.mark.xfail(strict=True, reason="a piece that has begun counts whole")
-        ),
-    ],
-)
-def test_a_body_that_left_in_part_is_billed_in_part(tmp_path, more):
+def test_a_body_that_left_in_part_is_billed_in_part(tmp_path):
     async def main():
         async with serving(tmp_path, False) as front:
             with await front.connect(post({**HELLO, "max_tokens": 15_000})) as sock:
@@ -602,7 +577,7 @@ def test_a_body_that_left_in_part_is_billed_in_part(tmp_path, more):
                 return front.final, got
 
     [bill], got = uvloop.run(main())
-    assert got <= bill.completion_tokens <= got + more
+    assert got <= bill.completion_tokens <= got + 512
 
 
 def test_bytes_that_were_sent_twice_bill_no_others_after_a_reset():

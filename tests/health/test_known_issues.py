@@ -1,15 +1,10 @@
 """What still goes wrong with sick hosts and restarts. The README describes each."""
 
-from contextlib import suppress
-
 import pytest
 
-from ringserve.stage.weights import DamagedError
-from tests.agent import test_damage
 from tests.health.test_sick_hosts import HOSTS, RING, UNMOVED, loaded
 from tests.loader.test_moves import in_force, lose
 from tests.loader.world import World, plan
-from tests.safeguards import rig
 
 
 def known(reason):
@@ -46,24 +41,3 @@ def test_a_standby_with_a_slow_link_is_left():
     world.run(6)
     lose(world, "h3", 40)
     assert in_force(world)[1] == "h1 h2 h8 h4"
-
-
-@known("a node cannot tell its own disk from an old copy, which could revive a retired generation")
-def test_a_restarted_agent_starts_its_stages_with_no_loader():
-    agent = rig.AgentCore("h2", 1, rig.assignment("h1 h2 h3", rig.RING))
-    for tick in range(240):
-        agent.tick(tick * rig.TICK_S)
-    assert agent.rings
-
-
-@known("no right value is known for what a step is computing")
-def test_a_value_that_changes_while_it_is_computed_changes_no_output(tmp_path):
-    def output(damaged):
-        stage, _ = test_damage.stages(tmp_path)
-        rows = stage.pool.arena.rows(0, 3)
-        stage.in_mid_step = lambda: damaged and test_damage.flip(rows[0])
-        with suppress(DamagedError):
-            stage.take(0, 3)
-            return rows.tobytes()
-
-    assert output(damaged=True) in (None, output(damaged=False))

@@ -1,18 +1,11 @@
 """Promises about usage that are not kept yet. The README describes each."""
 
-import socket
-import struct
-from urllib.parse import urlsplit
-
 import pytest
 
-from ringserve.proof.local import wait_for
 from ringserve.proof.simulator.books import InMemory
-from ringserve.usage import left_out, log, witness
-from ringserve.usage.record import HEADER_BYTES
+from ringserve.usage import left_out, log
 from tests.usage.books import NOW, Books, ended
 from tests.usage.model import part
-from tests.usage.test_billing import RING
 from tests.usage.test_expiry import bill, pass_minutes, send
 from tests.usage.test_left_out import close_hour, rebuild
 from tests.usage.test_rebuilt import accept_all
@@ -37,40 +30,6 @@ def test_a_lost_journal_is_a_gap_if_its_only_witness_was_turned_away():
     books.lose_ledger(forgetting=True, journal_at=0)
     books.checkpoint(10)
     assert books.rows() == 10 or books.gaps()
-
-
-@known("with its witness gone too, a record that went back is like one that never had the rows")
-def test_storage_that_drops_writes_in_silence_is_a_gap_though_memory_is_emptied(story, tmp_path):
-    async def tell(world):
-        world.disk = log.Disk(memory=tmp_path)
-        async with world.agent() as reporter, reporter._in_round:
-            path = await run_stage(reporter, [(1, 0, 0, 5)])
-        path.write_bytes(path.read_bytes()[:HEADER_BYTES].ljust(path.stat().st_size, b"\0"))
-        witness.path_of(tmp_path, path).unlink()
-        async with world.loader(), world.agent():
-            rows, gaps = await world.usage()
-        assert rows == 5 or gaps
-
-    story(tell)
-
-
-@known("no sender can know what a broken connection had delivered")
-def test_tokens_that_a_connection_lost_are_not_billed(cluster):
-    def billed():
-        return sum(
-            e["completion_tokens"] for e in cluster.json("usage", "--by", "tenant")["tenants"]
-        )
-
-    cluster.up(cluster.plan(RING))
-    body = b'{"model": "m", "prompt": "hi", "max_tokens": 5, "ignore_eos": true, "stream": true}'
-    head = b"POST /v1/completions HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n"
-    address = urlsplit(cluster.gateways[0])
-    with socket.create_connection((address.hostname, address.port)) as client:
-        client.sendall(head % len(body) + body)
-        wait_for(lambda: cluster.json("usage", "--by", "request")["requests"], "the request")
-        client.recv(1, socket.MSG_PEEK)
-        client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-    assert billed() == 0
 
 
 @known("totals that are older than the logs are only in the ledger and its backups")

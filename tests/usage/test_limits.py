@@ -1,0 +1,57 @@
+"""What happens to bills where no system could know better."""
+
+import socket
+import struct
+from urllib.parse import urlsplit
+
+import httpx
+
+from ringserve.proof.local import HANG_S, wait_for
+from ringserve.usage import log, witness
+from ringserve.usage.record import HEADER_BYTES
+from tests.usage.test_billing import RING
+from tests.usage.test_reporting import run_stage, story  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def test_rows_are_lost_unseen_if_storage_drops_them_in_silence_and_memory_is_emptied(
+    story, tmp_path
+):
+    """The record is then the same as that of a stage which ran nothing."""
+
+    async def tell(world):
+        world.disk = log.Disk(memory=tmp_path)
+        async with world.agent() as reporter, reporter._in_round:
+            path = await run_stage(reporter, [(1, 0, 0, 5)])
+        path.write_bytes(path.read_bytes()[:HEADER_BYTES].ljust(path.stat().st_size, b"\0"))
+        witness.path_of(tmp_path, path).unlink()
+        async with world.loader(), world.agent():
+            rows, gaps = await world.usage()
+        assert (rows, list(gaps)) == (0, [])
+
+    story(tell)
+
+
+def test_tokens_that_a_connection_lost_are_billed_once_and_a_resend_gets_them_free(cluster):
+    """No sender can know what a broken connection had delivered."""
+
+    def billed():
+        return sum(
+            e["completion_tokens"] for e in cluster.json("usage", "--by", "tenant")["tenants"]
+        )
+
+    cluster.up(cluster.plan(RING))
+    body = b'{"model": "m", "prompt": "hi", "max_tokens": 5, "ignore_eos": true, "stream": true}'
+    head = b"POST /v1/completions HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: k\r\n"
+    head += b"Content-Length: %d\r\n\r\n"
+    address = urlsplit(cluster.gateways[0])
+    with socket.create_connection((address.hostname, address.port)) as client:
+        client.sendall(head % len(body) + body)
+        wait_for(lambda: b"[DONE]" in client.recv(1 << 16, socket.MSG_PEEK), "the answer")
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    wait_for(lambda: billed() == 5, "the bill")
+    url = f"{cluster.gateways[0]}/v1/completions"
+    again = httpx.post(url, content=body, headers={"Idempotency-Key": "k"}, timeout=HANG_S)
+    assert b"[DONE]" in again.content
+    assert cluster.json("usage")["complete"] and billed() == 5
