@@ -41,6 +41,7 @@ class Front(Rig):
 
     def __init__(self):
         self.booked, self.final, self.counted = [], [], 0
+        self._acting = False
         self.bills = Bills(self._book, self._count)
         super().__init__(load(1, a=SERVING))
         self.clients = defaultdict(object)
@@ -58,12 +59,16 @@ class Front(Rig):
         self.counted = tokens
 
     def drain(self):
+        if self._acting:  # As in the shell, since the site's own events come back here.
+            return
+        self._acting = True
         for order in self.core.out:
             if isinstance(order, Passed):
                 self.bills.made(order)
             elif isinstance(order, Begin | Text | Fail):
                 getattr(self.site, type(order).__name__.lower())(order)
         super().drain()
+        self._acting = False
 
     def _tell(self, client, instruction):
         """The site has."""
