@@ -1,8 +1,9 @@
-"""A node's newest assignment on disk. A loader whose journal is old or lost learns from it."""
+"""A node's newest assignment and mark on disk. They show a loader that its store is old."""
 
 import asyncio
 import logging
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
@@ -11,9 +12,12 @@ import msgspec
 from ringserve.errors import RingserveError
 from ringserve.files import write_durably
 from ringserve.protocol.control import Assignment
+from ringserve.protocol.marks import Mark
 
-VERSION = 1
+VERSION = 2
 STORE_RETRY_S = 5.0
+MARK_GAP_S = 2.0
+"""Marks come every second, and a busy ledger changes each. They are written this far apart."""
 log = logging.getLogger(__name__)
 
 
@@ -33,6 +37,12 @@ class StateFile:
         self._newest: Assignment | None = None
         self._on_disk: Assignment | None = None
         self._due = asyncio.Event()
+        self._mark_path = state_dir / "mark.json"
+        self._mark_due = asyncio.Event()
+        self.mark: Mark | None = None
+        """A file that is missing or damaged is no mark."""
+        with suppress(OSError, ValueError, msgspec.DecodeError):
+            self.mark = msgspec.json.decode(self._mark_path.read_bytes(), type=Mark)
 
     def is_behind(self) -> bool:
         """Whether a restart would forget something."""
@@ -43,6 +53,24 @@ class StateFile:
         if known is not self._newest:
             self._newest = known
             self._due.set()
+
+    def keep_mark(self, mark: Mark | None) -> None:
+        """Have `store_marks` store this. A loader has checked ours before it sends one."""
+        if mark and mark != self.mark:
+            self.mark = mark
+            self._mark_due.set()
+
+    async def store_marks(self) -> NoReturn:
+        while True:
+            await self._mark_due.wait()
+            self._mark_due.clear()
+            data = msgspec.json.encode(self.mark)
+            try:
+                # Safeguard: a node stores its mark
+                await asyncio.to_thread(write_durably, self._mark_path, data)
+            except OSError:  # The usage log tells of a disk's trouble.
+                self._mark_due.set()
+            await asyncio.sleep(MARK_GAP_S)
 
     async def run(self, stored: Callable[[Assignment, str], None]) -> NoReturn:
         """Write on a thread, so that a slow disk delays nothing. `stored` hears of every try."""
@@ -62,13 +90,17 @@ class StateFile:
         try:
             data = self._path.read_bytes()
             found = msgspec.json.decode(data, type=_Versioned)
-            if found.version != VERSION:
+            if found.version > VERSION:
                 raise RingserveError(
-                    f"{self._path} has format {found.version}, and this release reads {VERSION}"
+                    f"{self._path} has format {found.version}, but this release reads {VERSION}"
                 )
             # Safeguard: the assignment's cluster
             if found.cluster_id != self._cluster_id:
                 raise RingserveError(f"{self._path} belongs to another cluster")
+            if found.version < VERSION:
+                from ringserve.migrate import assignment
+
+                return assignment.read(data)
             return msgspec.json.decode(data, type=_State).known
         except FileNotFoundError:
             return None

@@ -7,7 +7,7 @@ from ringserve.protocol import operator as op
 from tests.health.test_sick_hosts import RING, cut_off, loaded, spares
 from tests.loader.test_moves import in_force, lose
 from tests.loader.test_succession import roll_back
-from tests.loader.world import PIN, Node, World, plan, why
+from tests.loader.world import PIN, Node, plan, why
 
 
 def returned():
@@ -98,7 +98,7 @@ def load_on_todays_hosts(world):
 
 BETWEEN = {
     "rollback": roll_back,
-    "lost journal": World.lose_journal,
+    "lost journal": lambda world: (world.lose_journal(), world.recover()),
     "failed load": lambda world: fail_a_load(world, "h1 h8", "overlap"),
     "undone load": lambda world: fail_a_load(world, "h1 h8", "swap"),
     "--keep-hosts": load_on_todays_hosts,

@@ -3,10 +3,8 @@
 from itertools import count
 
 import pytest
-from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
-from ringserve.protocol.fence import RingId
 from tests.loader.world import PIN, World, plan, why
 
 ONE = {"east": "h1 h2 h2 h3"}
@@ -405,44 +403,6 @@ def test_a_move_is_made_once_whichever_journal_write_kills_the_loader(kind, land
         if not world.crashes:
             break
     assert write > 2
-
-
-@pytest.mark.parametrize("journal", ["lost", "old"])
-@pytest.mark.parametrize("draining", [False, True])
-def test_a_move_comes_back_from_the_nodes(world, journal, draining):
-    copy = world.term, list(world.disk)
-    world["h1"].busy = draining
-    world.begin(op.Replace("h2", "h7"))
-    world.run(3)
-    world.requests.clear()
-    if journal == "lost":
-        world.lose_journal()
-    else:
-        world.term, world.disk = copy
-        world.restart()
-    world.run(5)
-    assert in_force(world) == (1, "h1 h7 h7 h3")
-    [current] = world["h7"].running()
-    assert world["h2"].known.tombstones.covers(replace(current, placement=0))
-
-
-def test_two_placements_that_got_one_number_from_an_old_journal_are_both_retired():
-    world = loaded("", {"east": "h1"}, gateways="g1 g2")
-    copy = world.term, list(world.disk)
-    world["g1"].up = world["h2"].up = world["h3"].up = world["h8"].up = False
-    lose(world, "h1", 4)
-    world.ask(op.Replace("h1", "h7"))
-    world["g2"].up = world["h7"].up = False
-    world["g1"].up = world["h8"].up = True
-    world.term, world.disk = copy
-    world.restart()
-    world.run(6)
-    world.ask(op.Replace("h1", "h8"))
-    assert in_force(world) == (1, "h8")
-    world["h7"].up = True
-    world.run(2)
-    assert in_force(world) == (2, "h8")
-    assert world["h7"].known.tombstones.covers(RingId(1, 0, "east", 1))
 
 
 def test_a_standby_in_use_in_one_generation_takes_no_second_host_in_another():

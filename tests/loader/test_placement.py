@@ -134,8 +134,8 @@ def test_a_host_that_is_off_can_be_drained_after_a_lost_journal(host):
     world.load(plan("a", EAST, standby="h3"))
     world[host].up = False
     world.lose_journal()
-    remark = "no agent has joined as host h4: check the name" * (host == "h4")
-    assert world.ask(op.Drain(hosts=(host,))) == op.Done(remark)
+    world.recover()
+    assert world.ask(op.Drain(hosts=(host,))) == op.Done()
     assert world.ask(op.Undrain(hosts=(host,))) == op.Done()
 
 

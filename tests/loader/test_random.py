@@ -61,7 +61,7 @@ def disturb(random, world, copies):
         case 4:
             world.crash_at = random.randint(1, 4), random.random() < 0.5
         case 5:
-            node.known, node.link = None, None
+            node.known = node.mark = node.link = None
             node.incarnation += 1
         case 6:
             copies.append((world.term, list(world.disk)))
@@ -71,6 +71,8 @@ def disturb(random, world, copies):
             world.restart()
         case 8 if random.random() < 0.2:
             world.lose_journal()
+        case 7 | 8 if world.core.state.halted:
+            world.recover(start_empty=random.random() < 0.3)
         case 9:
             node.unreachable ^= {random.choice(HOSTS)}
 
@@ -89,6 +91,9 @@ def test_a_last_load_converges_and_every_request_is_answered(seed):
     for node in world.nodes.values():
         node.up, node.busy, node.bad_models = True, False, set()
         node.unreachable.clear()
+    world.run(4)
+    if world.core.state.halted and world.recover() != op.Done():
+        assert world.recover(start_empty=True) == op.Done()
     assert [world.requests[link] for link in links if not world.answer(link, 60)] == []
     for host in world.core.state.resting_hosts:
         world.ask(op.Undrain(hosts=(host,)))

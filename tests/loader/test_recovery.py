@@ -1,379 +1,407 @@
-"""Crashes, and journals that are old or lost, on the core alone."""
+"""`recover` on the core alone: what it offers, what it takes, and the numbers afterwards."""
 
-import shutil
-import sqlite3
-from contextlib import closing
-from itertools import count
-from pathlib import Path
-
-import msgspec
 import pytest
+from msgspec.structs import replace
 
-from ringserve.loader.core import SNAPSHOT_ENTRIES
-from ringserve.loader.state import KEPT_PLANS, State
-from ringserve.loader.store import Store
-from ringserve.protocol.fence import Tombstones
-from ringserve.protocol.operator import (
-    Amend,
-    Done,
-    Drain,
-    GetHistory,
-    GetLoad,
-    Promote,
-    Replace,
-    Save,
-    Saved,
-    Settled,
-    Undrain,
-    Unload,
-    Unloaded,
-    Wait,
-)
-from ringserve.state_file import StateFile
-from tests.loader.world import PIN, UNIX_TIME, Node, World, placement, plan, signed
+from ringserve.protocol import operator as op
+from tests.loader.world import PIN, UNIX_TIME, Node, World, placement, plan, why
+
+ON_H1, ON_H2 = (plan("a", {"east": host}, place_s=20) for host in ("h1", "h2"))
+LOSSES = {
+    "lost": lambda world, copy: world.lose_journal(),
+    "backup": World.restore,
+    "snapshot": World.put_back,
+}
 
 
-@pytest.fixture
-def world():
-    world = World()
-    world.load(plan("a"))
-    return world
+@pytest.fixture(params=[*LOSSES, "lost twice"])
+def lose(request):
+    """Takes the world, and a copy of its store from before what the test is about."""
 
-
-@pytest.mark.parametrize("lands", [False, True])
-@pytest.mark.parametrize("strategy", ["overlap", "swap"])
-def test_a_crash_at_any_commit_changes_nothing_but_the_time(strategy, lands):
-    new = plan("b", strategy=strategy)
-    for commits in count(1):
-        world = World()
-        world.load(plan("a"))
-        world.crash_at = commits, lands
-        assert world.load(new, force=True) == Settled(2)
-        assert world.placed() == placement(2, new)
-        assert world.ask(Unload(2)) == Unloaded(2)
-        assert world.placed() == set()
-        if not world.crashes:
-            break
-    assert commits > 6
-
-
-def test_nothing_leaves_while_the_store_is_frozen(world):
-    before = [node.known for node in world.nodes.values()]
-    world.frozen = True
-    saving = world.begin(Save(99, plan("b"), PIN))
-    assert world.answer(saving, 30) is None
-    assert [node.known for node in world.nodes.values()] == before
-    assert world.progress[-1] == "the loader is waiting for its store"
-    world.frozen = False
-    assert world.answer(saving) == Saved(2)
-
-
-def test_replay_and_snapshot_both_give_the_running_state(world):
-    world["h4"].up = False
-    world.load(plan("b", {"east": "h1 h2"}))
-    world.load(plan("c", {"east": "h1 h3"}), share=0.5)
-    world.run(1)
-    state = world.core.state
-    assert state.leftovers
-    assert world.replayed() == state
-    assert msgspec.msgpack.decode(msgspec.msgpack.encode(state), type=State) == state
-
-
-def test_an_idle_cluster_writes_nothing(world):
-    world.run(1)
-    written = len(world.disk)
-    world.run(60)
-    assert len(world.disk) == written < SNAPSHOT_ENTRIES
-
-
-def test_many_loads_leave_a_small_state_and_a_whole_history(world):
-    loads = KEPT_PLANS + 10
-    for _ in range(loads):
-        world.load(plan("a"), force=True)
-    assert len(world.ask(GetHistory()).loads) == loads + 1
-    assert len(world.core.state.recent) == KEPT_PLANS
-    assert world["h1"].known.tombstones.generations == ((1, loads),)
-
-
-def test_numbers_go_on_after_a_restart_but_jump_if_a_node_is_missing(world):
-    world.nodes["g2"] = Node("gateway", "g2")
-    world.restart()
-    assert world.load(plan("b")) == Settled(2)
-    world["g1"].up = False
-    world.restart()
-    assert world.load(plan("c")) == Settled(1002)
-    assert world.load(plan("d")) == Settled(1003)
-    assert world.load(plan("e"), at_least=5000) == Settled(5000)
-
-
-@pytest.mark.parametrize("journal", ["kept", "lost"])
-@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
-def test_what_a_release_stored_opens_whole_and_can_move(tmp_path, release, journal):
-    stored = Path(__file__).with_name(f"release-{release}")
-    world = World("h1 h2 h3 h4 h5")
-    for name, node in world.nodes.items():
-        node.known = StateFile(stored / name, "c").read()
-    placed = world.placed()
-    assert placed == placement(2, plan("b"))
-    if journal == "lost":
+    def twice(world, copy):
         world.lose_journal()
-    else:
-        shutil.copy(stored / "journal.sqlite", tmp_path)
-        with closing(Store(tmp_path, "c")) as store:
-            world.term = store.claim(store.lead(), "l") - 1
-            state, _ = store.replay()
-        with closing(sqlite3.connect(tmp_path / "journal.sqlite")) as database:
-            world.disk = [entry for (entry,) in database.execute("SELECT entry FROM journal")]
-        assert world.replayed() == state
-        world.restart()
-        assert world.states() == {1: "retired", 2: "serving"}
-    running = world.ask(GetLoad("newest")).load.plan
-    assert (running.rings, running.reload.drain_s) == (plan("b").rings, 180)
-    assert world.save(running).joined
-    assert world.placed() == placed
-    assert world.ask(Replace("h2", "h5")) == Done()
+        world.recover()
+        world.run(3)
+        world.lose_journal()
+
+    return LOSSES.get(request.param, twice)
 
 
-def test_a_number_that_was_unloaded_before_its_time_is_skipped(world):
-    world.ask(Unload(2))
-    assert world.load(plan("b")) == Settled(3)
+def loaded(first=None, hosts="h1 h2 h3 h4", gateways="g1"):
+    world = World(hosts, gateways)
+    world.load(first or plan("a"))
+    return world, world.backup()
 
 
-@pytest.mark.parametrize("restarts", [0, 3])
-def test_an_old_journal_catches_up_before_it_commands(world, restarts):
-    term, disk = world.term, list(world.disk)
-    world.restart()
+def live(world):
+    return {g: state for g, state in world.states().items() if state != "retired"}
+
+
+def test_recovery_takes_the_newest_assignment_and_disturbs_no_stage(lose):
+    world, copy = loaded(gateways="g1 g2")
     world.load(plan("b"))
+    world["g1"].up = False
     world.load(plan("c"))
+    world["g1"].up = True
     seen = set()
     world.observers.append(lambda: seen.add(frozenset(world.placed())))
-    world.term, world.disk = term + restarts, disk
+    lose(world, copy)
+    offer = world.ask(op.GetOffer())
+    assert [(load.generation, load.plan) for load in offer.loads] == [(3, plan("c"))]
+    assert (offer.gateways, offer.agents) == (("g1", "g2"), ("h1", "h2", "h3", "h4"))
+    assert world.recover() == op.Done()
     world.restart()
-    assert world.states() == {1: "retired", 3: "serving"}
+    assert (live(world), world.problems()) == ({3: "serving"}, {})
+    assert world.routes() == {(3, "east"), (3, "west")}
     assert seen == {frozenset(placement(3, plan("c")))}
-    assert world.load(plan("d")).generation > 1000
+    assert world.save(plan("c")) == op.Saved(3, joined=True)
+    assert world.replayed() == world.core.state
 
 
-def test_an_old_journal_does_not_revive_an_unloaded_generation(world):
-    term, disk = world.term, list(world.disk)
-    world["h1"].up = False
-    world.ask(Unload(1))
-    world.term, world.disk, world["h1"].up = term, disk, True
-    world["h2"].known = None
-    world.restart()
-    world.run(1)
+def test_no_number_from_before_a_recovery_is_used_again(lose):
+    world, copy = loaded()
+    world.load(plan("b"))
+    lose(world, copy)
+    world.recover()
+    generation = world.load(plan("c")).generation
+    assert generation > UNIX_TIME
+    assert world["g1"].known.tombstones.generations == ((1, generation - 1),)
+    assert world.load(plan("d")) == op.Settled(generation + 1)
+
+
+def test_a_burst_of_loads_between_two_lost_journals_repeats_no_number():
+    world, generations = World("", ""), []
+    for _ in range(2):
+        world.lose_journal()
+        world.recover()
+        generations += (world.save(plan("a"), force=True).generation for _ in range(10))
+    assert generations == sorted(set(generations))
+
+
+def test_a_recovery_under_a_slow_clock_passes_what_a_fast_one_gave_out():
+    world, _ = loaded()
+    world.clock_error_s = 10**6
+    world.lose_journal()
+    world.recover()
+    fast = world.load(plan("b")).generation
+    world["h4"].up = False
+    world.clock_error_s = 0
+    world.lose_journal()
+    world.recover()
+    assert world.load(plan("c", {"east": "h1 h2"})).generation > fast
+    world["h4"].up = True
+    assert "halted" not in world.problems()
+
+
+def test_a_backup_is_halted_although_it_lacks_nothing_and_keeps_what_no_node_has_heard():
+    world, _ = loaded()
+    world.set_up(False, *world.nodes)
+    world.ask(op.Unload(1))
+    world.set_up(True, *world.nodes)
+    world.restore(world.backup())
+    offer = world.ask(op.GetOffer())
+    assert (offer.source, offer.loads) == ("", ())
+    world.recover()
     assert world.placed() == set()
 
 
-def test_a_lost_journal_is_rebuilt_from_the_agents_alone(world):
-    world.load(plan("b"))
-    world["g1"].known = None
-    world["h3"].up = world["h4"].up = False
-    world.lose_journal()
-    assert [p.kind for p in world.status().problems][:1] == ["ring_unknown"]
-    assert world.routes() == {(2, "east")}
-    world["h3"].up = world["h4"].up = True
-    world.run(1)
-    assert world.placed() == placement(2, plan("b"))
-    assert world.ask(GetLoad("newest")).load.plan == plan("b")
-    assert world.save(plan("b")) == Saved(2, joined=True)
+def test_a_ledger_that_is_put_back_alone_costs_the_journal_nothing():
+    world, _ = loaded()
+    world.core.counted("ledger", 5)
+    world.ask(op.Drain(("h1",)))
+    world.core.counted("ledger", 2)
+    assert world.ask(op.GetOffer()).source == ""
+    world.recover()
+    world.core.counted("ledger", 3)
     world.restart()
-    generation = world.load(plan("c")).generation
-    assert generation > UNIX_TIME
-    assert world.load(plan("d")) == Settled(generation + 1)
+    world.core.counted("ledger", 3)
+    assert [ring.drained for ring in world.status().rings] == [True, False]
+    assert world.core.sure
+    actions = [event.action for event in world.ask(op.GetHistory()).events]
+    assert actions == ["load", "drain", "halt", "recover"]
 
 
-def test_a_host_that_returns_after_recovery_loses_what_a_newer_load_replaced():
-    world = World()
-    world.load(plan("a", {"east": "h1 h2"}))
-    world["h1"].up = world["h2"].up = False
+def test_a_store_that_is_not_halted_is_not_recovered():
+    world, _ = loaded()
+    assert "not halted" in why(world.ask(op.GetOffer()))
+    assert "not halted" in why(world.ask(op.Recover(start_empty=True)))
+    assert live(world) == {1: "serving"}
+
+
+@pytest.mark.parametrize("lands", [False, True])
+def test_a_recovery_is_made_once_if_its_loader_crashes(lands):
+    world, _ = loaded()
+    world.lose_journal()
+    version = world.ask(op.GetOffer()).version
+    world.crash_at = 1, lands
+    assert world.ask(op.Recover(version, change_id=7)) == op.Done()
+    assert (world.crashes, len(world.core.state.recoveries)) == (1, 1)
+    assert live(world) == {1: "serving"}
+
+
+@pytest.fixture(params=LOSSES)
+def behind(request):
+    """Only h2 and g2 know that generation 2 has replaced 1, and they are away."""
+    world, copy = loaded(ON_H1, "h1 h2", "g1 g2")
+    world.set_up(False, "h1", "g1")
+    world.run(4)
+    world.ask(op.Forget("gateway", "g1"))
+    assert world.load(plan("b", {"east": "h2"})).generation == 2
+    for node in world.nodes.values():
+        node.up = not node.up
+    world.restore(copy) if request.param == "snapshot" else LOSSES[request.param](world, copy)
+    return world
+
+
+def test_the_operator_is_shown_who_is_absent_and_confirms_only_what_was_shown(behind):
+    offer = behind.ask(op.GetOffer())
+    assert [load.generation for load in offer.loads] == [1]
+    assert offer.absent == ("gateway g2", "agent h2")
+    behind.set_up(True, "h2", "g2")
+    assert "have changed" in why(behind.ask(op.Recover(offer.version)))
+    assert behind.recover() == op.Done()
+    assert behind.routes() == {(2, "east")}
+
+
+def test_a_load_that_only_hosts_know_is_not_stopped_unless_the_operator_says_so(behind):
+    behind["h2"].up = True
+    assert "hosts hold generation 2" in why(behind.recover())
+    assert behind.placed() == {(2, "east", "h2")}
+    assert behind.recover(start_empty=True) == op.Done()
+    assert behind.placed() == set()
+
+
+def test_nodes_that_return_after_a_recovery_halt_nothing_and_bring_only_tombstones(behind):
+    behind.recover()
+    behind.set_up(True, "h2", "g2")
+    behind.run(1)
+    assert behind.core.sure
+    assert behind.placed() == behind.routes() == set(), "1 was retired, and 2 was not confirmed"
+
+
+def test_a_load_is_not_complete_while_an_absent_gateway_may_use_the_old_ring(lose):
+    world, copy = loaded(ON_H1, "h1 h2")
+    world.nodes["g2"] = Node("gateway", "g2", incarnation=2)
+    world.run(1)
+    world.set_up(False, "h1", "g2")
+    lose(world, copy)
+    world.recover()
+    assert world.core.state.recoveries[-1].gateways == ("g1", "g2")
+    assert "needs word from gateway g2" in why(world.load(plan("b", {"east": "h2"})))
+
+
+def test_the_operator_may_name_other_nodes_than_the_roster():
+    world, _ = loaded(gateways="g1 g2")
+    world.set_up(False, "g2", "h4")
+    world.lose_journal()
+    world.recover(gateways=("g7",), agents=())
+    [recovery] = world.core.state.recoveries
+    assert (recovery.gateways, recovery.agents) == (("g1", "g7"), ("h1", "h2", "h3"))
+    assert [row.name for row in world.status().nodes] == ["h1", "h2", "h3", "g1", "g7"]
+
+
+def test_a_host_that_returns_after_a_new_plan_loses_what_it_ran():
+    world, _ = loaded(plan("a", {"east": "h1 h2"}))
+    world.set_up(False, "h1", "h2")
     world["g1"].known = None
     world.lose_journal()
-    new = plan("b", {"west": "h3 h4"})
-    generation = world.load(new).generation
-    world["h1"].up = world["h2"].up = True
+    world.recover(start_empty=True)
+    generation = world.load(new := plan("b", {"west": "h3 h4"})).generation
+    world.set_up(True, "h1", "h2")
     world.run(0.2)
     assert world.placed() == placement(generation, new)
 
 
-def test_recovery_does_not_resume_a_swap_that_had_failed(world):
-    world["h4"].unfit_models.add("b")
-    world.load(plan("b", strategy="swap"))
-    world["g1"].known = None
+def test_an_unload_that_only_one_host_has_heard_is_not_undone(lose):
+    world, copy = loaded()
+    world.set_up(False, "h1", "h2", "h3", "g1")
+    world.ask(op.Unload(1))
+    world.set_up(True, *world.nodes)
+    lose(world, copy)
+    assert world.ask(op.GetOffer()).loads == ()
+    world.recover()
+    assert world.placed() == world.routes() == set()
+
+
+def test_an_unload_that_no_node_has_heard_is_the_operator_s_to_repeat():
+    world, _ = loaded()
+    world.set_up(False, *world.nodes)
+    world.ask(op.Unload(1))
+    world.set_up(True, *world.nodes)
     world.lose_journal()
-    world.run(300)
-    assert world.routes() == {(2, "east"), (1, "west")}
+    assert [load.generation for load in world.ask(op.GetOffer()).loads] == [1]
+    world.ask(op.Unload(1))
+    world.recover()
+    assert world.placed() == world.routes() == set()
 
 
-def test_recovery_keeps_a_canary_held_and_a_promotion_made(world):
+def test_a_canary_stays_held_and_a_promotion_made(lose):
+    world, copy = loaded()
     world.load(plan("b"), share=0.1)
-    stale = world["h1"].known
-    world.lose_journal()
-    assert world.ask(Wait(2)) == Settled(2, held=True)
+    lose(world, copy)
+    world.recover()
+    assert world.ask(op.Wait(2)) == op.Settled(2, held=True)
+    copy = world.backup()
     world["g1"].busy = True
-    world.ask(Promote(2))
-    world["h1"].known, world["g1"].busy = stale, False
-    world.lose_journal()
-    assert world.ask(Wait(2)) == Settled(2)
-
-
-def test_an_agent_with_an_old_or_empty_disk_changes_nothing(world):
-    stale = world["h1"].known
-    world.load(plan("b"))
-    world["h1"].known, world["h2"].known = stale, None
-    world.restart()
-    world.run(1)
+    world.ask(op.Promote(2))
+    lose(world, copy)
+    world.recover()
+    world["g1"].busy = False
+    assert world.ask(op.Wait(2)) == op.Settled(2)
     assert world.placed() == placement(2, plan("b"))
-    assert world.load(plan("c")) == Settled(3)
 
 
-def test_a_second_process_takes_a_name_only_once_the_first_is_silent(world):
-    rival = msgspec.structs.replace(world.hello(world["h1"]), incarnation=2)
-    assert "another agent named h1" in world.core.objection(world.now, rival)
-    assert "name_in_use" in [problem.kind for problem in world.status().problems]
-    world["h1"].up = False
-    world.run(3.1)
-    assert world.core.objection(world.now, rival) is None
-
-
-def test_a_node_whose_memory_makes_no_sense_is_turned_away(world):
-    world["h1"].known = signed(world["h1"].known, sequence=2**64 - 1)
-    world.restart()
-    assert "no contact with host h1" in [problem.text for problem in world.status().problems]
-    assert world.term == 2
-
-
-def test_unload_on_an_old_journal_names_a_host_that_may_know_better(world):
-    term, disk = world.term, list(world.disk)
-    world.load(plan("b", {"east": "h4"}))
-    world["h4"].up = False
-    for node in ("h1", "h2", "h3", "g1"):
-        world[node].known = None
-    world.term, world.disk = term, disk
-    world.restart()
-    assert world.ask(Unload(2)) == Unloaded(2, ("h4",))
-    world["h4"].up = True
-    assert world.ask(Unload(2)) == Unloaded(2)
-    assert world["h4"].running() == {}
-
-
-def drained(world):
-    return {ring.ring for ring in world.status().rings if ring.drained}
-
-
-@pytest.mark.parametrize("witness", ["h1", "g1"])
-def test_an_old_journal_neither_revives_a_drain_nor_drops_one(world, witness):
-    world.ask(Drain(("h1",)))
-    old = list(world.disk)
-    world.ask(Undrain(("h1",)))
-    world.ask(Drain(("h3",)))
+def test_a_reload_goes_on_where_it_was(lose):
+    world, copy = loaded()
+    world["h4"].slow_starts.add("b")
+    world.save(plan("b"))
     world.run(1)
-    world["g1" if witness == "h1" else "h1"].known = None
-    world.disk = old
-    world.restart()
-    assert drained(world) == {"west"}
+    lose(world, copy)
+    world.recover()
+    world["h4"].slow_starts.clear()
+    assert world.ask(op.Wait(2)) == op.Settled(2)
+    assert world.placed() == placement(2, plan("b"))
 
 
-def test_a_drain_that_a_returning_node_remembers_yields_to_a_later_undrain(world):
-    world.ask(Drain(rings=("east",)))
-    world["g1"].up = False
-    world.lose_journal()
-    world.ask(Undrain(rings=("east",)))
-    world["g1"].up = True
+def test_a_load_stays_superseded(lose):
+    world = World("h1 h2")
     world.run(1)
-    assert drained(world) == set()
-
-
-def test_a_load_stays_superseded_when_the_journal_is_lost():
-    world = World(hosts="h1 h2")
+    copy = world.backup()
     world["h1"].slow_models.add("a")
     world["h2"].slow_models.add("b")
     world.save(plan("a", {"east": "h1"}))
     world.run(1)
-    world["h1"].up = False
-    world.save(plan("b", {"east": "h2"}))
+    world.save(new := plan("b", {"east": "h2"}))
     world.run(1)
-    world["g1"].known = None
-    world.lose_journal()
-    world["h2"].known = signed(world["h2"].known, tombstones=Tombstones())
-    world["h1"].up = True
-    assert "superseded by generation 2" in world.ask(Wait(1), within_s=10).message
+    lose(world, copy)
+    world.recover()
+    for host in "h1", "h2":
+        world[host].slow_models.clear()
+    assert world.ask(op.Wait(2)) == op.Settled(2)
+    assert world.placed() == placement(2, new)
 
 
-def test_an_old_journal_does_not_supersede_a_serving_load_whose_hosts_are_late():
-    world = World(hosts="h1 h2 h3 h4")
-    world["h2"].slow_models.add("a")
-    world["h4"].slow_models.add("b")
-    world.save(plan("a", {"east": "h1 h2"}))
-    world.run(1)
-    copy = world.term, list(world.disk)
-    world["h2"].slow_models.clear()
-    assert world.ask(Wait(1)) == Settled(1)
-    world.save(plan("b", {"east": "h3 h4"}))
-    world.run(1)
-    world.term, world.disk = copy
-    world.restart()
-    for up in False, True:
-        world["h1"].up = world["h2"].up = world["g1"].up = up
-        world.run(6)
-    assert world.routes() == {(1, "east")}
-
-
-def test_a_wait_ends_when_a_forgotten_superseding_cannot_be_told_from_a_silent_host():
-    world = World(hosts="h1 h2 h3")
-    world["h1"].slow_models.add("a")
-    world.save(plan("a", {"east": "h1 h3"}))
-    world.run(1)
-    copy = world.term, list(world.disk)
-    world["h1"].up = world["h3"].up = False
-    world["h2"].slow_models.add("b")
-    world.save(plan("b", {"east": "h2"}, place_s=10_000))
-    world.run(1)
-    world["g1"].known = None
-    world["h2"].known = signed(world["h2"].known, tombstones=Tombstones())
-    world.term, world.disk = copy
-    world.restart()
-    assert "superseded by generation 2" in world.ask(Wait(1), within_s=10).message
-
-
-@pytest.mark.parametrize("forgetful", [[], ["g1"], ["h1", "h2", "h3", "h4"]])
-def test_rollback_keeps_its_target_through_a_failed_amendment_and_a_lost_journal(world, forgetful):
-    world.ask(Amend(plan("a", {"east": "h1 h2", "south": "mistyped"}), PIN))
-    assert "no agent has joined" in world.ask(Wait(1)).message
-    for name in forgetful:
-        world[name].known = None
-    world.lose_journal()
-    world.run(300)
-    assert world.states() == {1: "serving"}
+def test_a_rollback_has_no_default_after_a_recovery(lose):
+    world, copy = loaded()
     world.load(plan("b"))
-    fetched = world.ask(GetLoad("previous"))
-    assert (fetched.load.plan, fetched.unknown_rings) == (plan("a"), ())
+    lose(world, copy)
+    world.recover()
+    assert getattr(world.ask(op.GetLoad("previous")), "load", None) is None
 
 
-def test_rollback_keeps_its_target_when_the_journal_is_lost_in_mid_reload(world):
-    world["g1"].busy = True
-    world.save(plan("b"))
+def test_drains_undrains_and_amendments_are_as_the_gateway_had_them(lose):
+    world, _ = loaded(plan("a", standby="old"), "h1 h2 h3 h4 old new")
+    world.ask(op.Drain(("h1",)))
+    copy = world.backup()
+    world.ask(op.Undrain(("h1",)))
+    world.ask(op.Amend(plan("a", standby="new"), PIN))
+    world.ask(op.Drain(("h3",)))
     world.run(1)
+    lose(world, copy)
+    world.recover()
+    rings = [(ring.drained, ring.standby) for ring in world.status().rings]
+    assert rings == [(False, ("new",)), (True, ("new",))]
+
+
+def test_a_gateway_that_returns_with_an_old_drain_does_not_undo_a_later_undrain():
+    world, _ = loaded(gateways="g1 g2")
+    world.ask(op.Drain(rings=("east",)))
+    world["g2"].up = False
     world.lose_journal()
-    world["g1"].busy = False
-    assert world.ask(Wait(2)) == Settled(2)
-    load = world.ask(GetLoad("previous")).load
-    assert load and load.plan == plan("a")
+    world.recover()
+    world.ask(op.Undrain(rings=("east",)))
+    world["g2"].up = True
+    world.run(1)
+    assert not any(ring.drained for ring in world.status().rings)
 
 
-def test_a_rollbacks_target_names_the_rings_that_no_node_has_described(world):
-    world["g1"].known = None
-    world["h3"].up = world["h4"].up = False
-    world.lose_journal()
-    world.load(plan("b", {"east": "h1 h2"}))
-    assert world.ask(GetLoad("previous")).unknown_rings == ("west",)
+def test_a_host_that_joined_after_the_copy_and_is_away_can_be_drained(lose):
+    world, copy = loaded(ON_H1, "h1")
+    world.nodes["h2"] = Node("agent", "h2", incarnation=2)
+    world.run(1)
+    world["h2"].up = False
+    lose(world, copy)
+    world.recover()
+    assert isinstance(world.ask(op.Drain(("h2",))), op.Done)
+    assert "no host h3" in why(world.ask(op.Drain(("h3",))))
 
 
-def test_a_burst_of_loads_between_two_lost_journals_repeats_no_number():
-    world, generations = World(), []
-    for node in world.nodes.values():
-        node.up = False
-    for _ in range(2):
-        world.lose_journal()
-        generations += (world.save(plan("a"), force=True).generation for _ in range(10))
-    assert generations == sorted(set(generations))
+@pytest.mark.parametrize("draining", [False, True])
+def test_a_move_that_was_made_stays_made(lose, draining):
+    world, copy = loaded(plan("a", {"east": "h1 h2"}))
+    world["h1"].busy = draining
+    world.ask(op.Replace("h2", "h3", wait=False))
+    world.run(3)
+    lose(world, copy)
+    world.recover()
+    world["h1"].busy = False
+    world.run(5)
+    assert world.placed() == {(1, "east", "h1"), (1, "east", "h3")}
+    [current] = world["h3"].running()
+    assert world["h2"].known.tombstones.covers(replace(current, placement=0))
+
+
+def test_a_move_that_had_only_begun_leaves_a_whole_ring_and_can_be_asked_for_again(lose):
+    world, copy = loaded(ON_H1, "h1 h2")
+    world["h2"].slow_starts.add("a")
+    world.ask(op.Replace("h1", "h2", wait=False))
+    world.run(1)
+    lose(world, copy)
+    world.recover()
+    world["h2"].slow_starts.clear()
+    world.run(10)
+    assert len(world.placed()) == 1 and world.problems() == {}
+    assert isinstance(world.ask(op.Replace("h1", "h2")), op.Done)
+    assert world.placed() == {(1, "east", "h2")}
+
+
+def test_a_backup_s_move_that_was_called_off_since_is_not_made():
+    world, _ = loaded(ON_H1, "h1 h2")
+    world["h2"].slow_starts.add("a")
+    world.ask(op.Replace("h1", "h2", wait=False))
+    world.run(1)
+    copy = world.backup()
+    world.run(25)
+    world.restore(copy)
+    world["h2"].slow_starts.clear()
+    world.recover()
+    world.run(10)
+    assert world.placed() == {(1, "east", "h1")}
+
+
+def test_a_move_after_a_recovery_does_not_use_the_number_of_one_that_was_lost():
+    world, copy = loaded(ON_H1, "h1 h2 h3", "g1 g2")
+    world.set_up(False, "h1", "h3", "g1")
+    world.run(4)
+    assert isinstance(world.ask(op.Replace("h1", "h2")), op.Done)
+    world.run(1)
+    world.set_up(False, "h2", "g2")
+    world.set_up(True, "h3", "g1")
+    world.restore(copy)
+    world.recover()
+    assert isinstance(world.ask(op.Replace("h1", "h3")), op.Done)
+    [lost], [made] = world["h2"].running(), world["h3"].running()
+    assert made.placement > lost.placement
+    world.set_up(True, "h2", "g2")
+    world.run(1)
+    assert world.placed() == {(1, "east", "h3")}
+
+
+def test_a_standby_takes_over_with_no_operator_when_a_host_is_lost_with_the_leader():
+    world, _ = loaded(plan("a", {"east": "h1 h2"}, "h3"), "h1 h2 h3", "g1 g2")
+    world.set_up(False, "h2", "g2")
+    world.restart()
+    world.run(20)
+    assert world.placed() == {(1, "east", "h1"), (1, "east", "h3")}
+
+
+def test_the_history_is_what_the_store_kept():
+    world, _ = loaded()
+    world.load(plan("b"))
+    copy = world.backup()
+    world.load(plan("c"))
+    world.load(plan("d"))
+    world.restore(copy)
+    world.recover()
+    assert [row.generation for row in world.ask(op.GetHistory()).loads] == [1, 2, 4]
+    assert live(world) == {4: "serving"}

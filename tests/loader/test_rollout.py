@@ -282,9 +282,7 @@ def test_an_agent_hears_only_of_its_own_rings_and_only_when_they_change(world):
     heard = {}
     world.observers.append(lambda: heard.update({world["h1"].known.sequence: world["h1"].known}))
     assert world.ask(Wait(2)) == Settled(2)
-    first, completed = heard.values()
-    assert first is east
-    assert completed.loads[0].completion.plan == east.loads[0].load.plan
+    assert list(heard.values()) == [east]
 
 
 def test_a_failed_swap_still_fills_the_room_that_it_has_made():

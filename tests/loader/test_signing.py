@@ -11,7 +11,7 @@ from ringserve.loader.store import ENTRY
 from ringserve.protocol import signing
 from ringserve.protocol.control import RestOrder, RingState
 from ringserve.protocol.fence import RingId, Tombstones
-from ringserve.protocol.operator import Unload
+from ringserve.protocol.operator import Forget, Unload
 from ringserve.protocol.usage import Run
 from tests.loader.world import World, placement, plan
 
@@ -77,7 +77,7 @@ def test_a_false_memory_changes_nothing(world, lie, disguise):
 
 def test_a_node_whose_news_is_not_signed_is_named_and_left_as_it_is(world):
     lie = world["h1"].known = LIES["retirement"](world["h1"].known)
-    world.lose_journal()
+    world.restart()
     problems = {problem.kind: problem.text for problem in world.status().problems}
     assert problems.get("unsigned_news", "").startswith("agent h1 remembers changes")
     assert world["h1"].known is lie
@@ -92,18 +92,20 @@ def test_a_retirement_that_a_node_heard_from_a_peer_reaches_an_old_journal(world
     world.ask(Unload(1))
     refusal = signing.refusal(world["h2"].known, RingId(1, 0, "east"))
     for name, known in before.items():
+        world[name].mark = None
         world[name].known = signing.convinced(known, refusal) if name == "h1" else known
     world.term, world.disk = copy
     world.restart()
     assert world.states() == {1: "retired"}
 
 
-def test_a_lost_journal_is_rebuilt_after_any_number_of_rotations(world, cluster):
+def test_a_lost_journal_is_recovered_after_any_number_of_rotations(world, cluster):
     for _ in range(3):
         world.core.sign_with(rotate(cluster))
         world.run(1)
     world.signer = rotate(cluster)  # No node hears of the last one.
     world.lose_journal()
+    world.recover()
     assert world.states() == {1: "serving"}
 
 
@@ -114,6 +116,7 @@ def test_a_standby_that_is_one_step_behind_believes_the_leader(world, cluster):
     world.core.sign_with(credentials.signer(cluster))
     world.run(1)
     world.lose_journal()
+    world.recover()
     assert world.states() == {1: "serving"}
 
 
@@ -123,5 +126,7 @@ def test_after_two_rotations_a_key_signs_nothing_but_its_old_memories_do_no_harm
     world.signer = rotate(cluster)
     world["h2"].known = stolen.sign(LIES["retirement"](old))
     world.restart()
-    assert world.states() == {1: "serving"}
+    assert world.states() == {1: "serving"} and "halted" not in world.problems()
+    world.ask(Forget("agent", "h2"))  # No node has a mark that counts, so all must join.
+    world.run(1)
     assert world["h1"].known.term > old.term

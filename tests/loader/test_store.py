@@ -1,10 +1,10 @@
 """The journal and the idempotency keys, on SQLite and on a real PostgreSQL server."""
 
 import os
+import sqlite3
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from pathlib import Path
 
 import msgspec
 import pytest
@@ -14,7 +14,7 @@ from ringserve.loader import store
 from ringserve.loader.core import Commit
 from ringserve.loader.election import ALONE_S, TAKEOVER_S, Isolation, Lead, Standby
 from ringserve.loader.keys import BATCH, RETENTION_S, Keys
-from ringserve.loader.records import Entry, NodeJoined
+from ringserve.loader.records import Entry, NodeJoined, RunsNoted
 from ringserve.loader.state import State
 from ringserve.loader.store import DeposedError, Store
 from ringserve.proof.local import wait_for
@@ -98,17 +98,6 @@ def test_a_replaced_leader_can_neither_append_nor_confirm(location, entries):
     assert hosts(location) == ([], 0)
 
 
-def test_a_journal_in_the_first_format_still_replays():
-    entries = Path(__file__).with_name("journal-1.msgpack").read_bytes()
-    state, kinds = State(), set()
-    for entry in msgspec.msgpack.decode(entries, type=list[bytes]):
-        state.apply(decoded := store.ENTRY.decode(entry))
-        kinds.add(type(decoded.record))
-    assert len(kinds) == 15
-    assert [past.row.state for past in state.past.values()] == ["failed", "retired"]
-    assert [live.row().state for live in state.live.values()] == ["serving"]
-
-
 def test_a_sqlite_journal_has_one_loader_at_a_time(tmp_path):
     store.create(tmp_path, "c")
     with closing(lead(tmp_path)[0]), pytest.raises(StoreError, match="in use"):
@@ -166,7 +155,7 @@ def test_a_lead_that_is_offered_can_be_claimed_between_beats_until_it_is_taken_b
         with pytest.raises(DeposedError):
             standby.claim(offered, "b")
         leader.name_holder(term, "")
-        assert standby.claim(offered, "b") == term + 1
+        assert standby.claim(offered, "b") > term
         with pytest.raises(DeposedError):
             leader.commit(Commit(term, term, (), None))
 
@@ -180,38 +169,96 @@ def test_a_claim_loses_to_a_heartbeat_and_to_another_claim(url):
             standby.claim(seen, "b")
         leader.resign(term)
         seen = standby.lead()
-        assert (seen.holder, leader.claim(seen, "a")) == ("", term + 1)
+        assert seen.holder == "" and leader.claim(seen, "a") > term
         with pytest.raises(DeposedError):
             standby.claim(seen, "b")
 
 
 @pytest.mark.parametrize("holds_the_lock", [False, True])
 def test_a_leader_paused_inside_a_commit_does_not_block_its_successor(url, holds_the_lock):
-    lead(url)[0].close()
+    first, old = lead(url)
+    first.close()
     paused = Database(url, "journal")
     with pytest.raises(StoreError), paused.transaction():
-        paused.execute(store.APPEND, (1, 1, msgspec.msgpack.encode(joined(7))))
+        paused.execute(store.APPEND, (1, old, msgspec.msgpack.encode(joined(7))))
         if holds_the_lock:
-            paused.execute("UPDATE leader SET beat = beat + 1 WHERE term = 1")
+            paused.execute("UPDATE leader SET beat = beat + 1 WHERE term = ?", (old,))
         successor, term = lead(url, "b")
         successor.commit(Commit(term, term, (joined(1),), None))
         successor.close()
-        if not paused.execute("UPDATE leader SET beat = beat + 1 WHERE term = 1 RETURNING 1"):
+        if not paused.execute(
+            "UPDATE leader SET beat = beat + 1 WHERE term = ? RETURNING 1", (old,)
+        ):
             raise DeposedError
     assert hosts(url) == (["h1"], 1)
 
 
-def test_a_restored_backup_is_known_for_one(location):
+def test_a_restored_backup_starts_halted(location):
     store.create(location, "c")
     change(location, "CREATE TABLE backup (taken_at DOUBLE PRECISION)")
     change(location, "INSERT INTO backup VALUES (?)", 86_400)
     for _ in range(2):
         with closing(lead(location)[0]) as leader:
             state, _ = leader.replay()
-        assert state.lost
-        assert [event.detail for event in state.events] == [
-            "the store is the backup of 1970-01-02 00:00:00 UTC"
-        ]
+        assert state.halted == "its store is a backup of 1970-01-02 00:00:00 UTC"
+        assert [event.detail for event in state.events] == [state.halted]
+
+
+def test_a_copy_that_an_operator_calls_a_backup_starts_halted(location):
+    assert store.is_missing(location)
+    store.create(location, "c")
+    assert not store.is_missing(location)
+    store.call_backup(location)
+    with closing(lead(location)[0]) as leader:
+        assert leader.replay()[0].halted == "its store is a backup"
+
+
+def test_a_copy_that_is_put_back_under_a_leader_ends_its_term(location):
+    store.create(location, "c")
+    leader, term = lead(location)
+    leader.commit(Commit(term, term, (joined(1),), None))
+    leader.close()
+    change(location, "UPDATE leader SET beat = 0")
+    with pytest.raises(DeposedError):
+        leader.commit(Commit(term, term, (), None))
+
+
+@pytest.fixture
+def journaled(tmp_path):
+    store.create(tmp_path, "c")
+    state = State()
+    entries = Entry(1, 0, NodeJoined("agent", "east-1", "h:1")), Entry(2, 0, RunsNoted(()))
+    for entry in entries:
+        state.apply(entry)
+    with closing(Store(tmp_path, "c")) as leader:
+        term = leader.claim(leader.lead(), "l")
+        leader.commit(Commit(term, term, entries, msgspec.msgpack.encode(state)))
+    return tmp_path
+
+
+def flip_a_bit(folder, table, column):
+    with closing(sqlite3.connect(folder / "journal.sqlite")) as database, database:
+        [(row, data), *_] = database.execute(f"SELECT rowid, {column} FROM {table}")
+        flipped = data.replace(b"east-1", b"east-3")
+        database.execute(f"UPDATE {table} SET {column} = ? WHERE rowid = ?", (flipped, row))
+
+
+def test_a_flipped_bit_is_believed_in_neither_a_snapshot_nor_an_entry(journaled):
+    flip_a_bit(journaled, "snapshots", "state")
+    assert hosts(journaled)[0] == ["east-1"]
+    flip_a_bit(journaled, "journal", "entry")
+    with pytest.raises(RingserveError, match="journal entry 1 is damaged"):
+        hosts(journaled)
+
+
+@pytest.mark.parametrize("files", ["journal.sqlite", "journal.sqlite-wal"])
+def test_no_commit_succeeds_in_a_file_that_has_been_deleted(journaled, files):
+    with closing(Store(journaled, "c")) as leader:
+        term = leader.claim(leader.lead(), "l")
+        (journaled / files).unlink()
+        for _ in range(2):
+            with pytest.raises(RingserveError, match="was deleted or replaced"):
+                leader.commit(Commit(term, term, (Entry(3, 0, RunsNoted(())),), None))
 
 
 def weakness(leader):

@@ -22,6 +22,7 @@ from ringserve.protocol.control import Bind
 from ringserve.protocol.operator import Amend, Settled, Unload, Unloaded, Wait
 from ringserve.sql import Database, StoreError
 from ringserve.usage import backup
+from tests.loader.stores import lacking, lead_once
 from tests.loader.test_store import joined, lead, set_on, weakness
 from tests.loader.world import PIN, World, plan, why
 from tests.postgres import Postgres, postgres  # noqa: F401
@@ -34,36 +35,29 @@ def run(database, statement):
         return database.execute(statement)
 
 
-def test_a_replica_that_lags_binds_no_key_and_is_known_for_old_once_promoted():
-    def reopened(url):
-        with closing(lead(url)[0]) as leader:
-            return leader.replay()[0]
-
+def test_a_replica_that_lags_binds_no_key_and_lacks_a_mark_once_promoted():
     with closing(Postgres()) as primary:
         url = primary.database()
         store.create(url, "c")
-        assert not reopened(url).lost
+        earlier = lead_once(url)
         with closing(Postgres(replica_of=primary)) as replica:
-            leader, term = lead(url)
-            with closing(leader):
+            with closing(lead(url)[0]) as leader:
                 wait_for(lambda: weakness(leader) == sql.LAGGING, "the replica to connect")
                 with closing(Keys(url)) as keys, pytest.raises(StoreError, match="no replica"):
                     keys.bind(BIND, time.time())
                 replica.crash()
                 wait_for(lambda: not weakness(leader), "the replica to have gone")
-                leader.commit(Commit(term, term, (joined(1),), None))
+            later = lead_once(url)
             with closing(Keys(url)) as keys:
                 assert keys.bind(BIND, time.time())[0].new
             primary.crash()
             primary.start()
-            assert not reopened(url).lost
+            assert not lacking(url, later)
             primary.crash()
             replica.start()
             replica.execute("SELECT pg_promote()")
-            for _ in range(2):
-                state = reopened(replica.url(url.rpartition("/")[2]))
-                assert state.lost and not state.agents
-                assert ["promoted replica" in event.detail for event in state.events] == [True]
+            promoted = replica.url(url.rpartition("/")[2])
+            assert (lacking(promoted, earlier), lacking(promoted, later)) == ("", "journal")
 
 
 @pytest.mark.parametrize(("name", "role"), [("barman_receive_wal", "plain"), ("any", "stats")])

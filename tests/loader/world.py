@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 from itertools import count
+from random import Random
 
 import msgspec
 
@@ -9,15 +10,16 @@ from ringserve import __version__
 from ringserve.backends.interface import Pin
 from ringserve.health.links import links
 from ringserve.loader.core import TICK_S, Close, Commit, Loader
-from ringserve.loader.records import Entry, JournalLost
+from ringserve.loader.records import Entry, Halted
 from ringserve.loader.state import State
 from ringserve.plan.schema import Plan, Reload
 from ringserve.proof.plans import ring
 from ringserve.proof.simulator.loader import SIGNER
-from ringserve.protocol import control, operator
+from ringserve.protocol import control, operator, signing
 from ringserve.protocol.control import RingState
 from ringserve.protocol.handshake import WIRE_VERSION, Hello
 from ringserve.protocol.health import RESTART_S, Neighbour
+from ringserve.protocol.marks import Mark, next_term
 from ringserve.protocol.sessions import RingReport
 
 UNIX_TIME = 1_800_000_000
@@ -36,6 +38,7 @@ class Node:
     role: str
     name: str
     known: control.Assignment | None = None
+    mark: Mark | None = None
     link: int | None = None
     up: bool = True
     incarnation: int = 1
@@ -136,7 +139,8 @@ class World:
         self.signer, self.frozen = signer, False
         self.crash_at = None
         """The number of commits with entries to go, and whether the last one reaches the disk."""
-        self.crashes = 0
+        self.crashes = self.clock_error_s = 0
+        self._chance = Random(0)
         self.observers = []
         self.progress = []
         self._numbers, self.requests, self._answers = count(1), {}, {}
@@ -152,9 +156,14 @@ class World:
         return state
 
     def restart(self):
-        self.term += 1
+        self.term = next_term(self.term, self._chance)
         self.core = Loader(
-            "l", self.signer, self.term, self.replayed(), self.now, UNIX_TIME + self.now
+            "l",
+            self.signer,
+            self.term,
+            self.replayed(),
+            self.now,
+            UNIX_TIME + self.now + self.clock_error_s,
         )
         self._commit = None
         for node in self.nodes.values():
@@ -162,9 +171,32 @@ class World:
         for link, request in self.requests.items():
             self.core.operator_asked(self.now, link, request)
 
-    def lose_journal(self):
-        self.term, self.disk = 0, [msgspec.msgpack.encode(Entry(1, UNIX_TIME, JournalLost()))]
+    def set_up(self, up, *names):
+        for name in names:
+            self[name].up = up
+
+    def backup(self):
+        return self.term, list(self.disk)
+
+    def put_back(self, backup):
+        """As a snapshot of a disk is, which leaves no sign."""
+        self.term, self.disk = backup[0], list(backup[1])
         self.restart()
+
+    def restore(self, backup):
+        """As the store does with a copy that `ringserve backup` made."""
+        term, disk = backup
+        last = msgspec.msgpack.decode(disk[-1], type=Entry).sequence if disk else 0
+        halt = Entry(last + 1, UNIX_TIME + self.now, Halted("its store is a backup"))
+        self.put_back((term, [*disk, msgspec.msgpack.encode(halt)]))
+
+    def lose_journal(self):
+        self.restore((0, []))
+
+    def recover(self, **options):
+        """As an operator who confirms what is offered."""
+        offer = self.ask(operator.GetOffer())
+        return self.ask(operator.Recover(offer.version, **options))
 
     def hang_up(self, name, *, reset=False):
         """End a node's link from its side, as the end of its process or a reset does."""
@@ -253,7 +285,20 @@ class World:
             verified = msgspec.structs.replace(verified, speeds=speeds)
             self.core.node_said(self.now, node.link, verified)
         elif isinstance(message, control.Current):
-            node.recovering = message.recovering
+            node.recovering, node.mark = message.recovering, message.mark
+        elif isinstance(message, control.Hold) and node.known:
+            self._retire(node, message.notices)
+
+    def _retire(self, node, notices):
+        if retired := signing.with_notices(node.known, notices):
+            gone = retired.tombstones.covers_generation
+            loads = tuple(each for each in retired.loads if not gone(each.load.generation))
+            node.known = msgspec.structs.replace(retired, loads=loads)
+            self._join(node)
+
+    def _join(self, node):
+        join = control.Join(f"{node.name}:{node.port}", node.known, node.mark)
+        self.core.node_said(self.now, node.link, join)
 
     def _speak(self, node):
         unread, node.unread = node.unread, []
@@ -264,9 +309,7 @@ class World:
                 return
             node.link, node.said = next(self._numbers), ()
             self.core.node_connected(self.now, node.link, self.hello(node), node.source)
-            self.core.node_said(
-                self.now, node.link, control.Join(f"{node.name}:{node.port}", node.known)
-            )
+            self._join(node)
         sequence = node.known.sequence if node.known else 0
         if (sequence,) == node.said and self.now - node.said_at < 0.25:
             return
@@ -376,6 +419,9 @@ class World:
 
     def status(self):
         return self.ask(operator.GetStatus())
+
+    def problems(self):
+        return {problem.kind: problem.text for problem in self.status().problems}
 
     def states(self):
         return {row.generation: row.state for row in self.status().loads}

@@ -4,12 +4,12 @@ from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
+from ringserve.loader.merge import LARGEST, MARGIN, merge
 
 from ringserve.loader import store
 from ringserve.loader.core import QUIET_S, Commit, Loader, Send
 from ringserve.loader.fleet import Node
 from ringserve.loader.journal import Journal
-from ringserve.loader.merge import LARGEST, MARGIN, merge
 from ringserve.loader.records import Entry, NodeJoined
 from ringserve.loader.retirement import witnesses
 from ringserve.loader.state import State
@@ -181,6 +181,7 @@ def test_nothing_is_sent_until_its_commit_has_returned():
 def test_a_complete_load_retires_even_the_generations_that_the_journal_never_knew():
     world = World()
     world.lose_journal()
+    world.recover()
     generation = world.load(plan("a")).generation
     assert world["g1"].known.tombstones.generations == ((1, generation - 1),)
 

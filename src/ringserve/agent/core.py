@@ -40,7 +40,7 @@ from ringserve.protocol.control import (
     RingState,
     Unreachable,
 )
-from ringserve.protocol.fence import Refused, RingId, admits
+from ringserve.protocol.fence import Notice, Refused, RingId, admits
 from ringserve.protocol.health import Intake, Pulse
 from ringserve.protocol.ring import Alarm, Ask, Heartbeat, Returned, RingMessage
 from ringserve.protocol.sessions import Cancel, Confirm, Ended, GatewayToHead, Open, Wrote
@@ -73,6 +73,7 @@ class AgentCore:
         self._gateways: list[int] = []
         self._stored_sequence = 0
         self._problem = ""
+        self._admitted = False
         self._displaced = False
         self._rolled_back: set[int] = set()
         self._ticked_at: float | None = None
@@ -117,9 +118,17 @@ class AgentCore:
         # Safeguard: an assignment's sequence (agent core)
         if known and (assignment.term, assignment.sequence) < (known.term, known.sequence):
             return
+        self._admitted = True
         self._displaced = False
         # Safeguard: tombstones are merged (agent core)
         self._adopt(signing.following(known, assignment), now)
+
+    def held(self, notices: tuple[Notice, ...], now: float) -> None:
+        """Take retirements from a loader that sends no assignment."""
+        # Safeguard: a retirement admits no restarted agent
+        if self._admitted and self.known and (known := signing.with_notices(self.known, notices)):
+            self._adopt(known, now)
+            self.out.append(do.Rejoin())
 
     def name_taken(self, now: float) -> None:
         """Another process has this host's name, and its stages, until a loader says otherwise."""

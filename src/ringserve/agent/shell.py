@@ -38,6 +38,7 @@ from ringserve.protocol.control import (
     Assignment,
     Bound,
     Current,
+    Hold,
     Join,
     LoaderToAgent,
     OfferKeys,
@@ -91,6 +92,7 @@ async def run(
             stay_with_loader(identity, "control", partial(shell.obey, keys), shell.name_taken),
             keys.run(lambda _: None),
             state.run(shell.stored),
+            state.store_marks(),
             shell.data_plane.run(),
             children.run(),
             reporter.run(),
@@ -195,7 +197,7 @@ class Shell:
         self._drain()
 
     async def obey(self, keys: KeyKeeper, link: Link) -> None:
-        link.send(Join(self._address, self._core.known, keeps_keys=True))
+        link.send(Join(self._address, self._core.known, self._state.mark, keeps_keys=True))
         self._loader = link
         self._core.send_status(clock.now())
         self._drain()
@@ -206,6 +208,9 @@ class Shell:
                 self._core.assign(message, clock.now())
             elif isinstance(message, Current):
                 self._core.current(message.asked_at, clock.now())
+                self._state.keep_mark(message.mark)
+            elif isinstance(message, Hold):
+                self._core.held(message.notices, clock.now())
             elif isinstance(message, OfferKeys):
                 keys.linked(link.send)
             elif isinstance(message, Bound | Restored):

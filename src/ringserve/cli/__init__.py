@@ -20,7 +20,7 @@ from ringserve.plan.values import suggestion
 COMMANDS = {
     "up": "run a whole cluster on this machine",
     "init": "create a cluster's journal and credentials",
-    "recover": "rebuild a lost journal from the agents",
+    "recover": "bring back a store that is halted or lost",
     "backup": "copy a running cluster's store",
     "credentials": "export or rotate the cluster's credentials",
     "store": "set up and run a replicated store",

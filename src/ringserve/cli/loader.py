@@ -58,7 +58,7 @@ def run(args: argparse.Namespace) -> None:
     identity = Identity(Cluster(args.cluster), "loader", args.name)
     identity.cluster.tls("loader", server=True)  # Without its credential it must not take the lead.
     state_dir = options.state_dir(args, "loader")
-    node = LoaderNode(identity, location(args), state_dir)
+    node = LoaderNode(identity, location(args))
     listener = bind(args.listen)
     page = bind(args.monitor)
 

@@ -1,17 +1,47 @@
-"""`ringserve recover`: start a new journal, which the loader fills from the nodes' memories."""
+"""`ringserve recover`: the way out of a store that is halted or missing."""
 
 import argparse
+import asyncio
+import sys
+import time
 from pathlib import Path
 
-from ringserve.cli import loader, options
-from ringserve.cli.terminal import show_result
+from ringserve.cli import changes, loader, options
+from ringserve.cli.client import QUIET_S, Client, whoami
+from ringserve.cli.terminal import listed, say, show_result, when
 from ringserve.cluster import Cluster
+from ringserve.errors import OptionError, RingserveError
 from ringserve.loader import store
+from ringserve.plan.file import read_plan
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.link import dial_loader
+from ringserve.protocol.operator import Done, GetOffer, Offer, Recover, Saved, Settled, Wait
+from ringserve.sql import StoreError
+
+NODES_S = 10.0
+"""How long absent nodes are waited for, in case they are only starting."""
+POLL_S = 0.2
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    options.add_cluster(parser)
-    options.add_json(parser)
+    choice = parser.add_mutually_exclusive_group()
+    choice.add_argument("--yes", action="store_true", help="take what it finds, and do not ask")
+    choice.add_argument(
+        "--plan", type=Path, metavar="PLAN", help="stop all that runs, and load this plan instead"
+    )
+    choice.add_argument(
+        "--restored",
+        action="store_true",
+        help="before any loader starts: the store is a copy that was put back, so halt it",
+    )
+    for role in "gateways", "agents":
+        parser.add_argument(
+            f"--{role}",
+            type=options.names,
+            metavar="NAME,...",
+            help=f"the cluster's {role}, besides those in contact (default: all that are known)",
+        )
+    changes.add_change(parser)
     loader.add_store(parser)
     parser.add_argument("--name", default="loader", help="the loader's name (default: %(default)s)")
     parser.add_argument("--state-dir", type=Path, metavar="DIR", help="the loader's state folder")
@@ -19,6 +49,109 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> None:
     cluster = Cluster(args.cluster)
-    store.create(loader.location(args), cluster.id, lost=True)
-    news = "Made an empty journal. Start the loader: it will rebuild the loads from the nodes."
-    show_result(args.json, {"cluster_id": cluster.id}, news)
+    given = read_plan(args.plan, None) if args.plan else None
+    if asyncio.run(_loader_answers(cluster)):
+        if args.restored:
+            raise RingserveError("a loader is running; stop every loader before --restored")
+    elif done := _prepare_store(args, cluster):
+        news = f"{done} Start the loader and the nodes, and then run `ringserve recover` again."
+        return show_result(args.json, {"cluster_id": cluster.id, "recovered": False}, news)
+    client = Client(args.cluster)
+    named = [None if names is None else tuple(names) for names in (args.gateways, args.agents)]
+    offer = _await_nodes(client, GetOffer(*named))
+    args.known_so_far |= {"cluster_id": cluster.id, "recovered": False, **_described(offer)}
+    for line in _shown(offer):
+        say(line)
+    if not (given or args.yes):
+        _confirm()
+    signed = changes.signature(args)
+    client.call(Recover(offer.version, offer.gateways, offer.agents, bool(given), **signed), Done)
+    args.known_so_far["recovered"] = True
+    generations = [load.generation for load in offer.loads]
+    if given:
+        save = changes.new_save(client, *given, signed | {"if_generation": None})
+        generations = [client.call(save, Saved).generation]
+        client.call(Wait(generations[0]), Settled)
+    return show_result(
+        args.json,
+        args.known_so_far | {"generations": generations},
+        f"The store is recovered. Live generations: {listed([*map(str, generations)]) or 'none'}.",
+        "Usage has a gap up to now: see `ringserve usage`, and accept it once all are back.",
+    )
+
+
+async def _loader_answers(cluster: Cluster) -> bool:
+    try:
+        async with asyncio.timeout(QUIET_S):
+            (await dial_loader(Identity(cluster, "operator", whoami()), "operator")).abort()
+    except TimeoutError:
+        return False
+    return True
+
+
+def _prepare_store(args: argparse.Namespace, cluster: Cluster) -> str:
+    """Say what was done so that a loader will start halted, if anything had to be."""
+    location = loader.location(args)
+    try:
+        is_missing = store.is_missing(location)
+    except StoreError:
+        if args.restored or isinstance(location, str):
+            raise
+        return ""  # A loader that is still reading has the file locked.
+    if is_missing:
+        store.create(location, cluster.id, lost=True)
+        return "Made an empty journal, which is halted."
+    if args.restored:
+        store.call_backup(location)
+        return "The store is halted."
+    return ""
+
+
+def _await_nodes(client: Client, question: GetOffer) -> Offer:
+    give_up_at = time.monotonic() + NODES_S
+    while True:
+        offer = client.call(question, Offer)
+        if (offer.gateways and not offer.absent) or time.monotonic() >= give_up_at:
+            return offer
+        time.sleep(POLL_S)
+
+
+def _described(offer: Offer) -> dict[str, object]:
+    return {
+        "source": offer.source,
+        "generations": [load.generation for load in offer.loads],
+        "gateways": offer.gateways,
+        "agents": offer.agents,
+        "absent": offer.absent,
+    }
+
+
+def _shown(offer: Offer) -> list[str]:
+    source = f"Gateway {offer.source} has the newest assignment"
+    if not offer.source:
+        source = "No gateway in contact knows more than the journal"
+    lines = [f"The loader is halted, since {offer.halted}.", f"{source}:"]
+    for load in offer.loads:
+        held = "" if load.share is None else f", held at {load.share:.0%}"
+        lines.append(
+            f"  generation {load.generation}{held}: {load.plan.name} from {load.plan.model}"
+        )
+        lines.append(f"    loaded {when(load.saved_at)} by {load.by or 'an operator'}")
+        lines += (f"    ring {ring.name} on {listed(ring.hosts)}" for ring in load.plan.rings)
+    if not offer.loads:
+        lines.append("  nothing is loaded")
+    lines.append(f"Gateways: {listed(offer.gateways) or 'none'}")
+    lines.append(f"Agents: {listed(offer.agents) or 'none'}")
+    if offer.absent:
+        lines.append(f"Not in contact, and may know of later changes: {listed(offer.absent)}")
+    return lines
+
+
+def _confirm() -> None:
+    if not sys.stdin.isatty():
+        raise OptionError(
+            "nothing was changed; pass --yes to take this, or name a plan with --plan"
+        )
+    say("Serve this, and retire every other generation? [y/N]")
+    if sys.stdin.readline().strip().lower() not in ("y", "yes"):
+        raise RingserveError("nothing was changed; start the nodes that know more, or use --plan")

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from ringserve.cli import changes
 from ringserve.cli.client import Client
-from ringserve.cli.terminal import listed
 from ringserve.errors import RingserveError
 from ringserve.plan.diff import on_todays_rings
 from ringserve.plan.parse import check_depth
@@ -57,10 +56,4 @@ def _earlier_load(client: Client, generation: int | None) -> Load:
     if fetched.load is None:
         missing = "earlier load that served" if generation is None else f"generation {generation}"
         raise RingserveError(f"the journal has no {missing}; `ringserve history` lists the loads")
-    if fetched.unknown_rings:
-        raise RingserveError(
-            f"since the journal was lost, no node has described these rings of generation "
-            f"{fetched.load.generation}: {listed(fetched.unknown_rings)}; "
-            "load its plan from the file"
-        )
     return fetched.load

@@ -34,6 +34,7 @@ from ringserve.protocol.control import (
     Bound,
     Current,
     GatewayStatus,
+    Hold,
     Join,
     Leave,
     Load,
@@ -41,6 +42,7 @@ from ringserve.protocol.control import (
     Unreachable,
 )
 from ringserve.protocol.fence import Refused
+from ringserve.protocol.marks import Mark
 from ringserve.protocol.sessions import (
     Confirm,
     Ended,
@@ -82,6 +84,7 @@ class Gateway:
         self.answers = Answers(self.rings, self.router, self.tally, random, self.out)
         self.stopping = False
         self.left = False
+        self._address = ""
         self._dialled: dict[str, str] = {}
         self._unreachable: dict[str, Unreachable] = {}
         self._heard_at: dict[str, float] = {}
@@ -188,14 +191,20 @@ class Gateway:
 
     # The loader.
 
-    def loader_linked(self, now: float, address: str) -> None:
-        self.out.append(ToLoader(Join(address, self.rings.known)))
+    def loader_linked(self, now: float, address: str, mark: Mark | None = None) -> None:
+        self._address = address
+        self.out.append(ToLoader(Join(address, self.rings.known, mark)))
         self._send_status(now)
         self.answers.ask_again(now, older_than_s=0)
 
-    def from_loader(self, now: float, message: Assignment | Bound | Current) -> None:
+    def from_loader(self, now: float, message: Assignment | Bound | Current | Hold) -> None:
         if isinstance(message, Assignment):
             self._assign(now, message)
+        elif isinstance(message, Hold):
+            held = self.rings.assignment
+            if held and (retired := signing.with_notices(held, message.notices)):
+                self._assign(now, retired)
+                self.out.append(ToLoader(Join(self._address, self.rings.known)))
         elif isinstance(message, Bound):
             self.answers.bound(now, message)
             self._note_drains(now)

@@ -53,6 +53,7 @@ from ringserve.protocol.control import (
     Bind,
     Bound,
     Current,
+    Hold,
     Load,
     LoaderToGateway,
     Restored,
@@ -164,6 +165,7 @@ class Shell:
         self._start(self._site.parse_pool.run())
         self._start(self._keep_time())
         self._start(settings.state.run(_stored))
+        self._start(settings.state.store_marks())
         serving = self._start(self._serve_until(stop, server))
         await asyncio.wait([serving, self._crashed], return_when="FIRST_COMPLETED")
         if self._crashed.done():
@@ -291,7 +293,7 @@ class Shell:
         self._loader = link
         try:
             self._keeper.linked(link.send)
-            self._core.loader_linked(clock.now(), self._settings.address)
+            self._core.loader_linked(clock.now(), self._settings.address, self._settings.state.mark)
             self._act()
             while True:
                 message = await link.receive(_FROM_LOADER, SILENT_S)
@@ -304,7 +306,9 @@ class Shell:
         finally:
             self._loader = None
 
-    def _from_loader(self, message: Assignment | Bound | Current) -> None:
+    def _from_loader(self, message: Assignment | Bound | Current | Hold) -> None:
+        if isinstance(message, Current):
+            self._settings.state.keep_mark(message.mark)
         self._core.from_loader(clock.now(), message)
         self._settings.state.keep(self._core.rings.known)
         self._act()

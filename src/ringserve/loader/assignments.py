@@ -2,22 +2,17 @@
 
 from msgspec.structs import replace
 
-from ringserve.loader import memoirs, runs, staging
+from ringserve.loader import runs, staging
 from ringserve.loader.records import NodeRole
 from ringserve.loader.state import LiveLoad, LiveRing, State
-from ringserve.protocol.control import AssignedLoad, Assignment, Completion, RingState
+from ringserve.protocol.control import AssignedLoad, Assignment, RingState
 from ringserve.protocol.fence import Tombstones
-
-SHARED_ORDERS = 32
-"""Every agent remembers this many of the latest drains and undrains, since gateways may be away."""
 
 
 class Assignments:
     """Indexes the state by host once, so that an agent's share costs only its own size."""
 
-    def __init__(
-        self, state: State, term: int, signers: tuple[bytes, ...], memoir: bytes = b""
-    ) -> None:
+    def __init__(self, state: State, term: int, signers: tuple[bytes, ...]) -> None:
         self._state = state
         self._term = term
         self._signers = signers
@@ -31,18 +26,9 @@ class Assignments:
             for generation, name in state.tombstones.rings
             if generation not in state.live or name not in state.live[generation].rings
         )
-        self._completed = {
-            generation: {ring.name for ring in live.completion.plan.rings}
-            for generation, live in state.live.items()
-            if live.completion
-        }
         self._staging = staging.by_host(state)
         self._runs = runs.remembered_by(state)
-        self._unloaded = memoirs.unloaded(state)
-        self._orders = sorted(state.rest_orders.values(), key=lambda o: o.at)[-SHARED_ORDERS:]
-        self._for_gateways = replace(
-            self._gateway(), runs=tuple(state.runs.values()), memoir=memoir
-        )
+        self._for_gateways = replace(self._gateway(), runs=tuple(state.runs.values()))
 
     def of(self, role: NodeRole, name: str) -> Assignment:
         if role == "gateway":
@@ -55,6 +41,7 @@ class Assignments:
         heads = [ring.ring.head for ring in rings if ring.state.has_stages]
         heads += (ring.outgoing.ring.head for ring in rings if ring.outgoing)
         assignment = self._assignment(rings, heads, state.tombstones, None)
+        assignment = replace(assignment, gateways=(*state.gateways,), agents=(*state.agents,))
         return replace(assignment, rest_orders=tuple(state.rest_orders.values()))
 
     def _agent(self, host: str) -> Assignment:
@@ -76,9 +63,7 @@ class Assignments:
             if host in slowed.hosts
             or (not slowed.hosts and any(ring.id.ring == slowed.ring for ring in rings))
         )
-        order = state.rest_orders.get(("host", host))
-        orders = dict.fromkeys(filter(None, (order, *self._orders)))
-        return replace(assignment, slowdowns=slowdowns, rest_orders=tuple(orders))
+        return replace(assignment, slowdowns=slowdowns)
 
     def _mirror(self, ring: LiveRing) -> str | None:
         """The first standby that is idle, and so stages the ring's generation.
@@ -102,10 +87,8 @@ class Assignments:
         loads = []
         for generation, live in state.live.items():
             if own := [ring for ring in rings if ring.id.generation == generation]:
-                doubted = generation in state.doubted and not agent
-                resting = (r.id.ring for r in own if doubted or state.rests(r))
+                resting = (r.id.ring for r in own if state.rests(r))
                 assigned = _assigned(live, own, frozenset(resting))
-                assigned = replace(assigned, completion=self._completion(live, agent))
                 outgoing = {ring.id.ring: ring.outgoing.ring for ring in own if ring.outgoing}
                 rolled_back = generation < state.rollback
                 assigned = replace(assigned, outgoing=outgoing, rolled_back=rolled_back)
@@ -115,35 +98,20 @@ class Assignments:
                     assigned = replace(assigned, incoming=incoming, mirrors=mirrors)
                 else:
                     on_trial = frozenset(ring.id.ring for ring in own if live.on_trial(ring))
-                    assigned = replace(assigned, on_trial=on_trial)
+                    assigned = replace(assigned, on_trial=on_trial, took_over=live.took_over)
+                    assigned = replace(assigned, completion=live.completion)
                 loads.append(assigned)
         addresses = {host: at for host in hosts if (at := state.agents.get(host))}
         numbers = self._term, state.sequence, state.highest_generation
         assignment = Assignment(*numbers, tuple(loads), tombstones, addresses)
-        assignment = replace(assignment, signers=self._signers)
-        return replace(assignment, unloaded=self._unloaded)
-
-    def _completion(self, live: LiveLoad, agent: str | None) -> Completion | None:
-        whole = live.completion
-        if whole is None or agent is None:
-            return whole
-        rings = tuple(
-            ring.ring
-            for ring in self._rings[agent]
-            if ring.id.generation == live.generation
-            and ring.id.ring in self._completed[live.generation]
-        )
-        return replace(whole, plan=replace(whole.plan, rings=rings))
+        return replace(assignment, signers=self._signers)
 
 
 def _assigned(live: LiveLoad, rings: list[LiveRing], resting: frozenset[str]) -> AssignedLoad:
     plan = replace(live.load.plan, rings=tuple(ring.ring for ring in rings))
     states = {ring.id.ring: ring.state for ring in rings}
     load = replace(live.load, plan=plan)
-    orders = tuple(ring.order for ring in rings if ring.order)
-    return AssignedLoad(
-        load, states, live.ring_names, resting, took_over=live.took_over, move_orders=orders
-    )
+    return AssignedLoad(load, states, live.ring_names, resting)
 
 
 def slot_host(ring: LiveRing, name: str, index: int) -> str | None:

@@ -6,8 +6,8 @@ checks the term and appends the new entries. Everything that the review wants to
 that had been replaced when it was asked. One commit is under way at a time, and whatever happens
 meanwhile shares the next. If a commit fails, drop every link and this core.
 
-A new leader listens before it decides anything, because its journal may be an old copy. It
-believes only what a loader has signed, and turns away a node that has other news.
+A new leader commands nothing until the nodes' marks have shown that its store is no old copy: see
+`marks`. It believes only what a loader has signed, and turns away a node that has other news.
 """
 
 from collections.abc import Iterable
@@ -18,14 +18,14 @@ import msgspec
 
 from ringserve.errors import RingserveError
 from ringserve.loader import (
-    catching_up,
     drains,
     loads,
     maintenance,
-    memoirs,
+    marks,
     moves,
     placements,
     records,
+    recovery,
     restoration,
     retirement,
     rollout,
@@ -35,14 +35,13 @@ from ringserve.loader import (
 from ringserve.loader.assignments import Assignments, differs
 from ringserve.loader.fleet import UNSIGNED, Fleet, Node
 from ringserve.loader.journal import Journal
-from ringserve.loader.merge import has_news, merge, well_formed
 from ringserve.loader.records import Entry
 from ringserve.loader.review import Review
 from ringserve.loader.state import State
 from ringserve.protocol import control, operator
 from ringserve.protocol.control import SILENT_S, STATUS_S
 from ringserve.protocol.handshake import Hello
-from ringserve.protocol.marks import Part
+from ringserve.protocol.marks import Mark, Part
 from ringserve.protocol.operator import Failure, LoaderToOperator, OperatorToLoader, Progress
 from ringserve.protocol.signing import Signer
 from ringserve.protocol.usage import Run
@@ -64,8 +63,19 @@ FromNode = (
 )
 
 
-_UNDOABLE = operator.Amend | operator.Replace | operator.Share | operator.Drain | operator.Undrain
+_UNDOABLE = (
+    operator.Recover
+    | operator.Amend
+    | operator.Replace
+    | operator.Share
+    | operator.Drain
+    | operator.Undrain
+)
 """Requests that a later one may undo, and that would undo it in turn if they were made again."""
+_READS = operator.GetStatus | operator.GetHistory | operator.GetLoad
+_OF_RECOVERY = operator.GetOffer | operator.Recover
+_NOT_OF_LOADS = "unsigned_news", "name_in_use", "gateway_silent", "store_unsafe", "disk_full"
+"""The kinds of problem that a halted loader can tell of. Its loads may be out of date."""
 
 
 @dataclass(frozen=True)
@@ -117,7 +127,7 @@ class Loader:
         self.ledger_problem = ""
         self.usage_problems: list[operator.Problem] = []
         self.runs_known_at = 0.0
-        """Every run that began before this Unix time is in `state`. It is 0 while listening."""
+        """Every run that began before this Unix time is in `state`. It is 0 unless `sure`."""
         self._name = name
         self._signer = signer
         self._held_term = term
@@ -128,9 +138,11 @@ class Loader:
         self._nodes: dict[int, Node] = {}
         self._requests: dict[int, _Request] = {}
         self._outlooks: dict[int, rollout.Outlook] = {}
-        self._told_term: dict[tuple[str, str], int] = {}
-        self._memoirs = memoirs.Writer()
-        self._counts: dict[Part, int] = {}
+        self.marks = marks.Marks(self._journal, self.fleet)
+        self.durable: Mark | None = None
+        """The mark of the last commit."""
+        self._mark = Mark(0, 0)
+        self._shown_marks = False
         self._restoring = False
         self._assigned = 0
         self._review_gap_s = 0.0
@@ -139,15 +151,15 @@ class Loader:
         self._news = True
         self._listen_until = now
         self._listen(now)
-        self._journal.write(records.TermBegan(name))
+        self._journal.write(records.TermBegan(name, term))
 
     def objection(self, now: float, hello: Hello) -> str | None:
         """A node's new incarnation replaces the old one only once that is silent."""
         if hello.purpose != "control" or hello.role not in ("agent", "gateway"):
             return None
         node = self.fleet.nodes[hello.role].get(hello.name)
-        doubted_at = self.fleet.doubted.get((hello.role, hello.name))
-        if not node and doubted_at is not None and now - doubted_at < DOUBT_S / 2:
+        unsigned_at = self.fleet.unsigned.get((hello.role, hello.name))
+        if not node and unsigned_at is not None and now - unsigned_at < DOUBT_S / 2:
             return f"{hello.role} {hello.name} {UNSIGNED}"
         # Safeguard: one process has a node's name
         if node and node.hello.incarnation != hello.incarnation and now - node.heard_at < SILENT_S:
@@ -229,7 +241,9 @@ class Loader:
 
     def committed(self, now: float) -> None:
         self._committing = False
-        self.runs_known_at = 0 if self._listening else self.unix_time(self._review.now)
+        self.durable = self._mark
+        is_acting = self.sure and not self._listening
+        self.runs_known_at = self.unix_time(self._review.now) if is_acting else 0
         self.out += [Send(link, message) for link, message in self._review.messages]
         self._review.messages = []
         self._requests = {link: r for link, r in self._requests.items() if not r.answered}
@@ -244,28 +258,19 @@ class Loader:
 
         No key may be bound and no period closed unless this holds.
         """
-        return not (self.state.halted or self._listening)
+        return self._shown_marks and not self.state.halted
 
     def counted(self, part: Part, commits: int) -> None:
         """The keys store or the ledger says how many commits it durably holds.
 
         Call it whenever that part is opened, before any write, and again after each commit.
         """
-        self._counts[part] = commits
-
-    def has_heard(self, role: str, name: str) -> bool:
-        """Whether that node's memory has been merged in this term."""
-        return (role, name) in self.fleet.heard
-
-    def keys_given_back(self, gateway: str) -> None:
-        catching_up.take_word(self._journal, "gateway", gateway)
+        self.marks.counted(part, commits)
         self._news |= bool(self._journal.unsaved)
 
-    def may_lack_keys(self) -> bool:
-        return catching_up.may_lack_keys(self._review)
-
-    def sole_keepers(self) -> list[str]:
-        return catching_up.sole_keepers(self._review)
+    def has_heard(self, role: str, name: str) -> bool:
+        """Whether that node has joined in this term."""
+        return (role, name) in self.fleet.heard
 
     def note_runs(self, news: Iterable[Run], dropped: Iterable[int]) -> None:
         """Keep what the ledger has decided, so that it outlives the ledger."""
@@ -274,7 +279,13 @@ class Loader:
 
     def status(self) -> operator.Status:
         status = summary.status(self._review, self._name, self._outlooks, self.ledger_problem)
-        return msgspec.structs.replace(status, problems=(*status.problems, *self.usage_problems))
+        problems = status.problems
+        if self.state.halted:
+            kept = (problem for problem in problems if problem.kind in _NOT_OF_LOADS)
+            problems = marks.halted(self.state), *kept
+        elif not (self.sure or self._listening):
+            problems = marks.waiting(self.marks.awaited()), *problems
+        return msgspec.structs.replace(status, problems=(*problems, *self.usage_problems))
 
     def check_invariants(self) -> None:
         self.state.check_invariants()
@@ -298,16 +309,19 @@ class Loader:
             return self._close(now, node.link)
         # Safeguard: only signed news is merged
         known = join.known and self._signer.believed(join.known)
-        # Safeguard: a memory that makes no sense is refused
-        if known and not well_formed(known):
-            return self._close(now, node.link)
-        # Safeguard: a node's memory is merged
+        presented = [Mark(known.term, known.sequence)] if known else []
+        # Safeguard: only a signed mark counts
+        if join.mark and self._signer.has_signed(join.mark):
+            presented.append(join.mark)
+        for mark in presented:
+            # Safeguard: a node's marks are checked
+            self.marks.check(mark, str(node))
         if known:
-            merge(journal, known, term_is_ours=self._told_term.get(key) == journal.term)
-        ours = self._told_term.get(key) == journal.term
+            # Safeguard: a node's tombstones are merged
+            journal.retire(known.tombstones)
         # Safeguard: a node with unsigned news is turned away
-        if join.known and has_news(journal, join.known, term_is_ours=ours):
-            self.fleet.doubted[key] = now
+        if join.known and self._has_unsigned_news(join.known, known):
+            self.fleet.unsigned[key] = now
             return self._close(now, node.link)
         if earlier and earlier is not node:
             self._close(now, earlier.link)
@@ -316,14 +330,13 @@ class Loader:
             self.fleet.restarting.discard(node.name)
         if node.role == "gateway":
             self.fleet.fell_silent.pop(node.name, None)
-            self.fleet.first_knew.setdefault(node.name, catching_up.oldest_in_use(known))
         node.joined = True
-        node.came_with = catching_up.open_rings(known, node.hello.incarnation)
+        node.known = known
         self._news = True
         self.fleet.nodes[node.role][node.hello.name] = node
         if key not in self.fleet.heard:
             self._listen_until = max(self._listen_until, now + QUIET_S)
-        self.fleet.heard[key] = self.fleet.heard.get(key, False) or known is not None
+        self.fleet.heard[key] = self.fleet.heard.get(key, False) or bool(presented)
         # A new machine may take over a name in DNS too, and so have the same address.
         moved = journal.state.roster(node.role).get(node.name) != join.address
         source = journal.state.sources.get(key, "")
@@ -334,11 +347,20 @@ class Loader:
         runs.begin(journal, node.hello.incarnation, *key, came_blank=not known)
         return None
 
+    def _has_unsigned_news(
+        self, known: control.Assignment, signed: control.Assignment | None
+    ) -> bool:
+        """Whether the node would ignore assignments, or parts of them, for no signed reason."""
+        held = self.state.tombstones
+        bounds = [(self._journal.term, self.state.sequence)]
+        bounds += [(signed.term, signed.sequence)] if signed else []
+        return (known.term, known.sequence) > max(bounds) or held.merge(known.tombstones) != held
+
     def _listen(self, now: float) -> None:
         state = self._journal.state
         self._expected = state.nodes()
         self._listening = True
-        has_a_past = self._expected or state.lost
+        has_a_past = self._expected or state.halted
         self._listen_until = now + (LISTEN_S if has_a_past else QUIET_S)
         self._listen_limit = now + (MAX_LISTEN_S if has_a_past else QUIET_S)
 
@@ -350,7 +372,7 @@ class Loader:
         stalled = self._review_gap_s > usual_s and not self._listening
         for link in [link for link, node in self._nodes.items() if now - node.heard_at > SILENT_S]:
             self._close(now, link)
-        self.fleet.doubted = {k: at for k, at in self.fleet.doubted.items() if now - at < DOUBT_S}
+        self.fleet.unsigned = {k: at for k, at in self.fleet.unsigned.items() if now - at < DOUBT_S}
         if stalled:
             self._listen(now)
         elif self._listening:
@@ -367,7 +389,10 @@ class Loader:
             for link, request in self._requests.items():
                 self._tell(link, request, Progress("the loader is waiting for the nodes to report"))
         else:
-            self._act()
+            self._shown_marks = self._shown_marks or not self.marks.awaited()
+            # Safeguard: only a loader that is sure commands
+            self._act() if self.sure else self._hold()
+        self._mark = self.marks.newest()
         self._unsnapshotted += len(journal.unsaved)
         snapshot = None
         if journal.unsaved and self._unsnapshotted >= SNAPSHOT_ENTRIES:
@@ -388,13 +413,8 @@ class Loader:
         self._outlooks = rollout.advance(review)
         retirement.end_drains(review)
         self._restoring = restoration.advance(review)
-        for link, request in self._requests.items():
-            try:
-                reply = self._carry_out(link, request)
-            except RingserveError as error:
-                reply = Failure(str(error))
-            self._tell(link, request, reply)
-        catching_up.advance(review)
+        self._answer_requests()
+        recovery.renumber_moves(review)
         runs.follow_rings(self._journal, self.fleet)
         nodes = self.fleet.joined()
         fresh = review.state.sequence != self._assigned
@@ -402,17 +422,37 @@ class Loader:
             self._assign(due)
         recovering = moves.recovering(review)
         unix_time = self.unix_time(review.now)
-        for node in nodes:
+        asking = [node for node in nodes if node.asked_at is not None]
+        mark = self._signer.mark(self.marks.newest()) if asking else None
+        for node in asking:
             if node.asked_at is not None:
                 rings = recovering if node.role == "gateway" else ()
-                current = control.Current(node.asked_at, rings, unix_time)
+                current = control.Current(node.asked_at, rings, unix_time, mark)
                 review.messages.append((node.link, current))
                 node.asked_at = None
+
+    def _hold(self) -> None:
+        """Command nothing. Retirements still go out, since they are true on any store."""
+        self._answer_requests()
+        retired = self.state.tombstones.generations
+        for node in self.fleet.joined():
+            if node.asked_at is not None or node.told_retired != retired:
+                news = retired if node.told_retired != retired else ()
+                node.told_retired, node.asked_at = retired, None
+                self._review.messages.append((node.link, control.Hold(self._signer.notices(news))))
+
+    def _answer_requests(self) -> None:
+        for link, request in self._requests.items():
+            try:
+                reply = self._carry_out(link, request)
+            except RingserveError as error:
+                reply = Failure(str(error))
+            self._tell(link, request, reply)
 
     def _assign(self, nodes: list[Node]) -> None:
         state = self._journal.state
         term = self._journal.term
-        assignments = Assignments(state, term, self._signer.signers, self._memoirs.memoir(state))
+        assignments = Assignments(state, term, self._signer.signers)
         self._assigned = state.sequence
         due = []
         for node in nodes:
@@ -421,7 +461,7 @@ class Loader:
             if differs(node.sent, assignment):
                 node.sent = assignment
                 node.first_sent = node.first_sent or state.sequence
-                self._told_term[node.role, node.hello.name] = term
+                node.known = None
                 due.append((node.link, self._signer.sign(assignment)))
         self._review.messages[:0] = due
 
@@ -445,6 +485,8 @@ class Loader:
         message = request.message
         change_id = message.change_id if isinstance(message, _UNDOABLE) else 0
         begun = request.begun or change_id in self.state.changes
+        if not (self.sure or isinstance(message, _READS | _OF_RECOVERY)):
+            return self._handle_unsure(message)
         if isinstance(message, operator.Amend) and not begun:
             progress = loads.verify_folder(self._review, message, link)
             if progress:
@@ -454,6 +496,25 @@ class Loader:
         if change_id and not begun:
             self._journal.write(records.ChangeBegan(change_id))
         return reply
+
+    def _handle_unsure(self, request: OperatorToLoader) -> LoaderToOperator:
+        if isinstance(request, operator.Unload):
+            return recovery.unload(self._review, request)
+        if isinstance(request, operator.Forget):
+            return recovery.forget(self._review, request)
+        if self.state.halted:
+            return Failure(marks.halted(self.state).text)
+        return Progress(marks.waiting(self.marks.awaited()).text)
+
+    def _recover(self, request: operator.Recover, begun: bool) -> operator.Done | Progress:
+        if begun:
+            return operator.Done()
+        recovery.recover(self._review, request, self._name, self.marks.term_of_recovery())
+        self.marks.begin_again()
+        self._shown_marks = True
+        for node in self.fleet.joined():
+            node.first_sent = 0
+        return Progress("")  # The answer leaves with the first assignments.
 
     def _handle(self, link: int, request: OperatorToLoader, begun: bool) -> LoaderToOperator:
         review = self._review
@@ -488,6 +549,10 @@ class Loader:
                 return maintenance.slow(review, request, begun)
             case operator.CheckHosts():
                 return maintenance.check_hosts(review, request, link)
+            case operator.GetOffer():
+                return recovery.offer(review, request)
+            case operator.Recover():
+                return self._recover(request, begun)
             case operator.GetStatus():
                 return self.status()
             case operator.GetHistory():

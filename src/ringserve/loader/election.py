@@ -22,8 +22,6 @@ class Lead:
     """Raised by every commit."""
     holder: str
     """Empty if the last leader resigned, or offers the lead."""
-    unsure: bool = False
-    """This loader would have to take the store for a backup. Another may know better."""
 
 
 class Standby:
@@ -35,14 +33,7 @@ class Standby:
         if lead != self._seen:
             self._seen = lead
             self._since = now
-        if lead.unsure:
-            return now - self._since >= 2 * TAKEOVER_S
         return not lead.holder or now - self._since >= TAKEOVER_S
-
-    def lost_sight(self) -> None:
-        """No other loader can go first while the store is down, so that wait begins again."""
-        if self._seen and self._seen.unsure:
-            self._seen = None
 
 
 class Isolation:

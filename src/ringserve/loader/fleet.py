@@ -51,6 +51,10 @@ class Node:
     source: str = ""
     """The IP address that it dialled from."""
     joined: bool = False
+    known: Assignment | None = None
+    """The signed part of what it last joined with, until it is sent an assignment."""
+    told_retired: tuple[tuple[int, int], ...] = ()
+    """The generations in the last `Hold`."""
     sent: Assignment | None = None
     first_sent: int = 0
     """The first sequence sent on this link. A lower one might come from another journal."""
@@ -70,8 +74,6 @@ class Node:
     host_bytes: int = 0
     drained: frozenset[RingId] = frozenset()
     healthy: frozenset[RingId] = frozenset()
-    came_with: frozenset[RingId] = frozenset()
-    """The rings that were open to new requests for this process when it joined."""
     unready: dict[int, str] = field(default_factory=dict)
     requests: int = 0
     held: int = 0
@@ -144,14 +146,12 @@ class Fleet:
         self.agents = self.nodes["agent"]
         self.gateways = self.nodes["gateway"]
         self.heard: dict[tuple[NodeRole, str], bool] = {}
-        """Every node that has joined in this term, and whether it remembered anything."""
-        self.first_knew: dict[str, int] = {}
-        """As in `records.FirstKnew`, from each gateway's first join in this term."""
+        """Every node that has joined in this term, and whether it presented a mark."""
         self.caught_up: set[str] = set()
         """Hosts that have obeyed this loader. Others may run what the journal never knew of."""
         self.rivals: dict[tuple[NodeRole, str], float] = {}
         """When a second process last asked for a name that is in use."""
-        self.doubted: dict[tuple[NodeRole, str], float] = {}
+        self.unsigned: dict[tuple[NodeRole, str], float] = {}
         """When a node was lately turned away for news that no loader had signed."""
         self.hung_up_at: dict[str, float] = {}
         """Silent hosts that closed their link. A paused or cut-off host does not do that."""

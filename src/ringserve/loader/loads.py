@@ -11,8 +11,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
 from ringserve.errors import RingserveError
-from ringserve.loader import catching_up, placements, preflight, records, succession, trials
-from ringserve.loader.merge import LARGEST, MARGIN, placeable
+from ringserve.loader import placements, preflight, records, succession, trials
 from ringserve.loader.review import Review, listed, placement_s
 from ringserve.loader.state import UNLOADED, LiveLoad, State
 from ringserve.plan.diff import same_model
@@ -26,8 +25,8 @@ MAX_PLANS_BYTES = 14 << 20
 """A gateway's assignment has every live plan, and its seal too. A message has at most 16 MiB."""
 UNLOAD_WAIT_S = 4.0
 CLOCK_LEAD_S = 2.0
-LATECOMERS_S = 8.0
-"""For so long after its start, a loader would rather wait for a node than jump its numbers."""
+LARGEST = 2**53
+"""The limit of generations. They stay exact in any JSON reader."""
 
 
 def note(
@@ -57,14 +56,11 @@ def save(review: Review, request: operator.Save) -> Saved | Progress:
     _check_room(state, plan, request.pin, request.share)
     _check_store(review)
     names = _names(request.plan)
-    unheard = [name for role, name in state.nodes() if (role, name) not in review.fleet.heard]
-    if unheard and review.now - review.started_at < LATECOMERS_S:
-        return Progress(f"the loader has just started, and waits for {listed('node', unheard)}")
     # Safeguard: numbers do not outrun the clock
     if 0 < state.next_generation - review.journal.unix_time < CLOCK_LEAD_S:
         # After a lost journal, numbers start at the time. Ahead of it, a second loss repeats them.
         return Progress("")
-    generation = _number(review, request.at_least, all_heard=not unheard)
+    generation = _number(review, request.at_least)
     for live in list(state.live.values()):
         # One that has taken over must still be whole if this load fails.
         if not live.took_over and not live.outcome and (live.held or request.share is None):
@@ -115,7 +111,6 @@ def _join(review: Review, request: operator.Save, newest: LiveLoad) -> None:
         )
     if newest.held and request.share is not None:
         _set_share(review, request, newest, request.share)
-    catching_up.take_plan(review.journal)  # The operator has asked for these very weights.
     review.try_again(newest.generation)
 
 
@@ -163,28 +158,15 @@ def _check_room(state: State, plan: Plan, pin: Pin, share: float | None) -> None
             )
 
 
-def _number(review: Review, at_least: int, *, all_heard: bool) -> int:
-    """Choose a generation that no node can have seen, even if this journal is an old copy."""
+def _number(review: Review, at_least: int) -> int:
     state = review.state
-    heard = review.fleet.heard
     generation = max(state.next_generation, at_least)
-    # Safeguard: numbers jump when a node is missing
-    if not review.numbered and not all_heard:
-        generation = max(generation, state.highest_generation + MARGIN)
-    amnesia = state.highest_generation > 0 and state.agents and not any(heard.values())
-    # Safeguard: numbers jump after a lost journal
-    # Safeguard: numbers jump when every node has forgotten
-    if state.lost or (amnesia and not review.numbered):
-        generation = max(generation + MARGIN, int(review.journal.unix_time))
     for first, last in state.tombstones.generations:
         # Safeguard: a retired number is skipped
         if first <= generation <= last:
             generation = last + 1
     if generation > LARGEST:
         raise RingserveError(f"generation {generation} is over the limit of {LARGEST}")
-    if state.lost:
-        review.journal.write(records.NumbersRaised(state.highest_generation, generation))
-    review.numbered = True
     return generation
 
 
@@ -210,7 +192,9 @@ def _checked(share: float | None) -> float | None:
 
 
 def _names(plan: Plan) -> tuple[str, ...]:
-    if not placeable(plan):
+    names = {ring.name for ring in plan.rings}
+    # A record that broke this would fail every replay.
+    if not (0 < len(names) == len(plan.rings) and all(ring.stages for ring in plan.rings)):
         raise RingserveError("a plan needs rings, each with stages and a name of its own")
     return tuple(ring.name for ring in plan.rings)
 
@@ -260,7 +244,6 @@ def amend(review: Review, request: operator.Amend, begun: bool) -> Saved | Progr
             placements.check_new_hosts(review, ring, hosts)
         for ring, planned in kept:
             placements.check_no_other_move(ring, planned.stage_hosts)
-        catching_up.take_plan(review.journal)
         changed |= _amend_rings_and_settings(review, request, live, plan)
         for ring, hosts in moving:
             placements.begin(review, request, ring, hosts)
@@ -451,7 +434,4 @@ def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
         today = succession.today(state)
         return operator.Fetched(replace(today[0].load, plan=today[1]) if today else None)
     kept = state.load(succession.previous(review) if request.which == "previous" else request.which)
-    if kept:
-        return operator.Fetched(*kept.last_whole())
-    by_number = None if request.which == "previous" else state.recalled_plans.get(request.which)
-    return operator.Fetched(by_number)
+    return operator.Fetched(kept.last_whole() if kept else None)

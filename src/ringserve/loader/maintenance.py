@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
 from ringserve.errors import RingserveError
-from ringserve.loader import catching_up, drains, placements, preflight, records, trials
+from ringserve.loader import drains, placements, preflight, records, trials
 from ringserve.loader.assignments import slot_host
 from ringserve.loader.loads import check_save, note
 from ringserve.loader.review import Review, cannot_reach, listed, placement_s
@@ -17,7 +17,6 @@ from ringserve.protocol import operator
 from ringserve.protocol.control import RestOrder, RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Done, HostMemory, HostsChecked, Progress
-from ringserve.protocol.usage import NEVER
 
 MAX_SLOWDOWN = 1000
 
@@ -27,10 +26,6 @@ def _check_names(review: Review, request: operator.Drain | operator.Undrain) -> 
     state.guard(request)
     hosts = {*state.agents, *state.resting_hosts}
     hosts.update(host for ring in state.rings() for host in ring.all_hosts + ring.ring.standby)
-    # Gateways remember the runs of hosts that joined after a snapshot of the journal.
-    hosts.update(r.name for r in state.runs.values() if r.role == "agent" and r.ended_at == NEVER)
-    if state.lost_at or state.missed:  # The journal may have lost a host that is now switched off.
-        hosts.update(request.hosts)
     rings = {ring.id.ring for ring in state.rings()} | state.resting_rings
     named = []
     for noun, names, known in (("host", request.hosts, hosts), ("ring", request.rings, rings)):
@@ -141,10 +136,6 @@ def forget(review: Review, request: operator.Forget) -> Done:
     if had_strays and (name in review.fleet.nodes[role] or name not in state.roster(role)):
         return Done(f"the machine that was {role} {name} before is forgotten")
     used = [ring for ring in state.rings() if role == "agent" and name in ring.all_hosts]
-    if used and state.doubted and name not in review.fleet.agents:
-        catching_up.take_word(review.journal, role, name)
-        note(review, request, "forget", None, f"what host {name} may know of later loads")
-        return Done(f"the loader needs no word from host {name}, but {used[0].id} still uses it")
     if name not in state.roster(role):
         return Done(f"no {role} named {name} is known")
     if name in review.fleet.nodes[role]:

@@ -7,7 +7,7 @@ host never puts stages there in silence: the answer says so, or the plan is refu
 from msgspec.structs import replace
 
 from ringserve.errors import RingserveError
-from ringserve.loader import catching_up, moves, records, recovered
+from ringserve.loader import moves, records, recovered
 from ringserve.loader.review import STOP_S, Review, listed, placement_s, trouble
 from ringserve.loader.standbys import name_standbys
 from ringserve.loader.state import LiveRing
@@ -152,7 +152,6 @@ def replace_host(
         state.guard(request)
         if old == new:
             raise RingserveError(f"host {old} cannot replace itself")
-        catching_up.check_move(review, unmoved, old)
         if arriving:
             under_way = moves.described(arriving[0].substitutions())
             raise RingserveError(f"{arriving[0].id} is moving {under_way}; nothing was changed")

@@ -8,9 +8,10 @@ from typing import Literal
 
 from msgspec import Struct
 
-from ringserve.protocol.control import Completion, Load, MoveOrder, RestOrder, RingState
+from ringserve.protocol.control import Completion, Load, RestOrder, RingState
 from ringserve.protocol.fence import Tombstones
-from ringserve.protocol.operator import Event, LoadRow
+from ringserve.protocol.marks import Part
+from ringserve.protocol.operator import Event
 from ringserve.protocol.usage import Run
 
 NodeRole = Literal["agent", "gateway"]
@@ -18,13 +19,14 @@ NodeRole = Literal["agent", "gateway"]
 
 class TermBegan(Struct, frozen=True, tag=True):
     loader: str
+    term: int = 0
 
 
-class JournalLost(Struct, frozen=True, tag=True):
-    """After `recover` or a restore: the cluster has a past that this journal has not seen."""
+class Counted(Struct, frozen=True, tag=True):
+    """How many commits a part of the store held when this term first opened it."""
 
-    promoted: bool = False
-    """The store is a PostgreSQL replica, which has most likely missed nothing."""
+    part: Part
+    commits: int
 
 
 class Halted(Struct, frozen=True, tag=True):
@@ -48,46 +50,10 @@ class NumbersRaised(Struct, frozen=True, tag=True):
 
 
 class LoadSaved(Struct, frozen=True, tag=True):
-    """A new load, a new revision of one, or more of its rings as a node remembered them."""
+    """A new load, or a new revision of one."""
 
     load: Load
     ring_names: tuple[str, ...]
-    remembered: bool = False
-    """The journal had missed it, and so may have missed its end too."""
-    rings_revision: int | None = None
-    """The revision that the rings are of, if it is not the load's."""
-
-
-class Vouched(Struct, frozen=True, tag=True):
-    """No load that the journal has missed can have replaced the live ones."""
-
-
-class WordGiven(Struct, frozen=True, tag=True):
-    """Since the last loss, a gateway has given its keys back, or a host has been written off."""
-
-    role: NodeRole
-    name: str
-
-
-class FirstKnew(Struct, frozen=True, tag=True):
-    """What a gateway remembered when it first joined after the last loss."""
-
-    gateway: str
-    generation: int
-    """The oldest that took new requests, or 0. It may have missed keys of that one or later."""
-
-
-class Recalled(Struct, frozen=True, tag=True):
-    """The past, as a node remembered it. See `memoirs`."""
-
-    unloaded: tuple[int, ...] = ()
-    loads: tuple[LoadRow, ...] = ()
-    plans: tuple[Load, ...] = ()
-    events: tuple[Event, ...] = ()
-    given_up: tuple[tuple[str, str, str], ...] = ()
-    """Each host that the loader moved stages from, where they are now, and why."""
-    moves: tuple[MoveOrder, ...] = ()
-    """See `lost_moves`."""
 
 
 class RingsMoved(Struct, frozen=True, tag=True):
@@ -107,8 +73,6 @@ class MoveBegan(Struct, frozen=True, tag=True):
     automatic: bool
     by: str
     reason: str
-    ordered_at: float = 0
-    """When it first began, if the journal had lost it."""
     struck: str = ""
     """A spare that left the ring's standbys for this move, and is one again if it is called off."""
 
@@ -223,10 +187,10 @@ class Noted(Struct, frozen=True, tag=True):
 
 
 Record = (
-    TermBegan | JournalLost | NumbersRaised | LoadSaved | RingsMoved | LoadCompleted | LoadStopped
+    TermBegan | Counted | NumbersRaised | LoadSaved | RingsMoved | LoadCompleted | LoadStopped
     | Retired | Silenced | StagesGone | NodeJoined | NodeLeft | Slowed | RestingSet | Noted
-    | MoveBegan | MoveCalledOff | HandedOver | RunsNoted | Vouched | WordGiven
-    | TookOver | ChangeBegan | FirstKnew | Recalled | Halted | Recovery
+    | MoveBegan | MoveCalledOff | HandedOver | RunsNoted
+    | TookOver | ChangeBegan | Halted | Recovery
 )  # fmt: skip
 
 

@@ -84,7 +84,7 @@ def advance(review: Review) -> bool:
     if not last or not old or old.unloaded:
         return False
     fetched = loads.fetch(review, GetLoad(old.generation))
-    if fetched.load is None or fetched.unknown_rings:
+    if fetched.load is None:
         return False
     save = Save(
         Random(last.load.load_id).randrange(1, 2**63),

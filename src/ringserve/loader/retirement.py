@@ -30,7 +30,7 @@ def end_drains(review: Review) -> None:
                 ended.append(ring)
     journal.move(ended, RingState.RETIRED)
     for generation, live in list(state.live.items()):
-        if not live.within(RingState.WAITING, RingState.DRAINING) and not state.undescribed(live):
+        if not live.within(RingState.WAITING, RingState.DRAINING):
             journal.retire_generations(generation, generation)
 
 

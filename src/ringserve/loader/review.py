@@ -48,8 +48,6 @@ class Review:
         self.started_at = now
         self.messages: list[tuple[int, object]] = []
         """For each link, what to send once this review's entries are durable."""
-        self.numbered = False
-        """Whether this loader has chosen a generation, after which it has no cause for doubt."""
         self.tried_at: dict[int, float] = {}
         self.left_busy: dict[str, float] = {}
         """When each gateway's link last ended while it had requests."""

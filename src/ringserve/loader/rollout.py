@@ -186,7 +186,6 @@ class _Rollout:
             count = f"{served} of {len(self.live.ring_names)} rings serve"
             return Outlook(f"{count}; {self.waits[0]}", self.error)
         missing = tuple(ring.id.ring for ring in self.rings if ring.id.ring in self.dead)
-        missing += tuple(self.state.undescribed(self.live))
         unconfirmed = tuple(sorted(self._hosts_with_leftovers()))
         drained = all(map(self.state.rests, self.rings))
         settled = Settled(self.live.generation, self.live.held, missing, unconfirmed, drained)
@@ -224,12 +223,10 @@ class _Rollout:
         if not (self.swap and added and swapped) or live.settled or live.rejected_by:
             return False
         serves = any(map(self._answered_lately, self.state.answering())) or self._spares_canary()
-        unknown = self.state.undescribed(live) or live.last_whole()[1]
-        doubted = live.generation in self.state.doubted
         # After an error no room is made, so a ring that still needs some will never be tried.
         tried = [r for r in added if r.id in self.errors or r.state.has_stages or self._is_free(r)]
         failed = bool(tried) and all(ring.id in self.errors for ring in tried)
-        return failed and not (serves or unknown or doubted or self.only_drained)
+        return failed and not (serves or self.only_drained)
 
     def _spares_canary(self) -> bool:
         """A restoration withdraws a canary. That must cost no traffic, and bring a ring back."""
@@ -261,7 +258,7 @@ class _Rollout:
 
     def _only_drained(self) -> bool:
         """Whether the load must take over from a ring in use, or start, and has no ring to."""
-        if self.state.undescribed(self.live) or not all(map(self.state.rests, self.rings)):
+        if not all(map(self.state.rests, self.rings)):
             return False
         replacing = not self.live.held and bool(self.old_in_service)
         return replacing or len(self.dead) == len(self.rings)
@@ -577,10 +574,9 @@ class _Rollout:
             self.journal.move(ready, RingState.SERVING)
 
     def _replace(self, needed: list[LiveRing], moving: list[LiveRing]) -> None:
-        unknown = len(self.state.undescribed(self.live))
         if all(map(self.state.rests, needed)) and self.old_in_service:
             going = []  # Rings that are drained for maintenance can take over from no one.
-        elif all(map(self._can_take_over, needed)) and unknown <= self.reload.dead_rings:
+        elif all(map(self._can_take_over, needed)):
             going = self.old
         elif self.together:
             going = []

@@ -21,10 +21,10 @@ from ringserve.loader.election import POLL_S, Isolation, Lead, Standby
 from ringserve.loader.keys import KeyService
 from ringserve.loader.review import listed
 from ringserve.loader.store import DeposedError, Store
-from ringserve.loader.witness import Witness
 from ringserve.protocol.control import AgentToLoader, Bind, GatewayToLoader, Join, Restore
 from ringserve.protocol.handshake import Hello, Identity, LinkError
 from ringserve.protocol.link import Link, serve
+from ringserve.protocol.marks import Mark
 from ringserve.protocol.operator import OperatorToLoader, Status
 from ringserve.sql import LOSES_COMMITS, PATIENT_MS, Database, FileGoneError, StoreError
 from ringserve.sql_worker import Worker
@@ -55,8 +55,7 @@ class Leadership:
         self._keys = KeyService(
             location,
             lambda: core.state.gateways,
-            lost=core.state.lost,
-            needed=core.sole_keepers,
+            lost=False,
             unix_time=lambda: core.unix_time(clock.now()),
         )
         self._ledger = LedgerService(Database(location, "ledger", PATIENT_MS), core)
@@ -93,14 +92,10 @@ class Leadership:
                         self._keys.ask(link, said)
                     elif isinstance(said, Restore):
                         self._keys.restore(link, said)
-                        if not said.keys and peer.role == "gateway":
-                            core.keys_given_back(peer.name)
                     else:
                         core.node_said(clock.now(), number, said)
                         if isinstance(said, Join) and said.keeps_keys:
                             self._keys.host_linked(link)
-                        if isinstance(said, Join) and core.may_lack_keys():
-                            self._keys.ask_hosts()
                         self._wake_for_news()
         except LinkError as error:
             if isinstance(error.__cause__, EOFError):
@@ -167,15 +162,14 @@ class Leadership:
 
 
 class LoaderNode:
-    def __init__(
-        self, identity: Identity, location: str | Path, state_dir: Path | None = None
-    ) -> None:
-        self._state_dir = state_dir
+    def __init__(self, identity: Identity, location: str | Path) -> None:
         self._identity = identity
         self._location = location
         self._signer = credentials.signer(identity.cluster)
         self._leadership: Leadership | None = None
         self._isolation = Isolation()
+        self._mark: Mark | None = None
+        """The last of its own, which shows a store that went back under this very process."""
         self._excuse = "is waiting for its store"
 
     async def run(self, listener: socket.socket, stop: asyncio.Event) -> None:
@@ -213,9 +207,8 @@ class LoaderNode:
     async def _stand(self) -> NoReturn:
         standby = Standby()  # It outlasts errors, or a wait for the lead would hide their cause.
         cluster = self._identity.cluster
-        witness = Witness(lambda: len(cluster.settings.loaders) > 1)
         while True:
-            store = Store(self._location, cluster.id, self._state_dir, witness)
+            store = Store(self._location, cluster.id)
             with closing(Worker(store.close, store.abort)) as worker:
                 try:
                     await self._lead(store, worker, await self._await_turn(standby, store, worker))
@@ -225,11 +218,7 @@ class LoaderNode:
 
     async def _await_turn(self, standby: Standby, store: Store, worker: Worker) -> Lead:
         while True:
-            try:
-                lead = await worker.call(store.lead)
-            except StoreError:
-                standby.lost_sight()
-                raise
+            lead = await worker.call(store.lead)
             if standby.should_claim(clock.now(), lead):
                 return lead
             if lead.holder == self._identity.name:
@@ -246,6 +235,8 @@ class LoaderNode:
         term = await worker.call(partial(store.claim, seen, name))
         replayed += await worker.call(partial(store.catch_up, state))
         core = Loader(name, self._signer, term, state, clock.now(), time.time(), replayed)
+        if self._mark:
+            core.marks.check(self._mark, f"loader {name}")
         self._leadership = leadership = Leadership(core, term, self._location)
         self._explain(f"leads, in term {term}")
         try:
@@ -262,6 +253,7 @@ class LoaderNode:
             raise
         finally:
             self._leadership = None
+            self._mark = core.durable or self._mark
 
     async def _offer_when_alone(self, lead: Leadership, store: Store, worker: Worker) -> NoReturn:
         offered = False
@@ -316,7 +308,9 @@ def _log(record: records.Record) -> None:
             log.info("ring %s does not move: %s", ring, why, extra={"generation": generation})
         case records.Noted(event) if event.action == "move":
             log.warning("moved %s", event.detail, extra={"generation": event.generation})
-        case records.NumbersRaised():
-            log.warning("the journal had fallen behind the cluster, so its numbers jump")
+        case records.Halted(why):
+            log.error("this loader is halted, since %s; run `ringserve recover`", why)
+        case records.Recovery():
+            log.warning("an operator has recovered the store")
         case records.NodeJoined(role, name, address, away=False):
             log.info("%s %s is at %s", role, name, address)

@@ -1,6 +1,5 @@
 """The loader's state: a fold over the journal, the same in replay as in normal running."""
 
-import heapq
 from collections.abc import Iterable, Iterator
 from typing import assert_never, get_args
 
@@ -11,9 +10,9 @@ from ringserve.errors import RingserveError
 from ringserve.loader import records
 from ringserve.loader.records import Entry, NodeRole
 from ringserve.plan.schema import Ring
-from ringserve.protocol.control import BY_LOADER, Completion, Load, MoveOrder, RestOrder, RingState
+from ringserve.protocol.control import BY_LOADER, Completion, Load, RestOrder, RingState
 from ringserve.protocol.fence import Move, RingId, Tombstones
-from ringserve.protocol.keys import RETENTION_S
+from ringserve.protocol.marks import Part
 from ringserve.protocol.operator import Change, Event, LoadRow, LoadState
 from ringserve.protocol.usage import Run
 
@@ -24,7 +23,7 @@ KEPT_EVENTS = 1000
 MAX_NOTE_CHARACTERS = 1000
 _CHANGES_OF_TRAFFIC = (
     records.LoadSaved | records.RingsMoved | records.Retired | records.RestingSet
-    | records.LoadStopped | records.Vouched
+    | records.LoadStopped
 )  # fmt: skip
 
 
@@ -39,8 +38,6 @@ class LiveRing(Struct):
     lease_s: float = 0
     """The longest that any revision has given it."""
     served: bool = False
-    revision: int = 0
-    """That of the load from which its standbys are. An agent remembers only its own rings."""
     newcomers: tuple[str, ...] = ()
     """Hosts that the ring has not always run on, or whose name has passed to another machine."""
     strays: frozenset[tuple[NodeRole, str]] = frozenset()
@@ -52,17 +49,6 @@ class LiveRing(Struct):
     """Why the last move was called off."""
     outgoing: "LiveRing | None" = None
     """The previous placement, while it finishes its answers."""
-    order: MoveOrder | None = None
-
-    @property
-    def lost_move(self) -> MoveOrder | None:
-        """An operator's move that the nodes remember, and this journal has not begun."""
-        under_way = self.move and not self.move.automatic
-        return self.order if self.order and self.order.hosts and not under_way else None
-
-    def note_order(self, hosts: tuple[str, ...], at: float, *who: str) -> None:
-        at = max(at, self.order.at + 0.001) if self.order else at
-        self.order = MoveOrder(self.id, hosts, at, *who)
 
     @property
     def next_id(self) -> RingId:
@@ -89,31 +75,23 @@ class LiveLoad(Struct):
     sequence: int
     """The entry that saved the newest revision."""
     ring_names: tuple[str, ...] = ()
-    """The plan's rings. After a lost journal, some may not be in `rings` yet."""
+    """The plan's rings."""
     rings: dict[str, LiveRing] = {}
     """Also those that an amendment has removed, and the retired ones."""
     failed: bool = False
     outcome: str = ""
     restores: int = 0
     completion: Completion | None = None
-    missed_at: float = 0
-    """When the journal was last found to have missed a part of this load's life."""
     took_over: bool = False
     """It has had all new requests. See `succession`."""
     in_part: bool = False
     """It had them with only some of its rings, after it was stopped."""
-    outlasted: int = 0
-    """It was seen to serve on after every load up to this number had ended."""
     was_held: bool = False
     was_whole: bool = False
     """All its rings have served at once. One that an amendment adds later cannot fail it."""
     unloaded: bool = False
     """An operator has unloaded it, in whatever state."""
-    unload_missed: bool = False
-    """The journal has that from a node, which cannot say in what state."""
     retired_serving: bool = False
-    ended_unseen: bool = False
-    """The journal has missed its end, and so perhaps its takeover."""
     rejected_by: int = 0
     """The latest rollback that was to undo it."""
     spared: bool = False
@@ -161,12 +139,9 @@ class LiveLoad(Struct):
         ids = [kept.id for kept in self.rings.values() if kept.id.placement]
         self.load = replace(load, plan=plan, placements={at.ring: at.placement for at in ids})
 
-    def last_whole(self) -> tuple[Load, tuple[str, ...]]:
-        """What a rollback loads, and the names of its rings that the journal does not know."""
-        last = self.completion or Completion(self.load.revision, self.load.plan, self.ring_names)
-        described = {ring.name for ring in last.plan.rings}
-        unknown = tuple(name for name in last.ring_names if name not in described)
-        return replace(self.load, plan=last.plan), unknown
+    def last_whole(self) -> Load:
+        """What a rollback loads."""
+        return replace(self.load, plan=self.completion.plan) if self.completion else self.load
 
     def on_trial(self, ring: LiveRing) -> bool:
         """Whether the gateways must show that the ring can answer them."""
@@ -198,6 +173,14 @@ class PastLoad(Struct, frozen=True):
     load_id: int
 
 
+class Term(Struct):
+    """Where a term began. See `loader.marks`."""
+
+    term: int
+    sequence: int
+    counts: dict[Part, int] = {}
+
+
 class State(Struct):
     sequence: int = 0
     highest_generation: int = 0
@@ -206,20 +189,8 @@ class State(Struct):
     """Why the loader commands nothing until an operator runs `recover`, or empty."""
     recoveries: tuple[records.Recovery, ...] = ()
     """Oldest first."""
-    lost: bool = False
-    """The journal was lost, and no generation has been numbered since."""
-    lost_at: float = 0
-    promoted: bool = False
-    """The last loss was only a replica's promotion."""
-    keys_owed: bool = False
-    """When it came, some gateway had yet to give back the keys of a real loss before it."""
-    word_given: frozenset[tuple[NodeRole, str]] = frozenset()
-    first_knew: dict[str, int] = {}
-    """See `records.FirstKnew`."""
-    doubted: frozenset[int] = frozenset()
-    """Generations that a load which the journal has missed may have replaced."""
-    missed: tuple[tuple[int, int], ...] = ()
-    """Ranges of generations, with both ends, that were numbered without this journal."""
+    terms: list[Term] = []
+    """Since the last recovery, oldest first."""
     rollback: int = 0
     """The newest rollback that has served. No older generation takes a new request again."""
     tombstones: Tombstones = Tombstones()
@@ -230,9 +201,6 @@ class State(Struct):
     past: dict[int, PastLoad] = {}
     recent: dict[int, LiveLoad] = {}
     """The latest of the past loads in full, for rollbacks and for late reports of usage."""
-    recalled: dict[int, LoadRow] = {}
-    """Ended loads that the journal knows only from a node's memoir."""
-    recalled_plans: dict[int, Load] = {}
     unsilenced: dict[tuple[int, str], LiveRing] = {}
     """Retired rings that might still answer."""
     leftovers: dict[str, dict[int, int]] = {}
@@ -266,19 +234,10 @@ class State(Struct):
     def load(self, generation: int) -> LiveLoad | None:
         return self.live.get(generation) or self.recent.get(generation)
 
-    def lists(self, generation: int) -> bool:
-        return generation in self.live or generation in self.past or generation in self.recalled
-
     def kept(self) -> Iterator[LiveLoad]:
         """The live and the recent loads, newest first."""
         loads = self.live | self.recent
         return (loads[generation] for generation in sorted(loads, reverse=True))
-
-    def lacks_between(self, low: int, high: int) -> bool:
-        """Whether some generation between the two may be a load that the journal never had."""
-        known = [*self.live, *self.past]
-        spans = (range(max(first, low + 1), min(last + 1, high)) for first, last in self.missed)
-        return any(len(span) > sum(number in span for number in known) for span in spans)
 
     def roster(self, role: NodeRole) -> dict[str, str]:
         return self.agents if role == "agent" else self.gateways
@@ -301,11 +260,6 @@ class State(Struct):
         rings = (*self.unsilenced.values(), *(r for load in loads for r in load.rings.values()))
         return any((role, name) in ring.strays for ring in rings)
 
-    def undescribed(self, live: LiveLoad) -> list[str]:
-        """Rings that may be running, which no node has described since the journal was lost."""
-        missing = (name for name in live.ring_names if name not in live.rings)
-        return [name for name in missing if (live.generation, name) not in self.tombstones.rings]
-
     def rings(self) -> Iterator[LiveRing]:
         """Every ring that is not retired."""
         for live in self.live.values():
@@ -320,7 +274,7 @@ class State(Struct):
         return [r for live in loads for r in live.within(RingState.SERVING) if not self.rests(r)]
 
     def stopped(self, live: LiveLoad) -> bool:
-        """Whether the load can never be whole again. Nodes' memories are enough to tell."""
+        """Whether the load can never be whole again."""
         return (
             bool(live.outcome)
             or live.generation < self.rollback
@@ -345,44 +299,22 @@ class State(Struct):
         self.sequence = entry.sequence
         match record := entry.record:
             case records.TermBegan():
-                pass
+                self.terms.append(Term(record.term, entry.sequence))
+            case records.Counted():
+                self.terms[-1].counts[record.part] = record.commits
             case records.Halted():
                 self.halted = record.why
             case records.Recovery():
                 self.halted = ""
                 self.recoveries += (record,)
-            case records.JournalLost():
-                self.lost = True
-                if not self._awaits_keys(entry.at):
-                    self.first_knew = {}
-                self.gateways_away = frozenset()
-                self._note_loss(entry.at, promoted=record.promoted and not self.doubted)
-                for live in self.live.values():
-                    self._doubt(live, entry.at)
-            case records.WordGiven():
-                self.word_given |= {(record.role, record.name)}
-            case records.FirstKnew():
-                self.first_knew[record.gateway] = record.generation
-            case records.Recalled():
-                self._recall(record)
-            case records.Vouched():
-                self.doubted = frozenset()
+                self.terms = []
             case records.NumbersRaised():
-                if record.highest_generation > self.highest_generation:
-                    self.missed += ((self.highest_generation + 1, record.highest_generation),)
                 self._raise_numbers(record.highest_generation, record.next_generation)
-                self.lost = self.lost and record.next_generation < int(entry.at)
             case records.LoadSaved():
                 is_new = record.load.generation not in self.live
-                missed = record.remembered and is_new
                 self._save(record)
-                if is_new and not missed:
-                    self._note_survivors()
-                    if source := self._source_of_standbys(record.load):
-                        self.live[record.load.generation].returned = source.returned
-                if missed:
-                    self._note_loss(entry.at)
-                    self._doubt(self.live[record.load.generation], entry.at)
+                if is_new and (source := self._source_of_standbys(record.load)):
+                    self.live[record.load.generation].returned = source.returned
             case records.RingsMoved():
                 live = self.live[record.generation]
                 took_requests = self._names_in_use(live)
@@ -395,15 +327,8 @@ class State(Struct):
                 self._drop_move(ring, but_for=record.hosts)
                 ring.move = record
                 ring.called_off = ""
-                if record.ordered_at:
-                    ring.order = None
-                if not record.automatic:
-                    at = record.ordered_at or entry.at
-                    ring.note_order(record.hosts, at, record.by, record.reason)
             case records.MoveCalledOff():
                 ring = self.live[record.generation].rings[record.ring]
-                if ring.move and not ring.move.automatic:
-                    ring.note_order((), entry.at)
                 self._drop_move(ring)
                 ring.called_off = record.why
             case records.HandedOver():
@@ -495,13 +420,13 @@ class State(Struct):
         older_serves = False
         for live in self.live.values():
             whole = all(ring.state == RingState.SERVING for ring in live.planned())
-            live.was_whole |= whole and not self.undescribed(live)
+            live.was_whole |= whole
             in_use = [ring for ring in live.planned() if not self.rests(ring)]
             serving = sum(ring.state == RingState.SERVING for ring in in_use)
             self._note_served_last(live, in_use)
             if serving and not live.held and not self.stopped(live):
                 excused = 0 if older_serves else live.load.plan.reload.dead_rings
-                missing = len(in_use) - serving + len(self.undescribed(live))
+                missing = len(in_use) - serving
                 # A canary may have broken since it began to serve. If not, the older rings drain.
                 unproven = live.was_held and any(
                     ring.id.generation < live.generation for ring in self.answering()
@@ -547,7 +472,7 @@ class State(Struct):
         for each in self.kept():
             if any(older < each.generation for older in answering) and self._is_partial(each):
                 each.took_over = each.in_part = False  # The older rings were only resting.
-        if len(answering) != 1 or self.doubted:
+        if len(answering) != 1:
             return
         live = self.live[answering.pop()]
         later = (each for each in self.live.values() if each.generation > live.generation)
@@ -562,13 +487,6 @@ class State(Struct):
             return False
         unfinished = self.stopped(load) and not (load.was_whole or load.load.rolls_back)
         return load.in_part or unfinished
-
-    def _note_survivors(self) -> None:
-        """A load that serves was not replaced by any that has ended, even an unknown one."""
-        unended = [generation for generation, live in self.live.items() if not self.stopped(live)]
-        for generation, live in self.live.items():
-            if live.within(RingState.SERVING) and generation not in self.doubted:
-                live.outlasted = min((g - 1 for g in unended if g > generation), default=0)
 
     def _stop(self, live: LiveLoad, record: records.LoadStopped) -> None:
         live.outcome = record.outcome
@@ -632,45 +550,6 @@ class State(Struct):
             if ring.state != RingState.WAITING and (role == "gateway" or name in ring.all_hosts):
                 ring.strays |= {(role, name)}
 
-    def _awaits_keys(self, at: float) -> bool:
-        is_real = self.lost_at > max(0, at - RETENTION_S) and (self.keys_owed or not self.promoted)
-        return is_real and any(("gateway", name) not in self.word_given for name in self.gateways)
-
-    def _note_loss(self, at: float, *, promoted: bool = False) -> None:
-        if at - self.lost_at > RETENTION_S:
-            self.first_knew = {}
-        self.keys_owed = self._awaits_keys(at)
-        self.lost_at = at
-        self.promoted = promoted
-        self.word_given = frozenset()
-
-    def _recall(self, past: records.Recalled) -> None:
-        for kept in self.kept():
-            if kept.generation in past.unloaded:
-                kept.unloaded = kept.unload_missed = True
-        for host, replacement, why in past.given_up:
-            self.replaced[host] = replacement
-            self.given_up[host] = why
-        for order in past.moves:
-            ring = self.live[order.ring.generation].rings[order.ring.ring]
-            ring.order = order
-            if ring.move and not ring.move.automatic and ring.move.hosts != order.hosts:
-                self._drop_move(ring)
-                ring.called_off = "the nodes remember that it was called off"
-        for load in past.plans:
-            if load.rolls_back:  # A load that is still live has outlasted it.
-                ended = (each for each in self.recent.values() if not each.rejected_by)
-                self._note_rejections(load, ended)
-        self.recalled |= {row.generation: row for row in past.loads}
-        plans = self.recalled_plans | {load.generation: load for load in past.plans}
-        self.recalled_plans = dict(sorted(plans.items())[-2 * KEPT_PLANS :])
-        events = heapq.merge(past.events, self.events, key=lambda event: event.at)
-        self.events = list(events)[-KEPT_EVENTS:]
-
-    def _doubt(self, live: LiveLoad, at: float) -> None:
-        live.missed_at = at
-        self.doubted |= {live.generation}
-
     def _drop_move(self, ring: LiveRing, but_for: tuple[str, ...] = ()) -> None:
         """The hosts of a move that is not made may have started its stages."""
         if ring.move and ring.state.has_stages:
@@ -698,8 +577,6 @@ class State(Struct):
         # A placement that this journal has missed may have had none of these hosts.
         stayed = set(ring.hosts) if placement == ring.id.placement + 1 else set()
         ring.id = replace(ring.id, placement=placement)
-        if ring.order:
-            ring.order = MoveOrder(ring.id, (), ring.order.at)
         ring.ring = ring.ring.placed_on(hosts)
         ring.hosts = ring.ring.hosts
         # Safeguard: a host that a move brought silences nothing
@@ -745,8 +622,6 @@ class State(Struct):
                 new.first_hosts = ring.stage_hosts
                 new.newcomers = ring.hosts if new.id.placement else ()
                 live.rings[ring.name] = new
-            revision = record.rings_revision
-            live.rings[ring.name].revision = load.revision if revision is None else revision
         for kept in live.rings.values():
             # Safeguard: the longest lease is remembered
             kept.lease_s = max(kept.lease_s, load.plan.lease_s(kept.ring))
@@ -761,8 +636,6 @@ class State(Struct):
         for generation, live in self.live.items():
             if self.tombstones.covers_generation(generation):
                 live.retired_serving = bool(live.within(RingState.SERVING))
-                behind = live.missed_at or any(last > generation for _, last in self.missed)
-                live.ended_unseen = bool(behind) and not live.outcome
         for ring in list(self.rings()):
             if not self.tombstones.covers_ring(ring.id.generation, ring.id.ring):
                 continue

@@ -4,13 +4,12 @@ A load has *taken over* once it gets all new requests. That is long before it is
 takes the old generation's last answer. The newest load that has taken over is the *standing* one.
 
 A default is chosen only if the journal can tell what the operator wants. Weights that were rolled
-back or unloaded never are, nor is a load whose successor the journal may lack.
+back or unloaded never are.
 """
 
 from msgspec.structs import replace
 
 from ringserve.errors import RingserveError
-from ringserve.loader import catching_up
 from ringserve.loader.review import Review
 from ringserve.loader.state import LiveLoad, LiveRing, State
 from ringserve.plan.schema import Plan, Ring
@@ -24,14 +23,7 @@ def standing(state: State, before: int = 0) -> LiveLoad | None:
 
 def may_be_replaced(state: State, load: LiveLoad, later: LiveLoad | None) -> bool:
     """Whether a load may have taken over between the two without the journal's knowing."""
-    until = later.generation if later else state.next_generation
-    if load.generation < state.rollback < until:
-        return True
-    if (later and later.load.follows == load.generation) or load.within(RingState.SERVING):
-        return False
-    since = max(load.generation, load.outlasted)
-    between = (each for each in state.kept() if since < each.generation < until)
-    return state.lacks_between(since, until) or any(each.ended_unseen for each in between)
+    return load.generation < state.rollback < (later.generation if later else state.next_generation)
 
 
 def is_displaced(state: State, load: LiveLoad) -> bool:
@@ -53,9 +45,8 @@ def previous(review: Review) -> int:
     current = standing(state)
     if current is None:
         return 0
-    in_doubt = state.doubted and catching_up.unheard(state, review.fleet)
-    if in_doubt or may_be_replaced(state, current, None):
-        raise _unclear(f"the journal may lack a load after generation {current.generation}")
+    if state.recoveries and current.generation <= state.recoveries[-1].at:
+        raise _unclear("the store was recovered since the last load")
     last = next(state.kept())
     # A failed rollback that changed nothing does not make the number that it named the default.
     repeats = last is current or last.load.rolls_back == current.generation
@@ -75,9 +66,6 @@ def previous(review: Review) -> int:
     earlier = standing(state, before=current.generation)
     if earlier and may_be_replaced(state, earlier, current):
         raise _unclear(f"the journal may lack the load before generation {current.generation}")
-    was_missed = any(first <= current.generation <= last for first, last in state.missed)
-    if earlier and was_missed and current.load.follows < earlier.generation:
-        raise _unclear(f"generation {earlier.generation} served before, but may have been unloaded")
     return _unless_rejected(state, earlier) if earlier else 0
 
 
@@ -87,7 +75,7 @@ def _is_being_replaced(state: State, current: LiveLoad) -> bool:
     live = [each for each in later if each.generation in state.live]
     if any(each.within(RingState.SERVING) or not state.stopped(each) for each in live):
         return True
-    displaced = is_displaced(state, current) and (current.unload_missed or not current.dropped)
+    displaced = is_displaced(state, current) and not current.dropped
     return displaced and any(not each.held for each in later)
 
 

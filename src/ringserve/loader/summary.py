@@ -6,7 +6,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from ringserve import __version__
-from ringserve.loader import catching_up, moves, symptoms, troubles
+from ringserve.loader import moves, symptoms, troubles
 from ringserve.loader.fleet import UNSIGNED, Fleet
 from ringserve.loader.review import Review, listed, place, trouble
 from ringserve.loader.rollout import Outlook
@@ -31,8 +31,7 @@ FAILURE_SHOWN_S = 3600
 
 
 def history(state: State) -> History:
-    rows = state.recalled | {row.generation: row for row in _loads(state, sorted(state.past))}
-    return History(tuple(rows[generation] for generation in sorted(rows)), tuple(state.events))
+    return History(_loads(state, sorted(state.past)), tuple(state.events))
 
 
 def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: str) -> Status:
@@ -229,11 +228,6 @@ def _load_problems(review: Review) -> Iterator[Problem]:
     elif serving and all(live.held for live in serving):
         yield Problem("no_ring", "only a held load serves, and only its share; promote it")
     yield from (_failure(live) for live in state.live.values() if live.failed)
-    for live in state.live.values():
-        if unknown := state.undescribed(live):
-            text = f"no node has yet described {listed('ring', unknown)}"
-            yield Problem("ring_unknown", f"generation {live.generation}: {text}")
-    yield from catching_up.problems(review)
 
 
 def _notes(review: Review) -> Iterator[Problem]:
@@ -271,7 +265,7 @@ def _node_problems(review: Review) -> Iterator[Problem]:
     for (role, name), at in fleet.rivals.items():
         if review.now - at < SILENT_S:
             yield Problem("name_in_use", f"two {role}s are running with the name {name}")
-    for role, name in fleet.doubted:
+    for role, name in fleet.unsigned:
         yield Problem("unsigned_news", f"{role} {name} {UNSIGNED}")
     versions: dict[str, list[str]] = {}
     for node in fleet.joined():

@@ -1,8 +1,8 @@
 """Messages between the loader and the agents and gateways, which dial it.
 
-A node opens with `Join`. The loader merges the signed part of what the node knows into its journal,
-and only then sends an `Assignment`: the node's whole desired state, sent again whenever it changes.
-The node sends its status at least every `STATUS_S`, and the loader answers each with `Current`.
+A node opens with `Join`. The loader checks the node's marks against its store, and only then sends
+an `Assignment`: the node's whole desired state, sent again whenever it changes. The node sends its
+status at least every `STATUS_S`, and the loader answers each with `Current`, or with `Hold`.
 """
 
 from enum import IntEnum
@@ -15,6 +15,7 @@ from ringserve.footprint import Footprint
 from ringserve.plan.schema import Plan, Ring
 from ringserve.protocol.fence import Notice, RingId, Tombstones
 from ringserve.protocol.health import Neighbour
+from ringserve.protocol.marks import Mark
 from ringserve.protocol.sessions import RingReport
 from ringserve.protocol.traffic import Traffic
 from ringserve.protocol.usage import Run
@@ -71,21 +72,7 @@ class Completion(Struct, frozen=True):
 
     revision: int
     plan: Plan
-    """For an agent, or after a lost journal, it may have only some of the rings."""
     ring_names: tuple[str, ...]
-
-
-class MoveOrder(Struct, frozen=True):
-    """How an operator's last move of a ring stands. Of two for a ring, the later one holds."""
-
-    ring: RingId
-    """The placement that it moves from."""
-    hosts: tuple[str, ...]
-    """The host of each stage in the next placement. Empty once the move has ended, either way."""
-    at: float
-    """Unix time."""
-    by: str = ""
-    reason: str = ""
 
 
 class AssignedLoad(Struct, frozen=True):
@@ -98,7 +85,7 @@ class AssignedLoad(Struct, frozen=True):
     resting: frozenset[str] = frozenset()
     """The rings that are drained for maintenance, and take no new request."""
     completion: Completion | None = None
-    """Only to be remembered for a loader with an old journal."""
+    """For a gateway, which keeps it for `recover`."""
     incoming: dict[str, Ring] = {}
     """For an agent: the next placement of each ring that is about to move. A host loads the stages
     that it would gain, and reports them under the next placement number. They run nothing yet."""
@@ -112,9 +99,7 @@ class AssignedLoad(Struct, frozen=True):
     rolled_back: bool = False
     """A rollback of its model has served since, so it takes no new request."""
     took_over: bool = False
-    """It has had all new requests. Only to be remembered for a loader with an old journal."""
-    move_orders: tuple[MoveOrder, ...] = ()
-    """Likewise only to be remembered."""
+    """It has had all new requests. A gateway keeps that for `recover`."""
 
 
 class Staging(Struct, frozen=True):
@@ -157,8 +142,7 @@ class Assignment(Struct, frozen=True, tag=True):
     slowdowns: tuple[tuple[str, int, float], ...] = ()
     """Ring name, stage index and factor, for an agent's device slots."""
     rest_orders: tuple[RestOrder, ...] = ()
-    """Only to be remembered for a loader with an old journal. An agent gets its own host's, and
-    the latest of the others."""
+    """A gateway keeps them for `recover`."""
     signers: tuple[bytes, ...] = ()
     """The loader's public keys."""
     notices: tuple[Notice, ...] = ()
@@ -169,10 +153,9 @@ class Assignment(Struct, frozen=True, tag=True):
     staging: tuple[Staging, ...] = ()
     models: tuple[str, ...] = ()
     """The name of each live model, oldest first. A request that names none gets the oldest."""
-    unloaded: tuple[int, ...] = ()
-    """Only to be remembered for a loader with an old journal: the recent loads that were."""
-    memoir: bytes = b""
-    """Likewise, for a gateway: the history. It travels under the seal alone."""
+    gateways: tuple[str, ...] = ()
+    agents: tuple[str, ...] = ()
+    """The enrolled nodes. A gateway keeps them for `recover`."""
 
 
 class Join(Struct, frozen=True, tag=True):
@@ -180,6 +163,7 @@ class Join(Struct, frozen=True, tag=True):
     """Where others reach this node."""
     known: Assignment | None
     """The newest assignment that it has, with every tombstone that it has learnt since."""
+    mark: Mark | None = None
     keeps_keys: bool = False
     """For an agent: it logs each `Bound`, and offers its log when it gets `OfferKeys`."""
 
@@ -293,6 +277,14 @@ class Current(Struct, frozen=True, tag=True):
     """For a gateway: broken rings whose stages are starting again, or moving to another host."""
     unix_time: float = 0
     """The loader's, between the status and this answer. Usage is dated by that clock alone."""
+    mark: Mark | None = None
+    """To be stored, and presented with every later `Join`."""
+
+
+class Hold(Struct, frozen=True, tag=True):
+    """The loader cannot trust its store. Go on as with no loader, but obey these retirements."""
+
+    notices: tuple[Notice, ...] = ()
 
 
 class Verify(Struct, frozen=True, tag=True):
@@ -380,6 +372,6 @@ class Restored(Struct, frozen=True, tag=True):
 
 
 AgentToLoader = Join | AgentStatus | Verified | Restore
-LoaderToAgent = Assignment | Current | Verify
+LoaderToAgent = Assignment | Current | Hold | Verify
 GatewayToLoader = Join | GatewayStatus | Verified | Bind | Restore | Leave
-LoaderToGateway = Assignment | Current | Bound
+LoaderToGateway = Assignment | Current | Hold | Bound

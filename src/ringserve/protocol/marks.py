@@ -1,15 +1,22 @@
 """How far the store has got, in a form that nodes keep and show to every later leader."""
 
+import random
 from typing import Literal
 
 from msgspec import Struct
 
 Part = Literal["keys", "ledger"]
 """The parts of the store besides the journal. Each counts its own commits."""
+TERM_STEP = 1 << 20
+"""Below this, a term's bits are random."""
 
 
-class Mark(Struct, frozen=True, order=True):
-    """A leader's term, and counts of commits that were durable in it. Later marks are greater."""
+def next_term(term: int, chance: random.Random) -> int:
+    return (term // TERM_STEP + 1) * TERM_STEP + chance.randrange(TERM_STEP)
+
+
+class Mark(Struct, frozen=True):
+    """A leader's term, and counts of commits that were durable in it."""
 
     term: int
     journal: int

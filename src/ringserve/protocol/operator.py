@@ -212,8 +212,40 @@ class GetLoad(Struct, frozen=True, tag=True):
 class Fetched(Struct, frozen=True, tag=True):
     load: Load | None
     """None if there is no such load."""
-    unknown_rings: tuple[str, ...] = ()
-    """Rings that its plan lacks, because no node has described them since the journal was lost."""
+
+
+class GetOffer(Struct, frozen=True, tag=True):
+    """Ask a halted loader what `Recover` would take: `Offer`."""
+
+    gateways: tuple[str, ...] | None = None
+    agents: tuple[str, ...] | None = None
+    """The cluster's nodes, besides those in contact. None means the roster that was restored."""
+
+
+class Offer(Struct, frozen=True, tag=True):
+    halted: str
+    """Why."""
+    source: str
+    """The gateway with the newest assignment. Empty if the journal is at least as new."""
+    version: tuple[int, int]
+    """That assignment's term and sequence, or zeros."""
+    loads: tuple[Load, ...]
+    gateways: tuple[str, ...]
+    agents: tuple[str, ...]
+    absent: tuple[str, ...]
+    """Those of the nodes that are not in contact, each with its role."""
+    later: tuple[int, ...]
+    """Live generations that some node in contact holds, and that came after `loads`."""
+
+
+class Recover(Change, frozen=True):
+    """End a halt, with the loads of the `Offer` that has this version: `Done`."""
+
+    version: tuple[int, int] = (0, 0)
+    gateways: tuple[str, ...] | None = None
+    agents: tuple[str, ...] | None = None
+    start_empty: bool = False
+    """Retire every generation instead, since the operator has a plan to load."""
 
 
 class GetStatus(Struct, frozen=True, tag=True):
@@ -381,7 +413,9 @@ class Failure(Struct, frozen=True, tag=True):
 
 OperatorToLoader = (
     Save | Amend | Wait | Share | Promote | Abort | Unload | Drain | Undrain | Forget | Slow
-    | Replace | AcceptGap | CheckHosts | GetLoad | GetStatus | GetHistory
+    | Replace | AcceptGap | CheckHosts | GetLoad | GetStatus | GetHistory | GetOffer | Recover
 )  # fmt: skip
-Answer = Saved | Settled | Unloaded | Done | HostsChecked | Fetched | Status | History | Failure
+Answer = (
+    Offer | Saved | Settled | Unloaded | Done | HostsChecked | Fetched | Status | History | Failure
+)
 LoaderToOperator = Answer | Progress

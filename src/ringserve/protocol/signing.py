@@ -1,9 +1,10 @@
 """What only a loader can say, in a form that any node may carry.
 
-Nodes pass news on: retirements to each other, and everything to a loader whose journal is old or
-lost. A host's credential must not be enough to invent such news, so the loader signs it.
+Nodes pass news on: retirements to each other, and marks and assignments to a loader whose store may
+be old or lost. A host's credential must not be enough to invent such news, so the loader signs it.
 
 - Each assignment has a `Seal`. A loader believes what is under the seal, and not the rest.
+- Each `Mark` is signed, or one host could halt the loader.
 - Each tombstone has a `Notice`, which a refusal carries. With none, "retired" stops nothing.
 - A node takes the loader's keys from its assignment, which came over a link to the loader itself.
 
@@ -21,9 +22,12 @@ from msgspec.structs import replace
 
 from ringserve.protocol.control import Assignment, Seal
 from ringserve.protocol.fence import Move, Notice, Refused, RingId
+from ringserve.protocol.marks import Mark
 
 # The key also signs TLS handshakes, whose texts begin with 64 spaces.
-SEAL = b"ringserve assignment\0"
+SEAL = b"ringserve assignment 2\0"
+FORMAT_1_SEAL = b"ringserve assignment\0"
+MARK = b"ringserve mark\0"
 NOTICE = b"ringserve tombstone\0"
 NOTICES_CACHED = 4096
 _SEALED = msgspec.msgpack.Decoder(Assignment | bytes)
@@ -46,24 +50,41 @@ class Signer:
         if len(body) > PLAIN_SEAL_BYTES:  # Or the largest plans would not fit a message twice.
             body = msgspec.msgpack.encode(zlib.compress(body, 1))
         tombstones = assignment.tombstones
-        notices = [_notice(self, first, last, None) for first, last in tombstones.generations]
+        notices = [*self.notices(tombstones.generations)]
         notices += (_notice(self, at, at, ring) for at, ring in sorted(tombstones.rings))
         for move in sorted(tombstones.moves):
             notices.append(_notice(self, move.generation, move.generation, move.ring, move))
         seal = Seal(body, self.key.sign(SEAL + body))
-        signed = replace(assignment, signers=self.signers, notices=tuple(notices), seal=seal)
-        return replace(signed, memoir=b"")
+        return replace(assignment, signers=self.signers, notices=tuple(notices), seal=seal)
+
+    def notices(self, generations: tuple[tuple[int, int], ...]) -> tuple[Notice, ...]:
+        return tuple(_notice(self, first, last, None) for first, last in generations)
+
+    def mark(self, mark: Mark) -> Mark:
+        return replace(mark, signature=self.key.sign(_mark_wording(mark)))
+
+    def has_signed(self, mark: Mark) -> bool:
+        return _signed(self.signers, mark.signature, _mark_wording(mark))
+
+    def _unsealed(self, seal: Seal) -> Assignment | None:
+        # Safeguard: a seal is checked
+        if _signed(self.signers, seal.signature, SEAL + seal.body):
+            sealed: Assignment | bytes = _SEALED.decode(seal.body)
+            if isinstance(sealed, bytes):
+                return msgspec.msgpack.decode(zlib.decompress(sealed), type=Assignment)
+            return sealed
+        if _signed(self.signers, seal.signature, FORMAT_1_SEAL + seal.body):
+            from ringserve.migrate import assignment
+
+            return assignment.unsealed(seal.body)
+        return None
 
     def believed(self, known: Assignment) -> Assignment | None:
         """As much of a node's memory as a loader has signed."""
         signers = self.signers
-        seal = known.seal
-        # Safeguard: a seal is checked
-        if not seal or not _signed(signers, seal.signature, SEAL + seal.body):
+        sealed = self._unsealed(known.seal) if known.seal else None
+        if sealed is None:
             return None
-        sealed: Assignment | bytes = _SEALED.decode(seal.body)
-        if isinstance(sealed, bytes):
-            sealed = msgspec.msgpack.decode(zlib.decompress(sealed), type=Assignment)
         tombstones = sealed.tombstones
         for notice in known.notices:
             if not tombstones.includes(notice):
@@ -92,6 +113,15 @@ def convinced(known: Assignment, refused: Refused) -> Assignment | None:
     return None
 
 
+def with_notices(known: Assignment, notices: tuple[Notice, ...]) -> Assignment | None:
+    """What a node knows after notices from the loader itself, if any is news."""
+    news = tuple(notice for notice in notices if not known.tombstones.includes(notice))
+    tombstones = known.tombstones
+    for notice in news:
+        tombstones = tombstones.merge(notice.tombstones)
+    return replace(known, tombstones=tombstones, notices=known.notices + news) if news else None
+
+
 def following(known: Assignment | None, assignment: Assignment) -> Assignment:
     """What a node knows after an assignment: that, and every tombstone from before."""
     if known is None:
@@ -117,6 +147,10 @@ def _genuine(signers: tuple[bytes, ...], notice: Notice) -> bool:
 def _wording(notice: Notice) -> bytes:
     move = (notice.move,) if notice.move else ()
     return NOTICE + msgspec.msgpack.encode((notice.first, notice.last, notice.ring, *move))
+
+
+def _mark_wording(mark: Mark) -> bytes:
+    return MARK + msgspec.msgpack.encode((mark.term, mark.journal, mark.keys, mark.ledger))
 
 
 def _signed(signers: tuple[bytes, ...], signature: bytes, text: bytes) -> bool:

@@ -91,11 +91,11 @@ class LedgerService:
     def __init__(self, database: Database, loader: Loader) -> None:
         self._db = database
         self._loader = loader
-        self._has_a_past = loader.state.lost or loader.state.highest_generation > 0
+        self._has_a_past = bool(loader.state.halted) or loader.state.highest_generation > 0
         times = (max(run.since, run.revised_at) for run in loader.state.runs.values())
-        self._journal_at = 0 if loader.state.lost else max(times, default=wire.NEVER)
+        self._journal_at = 0 if loader.state.halted else max(times, default=wire.NEVER)
         restores = (event.at for event in loader.state.events if event.action == "restore")
-        self._restored_at = 0 if loader.state.promoted else max(restores, default=0)
+        self._restored_at = max(restores, default=0)
         self._ledger = Ledger(database)
         self._worker = SharedWorker(database)
         self._reserve = database.path and database.path.with_suffix(".reserve")

@@ -29,6 +29,7 @@ from ringserve.proof.simulator.world import Args, Process
 from ringserve.protocol import control
 from ringserve.protocol.fence import Refused, RingId
 from ringserve.protocol.handshake import Hello
+from ringserve.protocol.marks import Mark
 from ringserve.protocol.sessions import GatewayToHead
 from ringserve.protocol.usage import Delivered
 from ringserve.stage.blocks import Blocks, cache_bytes, owner_of
@@ -38,6 +39,7 @@ from ringserve.stage.messages import Ready, Source, StageMessage
 @dataclass
 class Disk:
     known: control.Assignment | None = None
+    mark: Mark | None = None
     other_weights: bool = False
     """Every model folder holds another model's bytes."""
     keeper: Keeper | None = None
@@ -129,7 +131,7 @@ class Agent(Process):
         self._read_ahead()
 
     def _join(self) -> None:
-        self._loader.send(control.Join(self.machine, self.core.known))
+        self._loader.send(control.Join(self.machine, self.core.known, self.disk.mark))
         self._feed(self.core.send_status, self.clock)
 
     def _from_loader(self, message: control.LoaderToAgent) -> None:
@@ -137,6 +139,9 @@ class Agent(Process):
             self._feed(self.core.assign, message, self.clock)
         elif isinstance(message, control.Current):
             self._feed(self.core.current, message.asked_at, self.clock)
+            self.disk.mark = message.mark
+        elif isinstance(message, control.Hold):
+            self._feed(self.core.held, message.notices, self.clock)
         else:
             error = "the weights are not the pinned ones" * self.disk.other_weights
             passes = partial(self._site.network.passes, self.machine)

@@ -234,7 +234,7 @@ class Books:
             self._round(node, self._now if ask and node in linked else 0)
         if core and linked:
             if self._forgot and not self._has_booked:
-                journal_at = 0 if core.state.lost else NEVER
+                journal_at = 0 if core.state.recoveries else NEVER
                 Ledger(self._db).open(self._now, has_a_past=True, journal_at=journal_at)
             self._share(core)
             for node in linked:

@@ -53,15 +53,6 @@ class Cluster:
         members = (member for agent in self.agents.values() for member in agent.core.members)
         return [member.head.work for member in members if member.head]
 
-    def note_lost_rings(self) -> None:
-        """A loader may lack a ring only if its journal forgot, and no node has told it since."""
-        for state in [loader.core.state for loader in self.loaders.values() if loader.core]:
-            for generation, live in state.live.items():
-                for name in state.undescribed(live):
-                    lost = self.site.limits.may_be_lost(generation, name)
-                    self.world.require(lost, f"the loader dropped ring {name} of {generation}")
-                    self.lost_rings.add((generation, name))
-
     def note_lost_retirements(self) -> None:
         """After a node or a journal forgets: a command is lost only with its last copy."""
         memories = [agent.disk.known for agent in self.agents.values()]

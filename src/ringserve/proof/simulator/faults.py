@@ -248,7 +248,7 @@ class Faults:
         if not self._kill(agent, loses_disk=disk != "same"):
             return None
         if disk != "same":
-            agent.disk.keeper = None
+            agent.disk.keeper = agent.disk.mark = None
             agent.disk.known = self._old_disks[agent.name] if disk == "old" else None
         return (
             "agent",
@@ -320,7 +320,9 @@ class Faults:
             )
 
         def restart() -> None:
+            mark = gateways[name].mark if disk else None
             gateways[name] = Gateway(self._site, name, disk, keys)
+            gateways[name].mark = mark
             self._cluster.note_lost_retirements()
 
         return "gateway", name, restart

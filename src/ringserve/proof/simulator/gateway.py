@@ -25,6 +25,7 @@ from ringserve.protocol.control import (
     SILENT_S,
     Assignment,
     Bound,
+    Current,
     Load,
     LoaderToGateway,
     Restored,
@@ -32,6 +33,7 @@ from ringserve.protocol.control import (
     Verify,
 )
 from ringserve.protocol.keys import Offer
+from ringserve.protocol.marks import Mark
 from ringserve.protocol.sessions import Ended, HeadToGateway
 from ringserve.protocol.usage import Delivered
 
@@ -59,6 +61,7 @@ class Gateway(Process):
         self.keys = list(keys)
         self._offer = Offer(lambda: iter(self.keys[::-1]))
         self.core = core.Gateway(self.clock, Random(site.world.random.getrandbits(64)), remembered)
+        self.mark: Mark | None = None
         self.calls: dict[int, Call] = {}
         self._site = site
         self.incarnation = site.world.random.getrandbits(63)
@@ -75,7 +78,7 @@ class Gateway(Process):
         self.on_death[self._die] = None
 
     def _join(self) -> None:
-        self._feed(self.core.loader_linked, self.clock, self.machine)
+        self._feed(self.core.loader_linked, self.clock, self.machine, self.mark)
         self._loader.send(self._offer.linked())
 
     def _from_loader(self, message: LoaderToGateway | Restored | Verify) -> None:
@@ -88,6 +91,8 @@ class Gateway(Process):
         if isinstance(message, Bound) and message.generation:
             self.keys.append(message)
             self._offer.logged(1)
+        if isinstance(message, Current):
+            self.mark = message.mark
         self._feed(self.core.from_loader, self.clock, message)
 
     def call(self, call: Call, hang_up_s: float | None) -> None:

@@ -8,7 +8,7 @@ import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from ringserve.loader.records import JournalLost, NodeJoined, Record, RestingSet
+from ringserve.loader.records import Halted, NodeJoined, Record, RestingSet
 from ringserve.proof.simulator.world import World
 from ringserve.protocol.control import Assignment, RestOrder
 from ringserve.protocol.fence import RingId, Tombstones
@@ -42,7 +42,7 @@ class Limits:
         self._fenced_at: dict[RingId, float] = {}
 
     def journaled(self, record: Record) -> None:
-        if isinstance(record, JournalLost):
+        if isinstance(record, Halted):
             self.loss_known_at = min(self.loss_known_at, self._world.now)
         if isinstance(record, NodeJoined):
             self._joined[record.name] = record.address, self._world.now

@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from ringserve.loader import core
 from ringserve.loader.election import POLL_S, Lead, Standby
-from ringserve.loader.records import Entry, JournalLost, LoadSaved, Record
+from ringserve.loader.records import Entry, Halted, LoadSaved, Record
 from ringserve.loader.state import State
 from ringserve.proof.history import LoadCommand
 from ringserve.proof.simulator.network import End
@@ -28,6 +28,7 @@ from ringserve.protocol.control import (
 )
 from ringserve.protocol.handshake import Hello
 from ringserve.protocol.keys import Hold, copy_to
+from ringserve.protocol.marks import next_term
 from ringserve.protocol.signing import Signer
 
 TICK_S = core.REVIEW_S
@@ -60,7 +61,7 @@ class Store(Process):
         return copy(self.journal)
 
     def recovered(self) -> Journal:
-        entry = Entry(1, EPOCH_S + self.world.now, JournalLost())
+        entry = Entry(1, EPOCH_S + self.world.now, Halted("its journal was lost"))
         return Journal(entries=(msgspec.msgpack.encode(entry),), sequence=1)
 
     def put_back(self, journal: Journal) -> None:
@@ -152,7 +153,9 @@ class Loader(Process):
             journal = self._store.journal
             if journal.lead != lead:
                 return None
-            journal.lead = replace(lead, term=lead.term + 1, holder=self.machine)
+            journal.lead = replace(
+                lead, term=next_term(lead.term, self.world.random), holder=self.machine
+            )
             return self._store.backup()
 
         # A lone loader stands for one on SQLite, whose lock shows that the last leader is gone.
@@ -171,7 +174,8 @@ class Loader(Process):
         term = journal.lead.term
         unix_time = EPOCH_S + self.world.now
         self.core = core.Loader(self.machine, SIGNER, term, state, self.clock, unix_time)
-        self._hold = Hold(lambda: state.gateways, lost=state.lost, needed=self.core.sole_keepers)
+        self.core.marks.chance = self.world.random
+        self._hold = Hold(lambda: state.gateways, lost=False)
 
     def _accept(self, end: End, hello: Hello) -> bool:
         leader = self.core

@@ -155,7 +155,6 @@ def _settle(cluster: Cluster) -> None:
         world.run_for(0.37)  # Out of step with the probes, which hold a buffer for a moment.
     status = cluster.status()
     assert status
-    cluster.note_lost_rings()
     # A rollout that failed part of the way is shown as failed, and its serving rings stay.
     world.history.append(Settled(world.now, tuple({ring.generation for ring in status.rings})))
 

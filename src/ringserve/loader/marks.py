@@ -1,0 +1,143 @@
+"""Whether the store has lost commits. Nothing is inferred: a mark is in its history, or is not.
+
+The journal records where each term began, and how many commits the keys and the ledger held when
+that term first opened them. A mark is in the history if its term is there, and no count of it lies
+beyond where a later term began. Terms have random low bits, so two stores that went on from one
+copy share no later term, however far either grows.
+"""
+
+import random
+from collections.abc import Iterator
+from typing import get_args
+
+from ringserve.loader import records
+from ringserve.loader.fleet import Fleet
+from ringserve.loader.journal import Journal
+from ringserve.loader.review import listed
+from ringserve.loader.state import State
+from ringserve.protocol.marks import TERM_STEP, Mark, Part, next_term
+from ringserve.protocol.operator import Event, Problem
+
+PARTS: tuple[Part, ...] = get_args(Part)
+NAMES = {"journal": "journal", "keys": "key store", "ledger": "ledger"}
+
+
+def is_forgiven(state: State, mark: Mark) -> bool:
+    # Safeguard: marks from before a recovery halt nothing
+    return bool(state.recoveries) and mark.term < state.terms[0].term
+
+
+def lacking(state: State, mark: Mark) -> str:
+    """The part of the store whose history does not have the mark, or empty text."""
+    if is_forgiven(state, mark):
+        return ""
+    # Terms from before marks existed have no random bits, and the journal does not list them.
+    is_unlisted = mark.term < TERM_STEP
+    # Safeguard: a mark's term is in the history
+    if not is_unlisted and all(each.term != mark.term for each in state.terms):
+        return "journal"
+    later = [each for each in state.terms if each.term > mark.term]
+    # Safeguard: a mark lies before the next term's start
+    if mark.journal > (later[0].sequence - 1 if later else state.sequence):
+        return "journal"
+    for part in PARTS:
+        # Safeguard: a part that grew again still lacks the mark
+        if any(getattr(mark, part) > each.counts[part] for each in later if part in each.counts):
+            return part
+    return ""
+
+
+class Marks:
+    """One leader's check of its store."""
+
+    def __init__(self, journal: Journal, fleet: Fleet) -> None:
+        self._journal = journal
+        self._fleet = fleet
+        self._enrolled = set(journal.state.nodes())
+        self._counts: dict[Part, int] = {}
+        """What each part last said that it holds. A part that cannot be opened says nothing."""
+        self._owed: dict[Part, int] = {
+            part: max((each.counts.get(part, 0) for each in journal.state.terms), default=0)
+            for part in PARTS
+        }
+        """The most that each part is known to have held."""
+        self._highest_term = 0
+        self.chance: random.Random = random.SystemRandom()
+        """For the term of a recovery. The simulator seeds it."""
+
+    def newest(self) -> Mark:
+        """It may be signed and sent once the journal's next commit has succeeded."""
+        journal = self._journal
+        return Mark(journal.term, journal.state.sequence, self._owed["keys"], self._owed["ledger"])
+
+    def check(self, mark: Mark, who: str) -> None:
+        """Take a mark that a loader has signed."""
+        state = self._journal.state
+        self._highest_term = max(self._highest_term, mark.term)
+        if part := lacking(state, mark):
+            self._halt(part, who)
+        elif not is_forgiven(state, mark):
+            for part in PARTS:
+                self._owe(part, getattr(mark, part), who)
+
+    def counted(self, part: Part, commits: int) -> None:
+        if part not in self._counts:
+            self._journal.write(records.Counted(part, commits))
+        self._counts[part] = commits
+        self._owe(part, commits, "a loader")
+
+    def term_of_recovery(self) -> int:
+        journal = self._journal
+        # Safeguard: the term passes the time
+        passed = max(journal.term, self._highest_term, int(journal.unix_time) * TERM_STEP)
+        return next_term(passed, self.chance)
+
+    def begin_again(self) -> None:
+        """After a recovery, the parts owe only what they hold."""
+        self._enrolled = set()
+        self._owed = {part: self._counts.get(part, 0) for part in PARTS}
+        for part, commits in self._counts.items():
+            self._journal.write(records.Counted(part, commits))
+
+    def awaited(self) -> list[str]:
+        """The nodes that have not joined, unless most have presented marks."""
+        enrolled = self._enrolled.intersection(self._journal.state.nodes())
+        heard = self._fleet.heard
+        # Safeguard: most nodes present marks
+        if 2 * sum(heard.get(node, False) for node in enrolled) > len(enrolled):
+            return []
+        return [f"{role} {name}" for role, name in sorted(enrolled - heard.keys())]
+
+    def _owe(self, part: Part, commits: int, who: str) -> None:
+        self._owed[part] = max(self._owed[part], commits)
+        # Safeguard: the keys and the ledger hold what was marked
+        if part in self._counts and self._counts[part] < self._owed[part]:
+            self._halt(part, who)
+
+    def _halt(self, part: str, who: str) -> None:
+        journal = self._journal
+        if not journal.state.halted:
+            why = f"the {NAMES[part]} lacks commits that {who} has seen"
+            for record in halt(why, journal.unix_time):
+                journal.write(record)
+
+
+def halt(why: str, unix_time: float) -> Iterator[records.Record]:
+    yield records.Halted(why)
+    yield records.Noted(Event(unix_time, "halt", detail=why))
+
+
+def halted(state: State) -> Problem:
+    return Problem(
+        "halted",
+        f"the loader is halted, since {state.halted}: what runs serves on, but nothing starts or "
+        "moves until you run `ringserve recover`",
+    )
+
+
+def waiting(nodes: list[str]) -> Problem:
+    return Problem(
+        "awaiting_marks",
+        "the loader starts and moves nothing until most nodes have shown that its store is not an "
+        f"old copy: it waits for {listed('node', nodes)}; forget those that are gone for good",
+    )

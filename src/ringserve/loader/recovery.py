@@ -1,0 +1,174 @@
+"""What a loader does while it cannot trust its store: `unload`, `forget`, and `recover`.
+
+Recovery asks the operator, and merges nothing but tombstones. It takes one signed assignment whole,
+and moves every number past the Unix time, where no lost commit can have used it.
+"""
+
+from msgspec.structs import replace
+
+from ringserve.errors import RingserveError
+from ringserve.loader import adoption, loads, marks, records
+from ringserve.loader.fleet import Node
+from ringserve.loader.records import NodeRole
+from ringserve.loader.review import Review, listed
+from ringserve.protocol import operator
+from ringserve.protocol.control import Assignment, Load
+from ringserve.protocol.marks import Mark
+
+SEQUENCES_PER_S = 1000
+"""No journal gains entries faster than this for long."""
+NOT_HALTED = "the store is not halted, so there is nothing to recover"
+
+
+def unload(review: Review, request: operator.Unload) -> operator.Unloaded | operator.Progress:
+    """No assignment leaves, so a node confirms by joining again with the tombstone."""
+    generation = request.generation
+    loads.unload(review, request)
+
+    def has_obeyed(node: Node) -> bool:
+        knows = node.known is not None and node.known.tombstones.covers_generation(generation)
+        return knows and all(ring.generation != generation for ring, _ in node.stages)
+
+    fleet = review.fleet
+    late = [node.name for node in fleet.joined() if node.known and not has_obeyed(node)]
+    if late and review.waited("unload", generation) < loads.UNLOAD_WAIT_S:
+        return operator.Progress(f"waiting for {listed('node', late)}")
+    hosts = {*review.state.agents, *_roster(review, "agent")}
+    hosts -= {name for name, node in fleet.agents.items() if has_obeyed(node)}
+    return operator.Unloaded(generation, tuple(sorted(hosts)))
+
+
+def forget(review: Review, request: operator.Forget) -> operator.Done:
+    """Even a host that a ring uses, since no ring can move until the loader stops waiting."""
+    role, name = request.role, request.name
+    review.state.guard(request)
+    if name in review.fleet.nodes[role]:
+        raise RingserveError(f"{role} {name} is connected; stop it first")
+    if name not in review.state.roster(role):
+        return operator.Done(f"no {role} named {name} is known")
+    review.journal.write(records.NodeLeft(role, name))
+    loads.note(review, request, "forget", None, f"{role} {name}")
+    return operator.Done()
+
+
+def _newest(review: Review) -> tuple[str, Assignment] | None:
+    """The gateway with the newest assignment, and that assignment, unless the journal has it."""
+    held = [(name, node.known) for name, node in review.fleet.gateways.items() if node.known]
+    # Safeguard: recovery takes the newest assignment
+    newest = max(held, key=lambda each: (each[1].term, each[1].sequence), default=None)
+    if newest and marks.lacking(review.state, Mark(newest[1].term, newest[1].sequence)):
+        return newest
+    return None
+
+
+def _roster(review: Review, role: NodeRole) -> tuple[str, ...]:
+    names = set(review.state.roster(role))
+    if newest := _newest(review):
+        names.update(newest[1].agents if role == "agent" else newest[1].gateways)
+    return tuple(sorted(names))
+
+
+def offer(review: Review, request: operator.GetOffer | operator.Recover) -> operator.Offer:
+    state = review.state
+    if not state.halted:
+        raise RingserveError(NOT_HALTED)
+    source, found = "", [live.load for live in state.live.values()]
+    highest, version = state.highest_generation, (0, 0)
+    if newest := _newest(review):
+        source, known = newest
+        found = [assigned.load for assigned in known.loads]
+        highest, version = known.highest_generation, (known.term, known.sequence)
+    named: dict[NodeRole, tuple[str, ...]] = {}
+    absent = []
+    choices: tuple[tuple[NodeRole, tuple[str, ...] | None], ...] = (
+        ("gateway", request.gateways),
+        ("agent", request.agents),
+    )
+    for role, names in choices:
+        present = review.fleet.nodes[role].keys()
+        named[role] = tuple(
+            sorted({*(_roster(review, role) if names is None else names), *present})
+        )
+        absent += [f"{role} {name}" for name in named[role] if name not in present]
+
+    def is_live(load: Load) -> bool:
+        return not state.tombstones.covers_generation(load.generation)
+
+    held = (a.load for node in review.fleet.joined() if node.known for a in node.known.loads)
+    later = {load.generation for load in held if load.generation > highest and is_live(load)}
+    return operator.Offer(
+        state.halted, source, version, tuple(filter(is_live, found)),
+        named["gateway"], named["agent"], tuple(absent), tuple(sorted(later)),
+    )  # fmt: skip
+
+
+def recover(review: Review, request: operator.Recover, loader: str, term: int) -> None:
+    journal, state = review.journal, review.state
+    state.guard(request)
+    offered = offer(review, request)
+    if not request.start_empty:
+        # Safeguard: recovery takes only what the operator was shown
+        if offered.version != request.version:
+            raise RingserveError("the gateways in contact have changed; run `recover` again")
+        # Safeguard: recovery stops no later load unasked
+        if offered.later:
+            numbers = listed("generation", list(map(str, offered.later)))
+            raise RingserveError(
+                f"nothing was changed, since hosts hold {numbers}, which no gateway in contact "
+                "does: start a gateway that knows more, unload that, or name a plan with --plan"
+            )
+    newest = _newest(review)
+    known = [node.known for node in review.fleet.joined() if node.known]
+    now = int(journal.unix_time)
+    journal.term = term
+    # Safeguard: the sequence passes the time
+    after = max([now * SEQUENCES_PER_S, *(each.sequence for each in known)])
+    journal.write(
+        records.Recovery(journal.unix_time, offered.gateways, offered.agents), after=after
+    )
+    journal.write(records.TermBegan(loader, journal.term))
+    kept = [] if request.start_empty else [load.generation for load in offered.loads]
+    highest = max([state.highest_generation, *(each.highest_generation for each in known)])
+    # Safeguard: generations pass the time
+    first_free = max(highest, now) + 1
+    # Safeguard: recovery retires every other number
+    for low, high in zip([0, *kept], [*kept, first_free], strict=True):
+        journal.retire_generations(low + 1, high - 1)
+    journal.write(records.NumbersRaised(highest, first_free))
+    for ring in [ring for ring in state.rings() if ring.move]:  # Its end may be among what is lost.
+        why = "the store was recovered"
+        journal.write(records.MoveCalledOff(ring.id.generation, ring.id.ring, why))
+    if newest:
+        adoption.adopt(journal, newest[1])
+    _enrol(review, "gateway", offered.gateways)
+    _enrol(review, "agent", offered.agents)
+    source = f"gateway {offered.source}" if offered.source else "the journal"
+    what = f"kept {listed('generation', list(map(str, kept)))} from {source}" if kept else ""
+    loads.note(review, request, "recover", None, what or "kept no generation")
+
+
+def _enrol(review: Review, role: NodeRole, names: tuple[str, ...]) -> None:
+    """An absent gateway may still answer from old rings, so later loads must fence it."""
+    roster = review.state.roster(role)
+    for name in sorted(roster.keys() - set(names)):
+        review.journal.write(records.NodeLeft(role, name))
+    for name in names:
+        # Safeguard: recovery enrols absent nodes
+        if name not in roster or (role == "gateway" and name in review.state.gateways_away):
+            review.journal.write(records.NodeJoined(role, name, roster.get(name, "")))
+
+
+def renumber_moves(review: Review) -> None:
+    """A lost move may have used a ring's next placement, so its first move since skips ahead.
+
+    Call it last before assignments are made, so that no node hears of the doubtful number.
+    """
+    state = review.state
+    recovered_at = int(state.recoveries[-1].at) if state.recoveries else 0
+    for ring in list(state.rings()):
+        is_older = ring.id.generation <= recovered_at
+        # Safeguard: placements pass the time
+        if (move := ring.move) and is_older and ring.id.placement < recovered_at:
+            ahead = replace(ring.id, placement=max(recovered_at, int(review.journal.unix_time)))
+            review.journal.retire_placements(ahead, ring.ring.stage_hosts)
+            review.journal.write(move)

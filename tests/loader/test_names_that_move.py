@@ -1,0 +1,51 @@
+"""A name is not a machine: the one that had it before may still be running."""
+
+import pytest
+
+from ringserve.protocol.operator import Done, Forget, Replace, Settled, Unload, Unloaded, Wait
+from tests.loader.world import Node, World, plan, why
+
+ON_H1 = plan("a", {"east": "h1"})
+
+
+def test_a_new_machine_at_the_same_address_does_not_silence_the_old_ones_ring():
+    world = World("h1 h2", "g1 g2")
+    world.load(ON_H1)
+    world.set_up(False, "h1", "g2")
+    world.run(4)
+    world.nodes["h1"] = Node("agent", "h1", incarnation=2, source="10.0.0.2")
+    assert "needs word from gateway g2" in why(world.load(plan("b", {"east": "h2"})))
+
+
+@pytest.mark.parametrize("place", [{"source": "10.0.0.2"}, {"port": 2}])
+def test_a_load_is_not_complete_while_a_replaced_gateway_may_use_the_old_ring(place):
+    world = World("h1 h2")
+    world.load(ON_H1)
+    world.set_up(False, "h1", "g1")
+    world.run(4)
+    world.nodes["g1"] = Node("gateway", "g1", incarnation=2, **place)
+    assert "g1 (its former machine" in why(world.load(plan("b", {"east": "h2"})))
+    assert isinstance(world.ask(Forget("gateway", "g1")), Done)
+    assert world.save(plan("b", {"east": "h2"})).joined
+    assert isinstance(world.ask(Wait(2)), Settled)
+
+
+def test_unload_names_a_host_whose_former_machine_has_confirmed_nothing():
+    world = World("h1 h2")
+    world.load(plan("a", {"east": "h1 h2"}))
+    world["h2"].up = False
+    world.run(4)
+    world.nodes["h2"] = Node("agent", "h2", incarnation=2, port=2)
+    world.run(10)
+    assert world.ask(Unload(1)) == Unloaded(1, ("h2",))
+    world.ask(Forget("agent", "h2"))
+    assert world.ask(Unload(1)) == Unloaded(1)
+
+
+def test_a_gateway_that_comes_back_elsewhere_with_its_own_disk_holds_no_load_up():
+    world = World("h1 h2")
+    world.load(ON_H1)
+    world.ask(Replace("h1", "h2"))
+    world.hang_up("g1")
+    world["g1"].incarnation = world["g1"].port = 2
+    assert world.load(plan("b", {"east": "h2"})) == Settled(2)
