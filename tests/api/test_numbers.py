@@ -17,7 +17,7 @@ from ringserve.api.constraints import Constraint, Function
 from ringserve.api.grammar.answers import write
 from ringserve.backends.interface import PromptError
 from ringserve.backends.llama import matcher as llg
-from tests.api.test_grammar import BYTES, WHOLE, closed, takes, wandered
+from tests.api.grammars import BYTES, WHOLE, closed, takes, wandered
 
 NUMBER = {"type": "number"}
 CHECKS = {

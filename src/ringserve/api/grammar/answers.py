@@ -112,8 +112,7 @@ def _text_or_calls(rules: Rules, opener: str, thinking: bool, tags: ThinkTags) -
 def _call(rules: Rules, function: Function, call_format: CallFormat) -> str:
     schema = {"type": "object"} | function.parameters if function.parameters else _NO_ARGUMENTS
     # Only a strict tool asks for all of its schema, so only it is refused for an odd keyword.
-    also = True if schema["type"] == "object" else {"type": "object"}
-    arguments = json_rule(rules, schema, lenient=not function.strict, also=also)
+    arguments = json_rule(rules, schema, lenient=not function.strict, also={"type": "object"})
     if call_format == "mistral_args":
         name = rules.terminal(rf'"{function.name}" /(\[CALL_ID\][0-9A-Za-z]{{1,64}})?\[ARGS\]/')
         return f"{name} SPACE? {arguments}"

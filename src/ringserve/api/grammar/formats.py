@@ -1,4 +1,7 @@
-"""The `format`s that are enforced, as patterns. Any other is a note, as JSON Schema has it."""
+"""The `format`s of strings: those that are enforced, as patterns, and those that are refused.
+
+Any other is a note, as JSON Schema has it.
+"""
 
 _HEX = "[0-9A-Fa-f]"
 _DAY = r"(0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31"
@@ -37,7 +40,7 @@ def _ipv6() -> str:
     return "|".join(forms)
 
 
-def _uri() -> str:
+def _uri(relative: bool = False) -> str:
     """As RFC 3986 has it."""
 
     def one(more: str) -> str:
@@ -46,7 +49,11 @@ def _uri() -> str:
     host = rf"(\[({_ipv6()}|[Vv]{_HEX}+\.[\w.~!$&'()*+,;=:-]+)\]|{one('')}*)"
     authority = rf"({one(':')}*@)?{host}(:\d*)?"
     path = f"(//{authority}(/{one(':@/')}*)?|/?({one(':@')}{one(':@/')}*)?)"
-    return rf"[A-Za-z][0-9A-Za-z+.-]*:{path}(\?{one(':@/?')}*)?(#{one(':@/?')}*)?"
+    start = f"[A-Za-z][0-9A-Za-z+.-]*:{path}"
+    if relative:
+        start += f"|//{authority}(/{one(':@/')}*)?|({one('@')}+(/{one(':@/')}*)?)?"
+        start += f"|/({one(':@')}{one(':@/')}*)?"
+    return rf"({start})(\?{one(':@/?')}*)?(#{one(':@/?')}*)?"
 
 
 def _leap_second_in(sign: str) -> str:
@@ -68,6 +75,10 @@ def _uuid(version: str, variant: str) -> str:
     return f"{_HEX}{{8}}-{_HEX}{{4}}-{version}{_HEX}{{3}}-{variant}{_HEX}{{3}}-{_HEX}{{12}}"
 
 
+_INTERFACE_4 = rf"{_IPV4}(/([12]?\d|3[0-2]))?"
+_INTERFACE_6 = rf"({_ipv6()})(/([1-9]?\d|1[01]\d|12[0-8]))?"
+_DIGIT_64 = "[0-9A-Za-z+/]"
+_BASE_64 = f"({_DIGIT_64}{{4}})*({_DIGIT_64}{{2}}==|{_DIGIT_64}{{3}}=)?"
 _EAST, _WEST = map(_leap_second_in, "+-")
 _LEAP_DAY = rf"\d{{4}}-(0[17]-01[Tt]{_EAST}|(06-30|12-31)[Tt]{_WEST})"
 FORMATS = {
@@ -81,8 +92,25 @@ FORMATS = {
         "hostname": f"(?=.{{1,253}}$){_HOST}",
         "ipv4": _IPV4,
         "ipv6": _ipv6(),
+        "ipvanyaddress": f"{_IPV4}|{_ipv6()}",
+        "ipv4interface": _INTERFACE_4,
+        "ipv6interface": _INTERFACE_6,
+        "ipvanyinterface": f"{_INTERFACE_4}|{_INTERFACE_6}",
         "uri": _uri(),
+        "uri-reference": _uri(relative=True),
+        "json-pointer": "(/([^/~]|~[01])*)*",
+        "base64": _BASE_64,
+        "byte": _BASE_64,
+        "base64url": r"([\w-]{4})*([\w-]{2}(==)?|[\w-]{3}=?)?",
+        "fraction": r"-?\d+(/0*[1-9]\d*|\.\d+)?",
         "uuid": _uuid(_HEX, _HEX),
         **{f"uuid{version}": _uuid(version, "[89ABab]") for version in "1345678"},
     }.items()
 }
+UNENFORCED_FORMATS = frozenset(
+    """
+    idn-email idn-hostname iri iri-reference regex relative-json-pointer uri-template
+    ipv4network ipv6network ipvanynetwork json-string jwt name-email
+    """.split()  # noqa: SIM905
+)
+"""Validators check these, so an answer that ignored them could be rejected."""

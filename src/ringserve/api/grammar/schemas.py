@@ -1,8 +1,9 @@
 """Reads a JSON Schema into shapes: all that one value must satisfy at once.
 
 - A keyword that is malformed or cannot be enforced is refused, or in a lenient schema left out.
-  A keyword that JSON Schema does not know is a note.
+  A keyword that neither JSON Schema nor a popular schema library knows is a note.
 - `$ref` and `allOf` add nodes to a shape, and `anyOf` and `oneOf` add choices that are still open.
+- OpenAPI's `nullable` is a choice between null and all the rest of its schema.
 """
 
 from collections.abc import Iterable, Iterator
@@ -14,6 +15,7 @@ from urllib.parse import unquote, urljoin
 from msgspec import Meta, ValidationError, convert
 
 from ringserve.api.grammar import patterns
+from ringserve.api.grammar.formats import UNENFORCED_FORMATS
 from ringserve.api.grammar.rules import Rules, SchemaError
 
 Schema = dict[str, Any] | bool
@@ -25,18 +27,35 @@ _Count = Annotated[float, Meta(ge=0, multiple_of=1)]
 _Schemas = Annotated[list[Schema], Meta(min_length=1)]
 _APPLICATORS: dict[str, Any] = {"$ref": str} | dict.fromkeys(("allOf", "anyOf", "oneOf"), _Schemas)
 _COUNTS = [end + what for end in ("min", "max") for what in ("Length", "Items", "Properties")]
+_PYDANTIC = {
+    "ge": "minimum",
+    "gt": "exclusiveMinimum",
+    "le": "maximum",
+    "lt": "exclusiveMaximum",
+    "multiple_of": "multipleOf",
+}
+"""It writes bounds under its own names if a validator comes before them."""
+_WIDTHS = {
+    **{
+        f"int{n}": {"minimum": -(1 << n - 1), "exclusiveMaximum": 1 << n - 1}
+        for n in (8, 16, 32, 64)
+    },
+    **{f"uint{n}": {"minimum": 0, "exclusiveMaximum": 1 << n} for n in (8, 16, 32, 64)},
+}
+"""The `format`s of numbers."""
 _KEYWORDS: dict[str, Any] = {
     **_APPLICATORS,
     **dict.fromkeys(_COUNTS, _Count),
-    **dict.fromkeys(("minimum", "maximum"), int | float),
+    **dict.fromkeys(("minimum", "maximum", *_PYDANTIC), int | float),
     **dict.fromkeys(("exclusiveMinimum", "exclusiveMaximum"), int | float | bool),
     **dict.fromkeys(("properties", "patternProperties"), dict[str, Schema]),
     **dict.fromkeys(("additionalProperties", "propertyNames", "additionalItems"), Schema),
-    **dict.fromkeys(("pattern", "format"), str),
+    **dict.fromkeys(("pattern", "format", "contentEncoding"), str),
     "type": _Type | list[_Type],
     "enum": list[Any],
     "const": Any,
-    "multipleOf": Annotated[float, Meta(gt=0)],
+    **dict.fromkeys(("multipleOf", "multiple_of"), Annotated[float, Meta(gt=0)]),
+    "nullable": bool,
     "items": Schema | list[Schema],
     "prefixItems": list[Schema],
     "required": list[str],
@@ -44,7 +63,9 @@ _KEYWORDS: dict[str, Any] = {
 _UNENFORCED = frozenset(
     """
     not if contains uniqueItems dependencies dependentRequired dependentSchemas unevaluatedItems
-    unevaluatedProperties $dynamicRef $recursiveRef
+    unevaluatedProperties $dynamicRef $recursiveRef contentSchema disallow divisibleBy extends
+    formatMinimum formatMaximum formatExclusiveMinimum formatExclusiveMaximum
+    decimal_places max_digits
     """.split()  # noqa: SIM905
 )
 _NEVER: Node = {"type": []}
@@ -180,9 +201,7 @@ class Reader:
             return
         shape.seen.add(id(schema))
         if id(schema) not in self._read:
-            node = self._checked(schema)
-            applicators = {name: node.pop(name) for name in _APPLICATORS if name in node}
-            self._read[id(schema)] = schema, node, applicators
+            self._read[id(schema)] = schema, *self._split(schema)
         _, node, applicators = self._read[id(schema)]
         if node:
             shape.nodes.append(node)
@@ -192,6 +211,21 @@ class Reader:
         if "$ref" in applicators:
             with self.if_possible():
                 self._add(shape, self._resolve(self._bases[id(schema)], applicators["$ref"]))
+
+    def _split(self, schema: dict[str, Any]) -> tuple[Node, Node]:
+        """A schema's own node, and its applicators. Libraries' words become standard ones here."""
+        if schema.get("nullable") is True:
+            rest = schema | {"nullable": False}
+            self._bases[id(rest)] = self._bases[id(schema)]
+            return {}, {"anyOf": [rest, {"type": "null"}]}
+        if schema.get("not") == {} or schema.get("not") is True:
+            return _NEVER, {}
+        node = self._checked(schema)
+        node.pop("nullable", None)
+        applicators = {name: node.pop(name) for name in _APPLICATORS if name in node}
+        implied = [{ours: node.pop(theirs)} for theirs, ours in _PYDANTIC.items() if theirs in node]
+        implied += [_WIDTHS[node["format"]]] if node.get("format") in _WIDTHS else []
+        return node, applicators | {"allOf": [*applicators.get("allOf", ()), *implied]}
 
     def _checked(self, schema: dict[str, Any]) -> Node:
         node = {}
@@ -204,6 +238,8 @@ class Reader:
                         convert(value, _KEYWORDS[name])
                     except ValidationError as error:
                         raise SchemaError(f"`{name}` is malformed: {error}") from None
+                    if name == "format" and value in UNENFORCED_FORMATS:
+                        raise SchemaError(f"the `format` {value} is not supported")
                     node[name] = value
         with self.if_possible():
             try:

@@ -126,7 +126,8 @@ class _Values:
             demands.append(f"({texts(rules, listed)})")
         elif least or most is not None:
             demands.append('""' if most == 0 else one_of(rules, EVERY) + times(least, most))
-        formats = [FORMATS[name] for name in shape.all("format") if name in FORMATS]
+        names = shape.all("format") + shape.all("contentEncoding")
+        formats = [FORMATS[name] for name in names if name in FORMATS]
         for pattern in formats + shape.all("pattern"):
             with self._reader.if_possible():
                 demands.append(self._pattern(pattern))
