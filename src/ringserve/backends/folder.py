@@ -2,7 +2,9 @@
 
 import hashlib
 import json
-from collections.abc import Container, Iterator, Mapping
+import os
+import stat
+from collections.abc import Container, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
@@ -15,15 +17,72 @@ from ringserve.backends.interface import ModelError, Pin
 
 CONFIG = "config.json"
 WEIGHTS = "model.safetensors"
+INDEX = "model.safetensors.index.json"
+
+_LFS_POINTER = b"version https://git-lfs"
+_OTHER_WEIGHTS = (".bin", ".gguf", ".pt", ".pth", ".onnx", ".safetensors")
 
 T = TypeVar("T")
 
 
-def read_bytes(path: Path) -> bytes:
+class _Index(msgspec.Struct):
+    weight_map: dict[str, str]
+
+
+def is_present(path: Path) -> bool:
+    """A file that cannot be read is still there, and reading it tells why."""
     try:
-        return path.read_bytes()
+        path.lstat()
     except OSError as error:
-        raise ModelError(f"cannot read {path}: {error.strerror}") from error
+        return not isinstance(error, FileNotFoundError | NotADirectoryError)
+    return True
+
+
+def read_bytes(path: Path, count: int = -1) -> bytes:
+    try:
+        with path.open("rb") as file:
+            data = file.read(count)
+    except OSError as error:
+        raise ModelError(f"cannot read {path}: {error.strerror}{_cure(path, error)}") from error
+    if data.startswith(_LFS_POINTER):
+        raise ModelError(f"{path} is only a Git LFS pointer; run `git lfs pull` in its folder")
+    return data
+
+
+def _cure(path: Path, error: OSError) -> str:
+    if isinstance(error, PermissionError):
+        target = Path(os.path.realpath(path)) if os.path.islink(path) else path
+        nearest = next(each for each in (target, *target.parents) if os.path.exists(each))
+        found = nearest.stat()
+        return (
+            f"; {nearest} has the mode {stat.S_IMODE(found.st_mode):04o} and the owner "
+            f"{found.st_uid}: let user {os.geteuid()} read it, as with `chmod a+rX`"
+        )
+    if isinstance(error, FileNotFoundError) and path.is_symlink():
+        return (
+            f"; it is a link to {path.readlink()}, which is not here: "
+            "copy the folder with the links' targets, as with `cp -rL`"
+        )
+    return ""
+
+
+def lack_of_weights(names: Iterable[str]) -> str:
+    """Say why a folder with these files has no weights that can be loaded."""
+    problem = f"it has neither {WEIGHTS} nor {INDEX}"
+    others = sorted(name for name in names if name.endswith(_OTHER_WEIGHTS))
+    if not others:
+        return problem
+    if others[0].endswith(".safetensors"):
+        return f"{problem}; rename {others[0]} if it is the whole model, or else add the index"
+    return f"{problem}; convert {others[0]} with `save_pretrained` in transformers"
+
+
+def read_index(folder: Path) -> dict[str, str]:
+    """Each tensor's file, if the folder has an index."""
+    path = folder / INDEX
+    if not is_present(path):
+        return {}
+    return convert(parse_object(path, read_bytes(path)), _Index, str(path)).weight_map
 
 
 def parse_object(path: Path, data: bytes) -> dict[str, Any]:
@@ -58,8 +117,15 @@ def convert(values: Mapping[str, Any], shape: type[T], source: str) -> T:
 
 @contextmanager
 def open_tensors(path: Path, framework: str) -> Iterator[Any]:
+    read_bytes(path, len(_LFS_POINTER))  # The library calls any file that it cannot open missing.
     try:
-        with safe_open(path, framework) as file:
+        file = safe_open(path, framework)
+    except SafetensorError as error:
+        raise ModelError(f"{path} is cut short or damaged; copy it again: {error}") from error
+    except OSError as error:
+        raise ModelError(f"cannot read {path}: {error}") from error
+    try:
+        with file:
             yield file
     except (OSError, SafetensorError) as error:
         raise ModelError(f"cannot read {path}: {error}") from error

@@ -1,15 +1,23 @@
-"""Fetches a model by its Hugging Face name."""
+"""Fetches a model by its Hugging Face name.
 
+The hub's client falls back on its cache whenever the hub fails. So the hub is first asked what the
+name means now, and only that commit, with all its files, is accepted.
+"""
+
+import glob
 import os
 import re
+from collections.abc import Collection
+from fnmatch import fnmatchcase
 from pathlib import Path
 
+from ringserve.backends.folder import INDEX, WEIGHTS, lack_of_weights, read_index
 from ringserve.backends.interface import ModelError
 
 NEEDS_EXTRA = 'install the llama or the torch extra: pip install ".[llama]"'
 _NAME = re.compile(r"(\w[\w.-]*)/\w[\w.-]*(@\S+)?", re.ASCII)
-_FILES = ["*.json", "model*.safetensors", "chat_template.jinja", "additional_chat_templates/*"]
-_NESTED = ["*/*.json", "*/*.safetensors"]
+_SMALL_FILES = ["*.json", "chat_template.jinja", "additional_chat_templates/*"]
+_NESTED = ["*/*.json"]
 
 
 def is_name(text: str, base: Path) -> bool:
@@ -21,19 +29,50 @@ def is_name(text: str, base: Path) -> bool:
 
 
 def download(text: str, base: Path) -> Path:
-    """Return the snapshot's folder. Its path holds the revision, so its files never change."""
+    """Return the snapshot's folder. Its path holds the commit, so its files never change."""
     os.environ.setdefault("HF_HUB_DISABLE_TELEMETRY", "1")
     problem = f"there is no folder {base / text}, and {text} cannot be fetched from Hugging Face"
-    try:
-        from huggingface_hub import snapshot_download
-    except ImportError as error:
-        raise ModelError(f"{problem} until you {NEEDS_EXTRA}") from error
     name, _, revision = text.partition("@")
     try:
-        folder = snapshot_download(
-            name, revision=revision or None, allow_patterns=_FILES, ignore_patterns=_NESTED
-        )
+        return _snapshot(name, revision or None).absolute()
+    except ImportError as error:
+        raise ModelError(f"{problem} until you {NEEDS_EXTRA}") from error
+    except ModelError as error:
+        raise ModelError(f"{problem}: {error}") from error
     except Exception as error:  # The hub's client and its HTTP library share no narrower class.
         cause = str(error).strip().partition("\n")[0]
-        raise ModelError(f"{problem}: {cause}") from error
-    return Path(folder).absolute()
+        advice = "to load the revision that was last fetched here, set HF_HUB_OFFLINE=1"
+        raise ModelError(f"{problem}: {cause}; {advice}") from error
+
+
+def _matches(file: str, patterns: list[str]) -> bool:
+    return any(fnmatchcase(file, pattern) for pattern in patterns)
+
+
+def _snapshot(name: str, revision: str | None) -> Path:
+    from huggingface_hub import constants, model_info, snapshot_download
+
+    if constants.HF_HUB_OFFLINE:
+        return Path(
+            snapshot_download(
+                name, revision=revision, allow_patterns=_SMALL_FILES, ignore_patterns=_NESTED
+            )
+        )
+    found = model_info(name, revision=revision)
+    listed = {each.rfilename for each in found.siblings or ()}
+
+    def fetch(at: str | None, files: Collection[str]) -> Path:
+        patterns = list(map(glob.escape, files))
+        folder = Path(snapshot_download(name, revision=at, allow_patterns=patterns))
+        if folder.name != found.sha or not all((folder / each).exists() for each in files):
+            raise ModelError(
+                f"the hub named the commit {found.sha}, but did not give it; try again"
+            )
+        return folder
+
+    if not listed & {WEIGHTS, INDEX}:
+        raise ModelError(lack_of_weights(listed))
+    small = [f for f in listed if _matches(f, _SMALL_FILES) and not _matches(f, _NESTED)]
+    # Fetching by the revision's name also records its commit, for use offline.
+    folder = fetch(revision, small)
+    return fetch(found.sha, listed & {WEIGHTS, *read_index(folder).values()})

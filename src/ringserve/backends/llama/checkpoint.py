@@ -17,6 +17,7 @@ import numpy.typing as npt
 from msgspec import Struct
 
 from ringserve.backends import folder as files
+from ringserve.backends.folder import INDEX, WEIGHTS, is_present
 from ringserve.backends.interface import ModelError, Pin
 from ringserve.backends.llama.config import (
     GENERATION_SETTINGS,
@@ -25,7 +26,6 @@ from ringserve.backends.llama.config import (
     parse_config,
 )
 
-INDEX = "model.safetensors.index.json"
 ADAPTER = "adapter_config.json"
 TOKENIZER = "tokenizer.json"
 GENERATION_CONFIG = "generation_config.json"
@@ -36,10 +36,6 @@ OUTPUT = "lm_head.weight"
 
 Tensor = npt.NDArray[Any]
 Shapes = dict[str, tuple[int, ...]]
-
-
-class _Index(Struct):
-    weight_map: dict[str, str]
 
 
 def layer_shapes(config: Config) -> Shapes:
@@ -118,8 +114,8 @@ class Checkpoint:
     def file(self, name: str) -> bytes | None:
         """Return a file's bytes, or None for an optional file that the model lacks."""
         path = self.folder / name
-        present = name in self.pin.digests if self.pin else path.exists() or path.is_symlink()
-        if not present and name not in (files.CONFIG, TOKENIZER):
+        present = name in self.pin.digests if self.pin else is_present(path)
+        if not present and name != files.CONFIG:
             return None
         data = self._kept[name].tobytes() if name in self._kept else files.read_bytes(path)
         self._account(path, name, files.digest(data))
@@ -135,7 +131,8 @@ class Checkpoint:
     def tensor(self, name: str, shape: tuple[int, ...]) -> Tensor:
         path = self._path_of(name)
         with files.open_tensors(path, "numpy") as file:
-            described = file.get_slice(name)
+            stored = _stored_name(file, name)
+            described = file.get_slice(stored)
             kind = described.get_dtype()
             found = tuple(described.get_shape())
             if kind not in ("BF16", "F16", "F32") or found != shape:
@@ -143,7 +140,7 @@ class Checkpoint:
                     f"tensor {name} in {path} is {kind} of shape {found}, "
                     f"not BF16, F16 or F32 of shape {shape}"
                 )
-            tensor: Tensor = file.get_tensor(name)
+            tensor: Tensor = file.get_tensor(stored)
         if self.pin is None:
             _check_sound(path, name, tensor)
         self._account(path, name, files.digest(kind.encode(), tensor.view(np.uint8).data))
@@ -152,7 +149,7 @@ class Checkpoint:
     def loaded_bytes(self, name: str) -> int:
         """The size of one of a tensor's numbers in the native engine, which widens all but BF16."""
         with files.open_tensors(self._path_of(name), "numpy") as file:
-            return 2 if file.get_slice(name).get_dtype() == "BF16" else 4
+            return 2 if file.get_slice(_stored_name(file, name)).get_dtype() == "BF16" else 4
 
     def layer(self, index: int) -> Layer:
         return join_layer(
@@ -165,16 +162,12 @@ class Checkpoint:
     @functools.cached_property
     def _shards(self) -> dict[str, str]:
         """Each tensor's file. An index that has outlived all its shards counts for nothing."""
-        path = self.folder / INDEX
-        if not path.exists():
-            return {}
-        index = files.parse_object(path, files.read_bytes(path))
-        shards = files.convert(index, _Index, str(path)).weight_map
-        present = any((self.folder / shard).exists() for shard in set(shards.values()))
-        return shards if present or not (self.folder / files.WEIGHTS).exists() else {}
+        shards = {_whole_name(name): file for name, file in files.read_index(self.folder).items()}
+        present = any(is_present(self.folder / shard) for shard in set(shards.values()))
+        return shards if present or not is_present(self.folder / WEIGHTS) else {}
 
     def _path_of(self, tensor: str) -> Path:
-        return self.folder / self._shards.get(tensor, files.WEIGHTS)
+        return self.folder / self._shards.get(tensor, WEIGHTS)
 
     def _survey(self) -> set[str]:
         """Check what can be checked without reading a weight, and return the tensors' names."""
@@ -183,19 +176,26 @@ class Checkpoint:
             raise ModelError(f"{folder / ADAPTER}: adapters are not supported; merge it first")
         generation = self.object(GENERATION_CONFIG)
         files.refuse_unknown(folder / GENERATION_CONFIG, generation, GENERATION_SETTINGS)
-        shards = set(self._shards.values()) or {files.WEIGHTS}
-        if shards != {files.WEIGHTS} and (folder / files.WEIGHTS).exists():
+        if not (self._shards or is_present(folder / WEIGHTS)):
+            raise ModelError(f"{folder}: {files.lack_of_weights(p.name for p in folder.glob('*'))}")
+        if not is_present(folder / TOKENIZER):
             raise ModelError(
-                f"{folder} has both {files.WEIGHTS} and the shards that {INDEX} lists; "
-                "remove the ones that are out of date"
+                f"{folder} has no {TOKENIZER}; `AutoTokenizer.save_pretrained` in transformers "
+                "writes one from tokenizer.model, or from vocab.json and merges.txt"
             )
+        shards = set(self._shards.values()) or {WEIGHTS}
         stored: set[str] = set()
         for shard in sorted(shards):
             with files.open_tensors(folder / shard, "numpy") as file:
-                for name in file.keys():  # noqa: SIM118  (it is no dictionary)
+                for name in map(_whole_name, file.keys()):
                     if self._path_of(name) != folder / shard:
                         raise ModelError(f"{folder / shard} holds {name}, against {INDEX}")
                     stored.add(name)
+        if shards != {WEIGHTS} and is_present(folder / WEIGHTS) and not self._is_copy(stored):
+            raise ModelError(
+                f"{folder} has both {WEIGHTS} and the shards that {INDEX} lists, and they differ; "
+                "remove the ones that are out of date"
+            )
         used = slice_shapes(self.config, range(self.config.num_hidden_layers), EMBEDDING, OUTPUT)
         for name in sorted(stored - used.keys()):
             if name.startswith("model.layers.") and not name.endswith("inv_freq"):
@@ -207,11 +207,33 @@ class Checkpoint:
                 del self.digests[OUTPUT]
         return stored
 
+    def _is_copy(self, names: set[str]) -> bool:
+        """Whether the single file holds just what the shards do."""
+
+        def read(path: Path, name: str) -> bytes:
+            with files.open_tensors(path, "numpy") as file:
+                return bytes(file.get_tensor(_stored_name(file, name)).tobytes())
+
+        single = self.folder / WEIGHTS
+        with files.open_tensors(single, "numpy") as file:
+            held = set(map(_whole_name, file.keys()))
+        return held == names and all(read(single, n) == read(self._path_of(n), n) for n in names)
+
     def _account(self, path: Path, name: str, digest: str) -> None:
         if self.pin:
             # Safeguard: the digest check (backends llama checkpoint)
             files.check_digest(self.pin, path, name, digest)
         self.digests[name] = digest
+
+
+def _whole_name(stored: str) -> str:
+    """A model that was saved without its output head has no `model.` before its tensors' names."""
+    return f"model.{stored}" if stored.startswith(("embed_tokens.", "layers.", "norm.")) else stored
+
+
+def _stored_name(file: Any, name: str) -> str:
+    bare = name.removeprefix("model.")
+    return bare if bare in file.keys() else name  # noqa: SIM118  (it is no dictionary)
 
 
 def _check_sound(path: Path, name: str, tensor: Tensor) -> None:

@@ -1,0 +1,241 @@
+"""A model loads from any valid layout, on disk or by name. A failure says its cause and cure."""
+
+import hashlib
+import json
+import os
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from urllib.parse import unquote, urlsplit
+
+import pytest
+import safetensors.numpy
+
+pytest.importorskip("tokenizers")
+pytest.importorskip("huggingface_hub")
+
+from huggingface_hub import constants, hf_api
+
+from ringserve.backends.folder import INDEX, WEIGHTS, open_tensors
+from ringserve.backends.interface import ModelError
+from ringserve.backends.llama.backend import Llama
+from ringserve.backends.registry import resolve_model
+from tests.backends.models import tiny_model
+
+NOBODY = 65534
+
+
+class Hub(ThreadingHTTPServer):
+    """Serves `folder` as the head of every repository. `fails` gives a request's error, if any."""
+
+    folder = Path()
+
+    def fails(self, path):
+        return None
+
+
+class Handler(BaseHTTPRequestHandler):
+    def do_GET(self):
+        folder, path = self.server.folder, unquote(urlsplit(self.path).path)
+        paths = [each for each in folder.rglob("*") if each.is_file()]
+        files = {str(each.relative_to(folder)): each.read_bytes() for each in paths}
+        commit, headers = sha(folder.name.encode()), {}
+        if status := self.server.fails(path):
+            body = b"{}"
+        elif "/tree/" in path:
+            tree = [
+                {"type": "file", "path": n, "size": len(d), "oid": sha(d)} for n, d in files.items()
+            ]
+            body = json.dumps(tree).encode()
+        elif "/resolve/" in path:
+            body = files[path.partition(f"/resolve/{commit}/")[2]]
+            headers = {"X-Repo-Commit": commit, "ETag": f'"{sha(body)}"'}
+        else:
+            siblings = [{"rfilename": name} for name in files]
+            body = json.dumps({"id": "a/b", "sha": commit, "siblings": siblings}).encode()
+        self.send_response(status or 200)
+        for name, value in (headers | {"Content-Length": len(body)}).items():
+            self.send_header(name, value)
+        self.end_headers()
+        if self.command == "GET":
+            self.wfile.write(body)
+
+    def do_HEAD(self):
+        self.do_GET()
+
+    def log_message(self, *_):
+        pass
+
+
+def sha(data):
+    return hashlib.sha1(data).hexdigest()
+
+
+@pytest.fixture
+def hub(tmp_path, monkeypatch):
+    with Hub(("127.0.0.1", 0), Handler) as server:
+        url = f"http://127.0.0.1:{server.server_port}"
+        template = constants.HUGGINGFACE_CO_URL_TEMPLATE.replace(constants.ENDPOINT, url)
+        monkeypatch.setattr(constants, "HUGGINGFACE_CO_URL_TEMPLATE", template)
+        monkeypatch.setattr(constants, "ENDPOINT", url)
+        monkeypatch.setattr(hf_api.api, "endpoint", url)
+        monkeypatch.setattr(constants, "HF_HUB_CACHE", str(tmp_path / "cache"))
+        monkeypatch.setattr(constants, "HF_HUB_OFFLINE", False)
+        monkeypatch.setattr(constants, "HF_HUB_DISABLE_TELEMETRY", True)
+        monkeypatch.setattr(constants, "HF_HUB_DISABLE_IMPLICIT_TOKEN", True)
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        yield server
+        server.shutdown()
+
+
+def pin(folder):
+    return Llama().pin(folder, {})
+
+
+def fetched(tmp_path):
+    return resolve_model("team/tuned", tmp_path)
+
+
+@pytest.mark.parametrize("status", [401, 404, 503])
+@pytest.mark.parametrize("first_failure", range(2))
+def test_a_hub_that_fails_gives_no_older_revision(hub, tmp_path, status, first_failure):
+    hub.folder = tiny_model(tmp_path / "old")
+    assert pin(fetched(tmp_path)) == pin(hub.folder)
+    hub.folder, asked = tiny_model(tmp_path / "new", seed=1), []
+
+    def fails(path):
+        asked.append(path)
+        return status if sum("team/tuned" in each for each in asked) > first_failure else None
+
+    hub.fails = fails
+    with pytest.raises(ModelError, match="did not give it" if first_failure else str(status)):
+        fetched(tmp_path)
+    del hub.fails
+    assert pin(fetched(tmp_path)) == pin(hub.folder)
+
+
+def test_offline_mode_takes_the_revision_that_was_fetched_last(hub, tmp_path, monkeypatch):
+    for seed in range(2):
+        hub.folder = tiny_model(tmp_path / f"v{seed}", seed=seed)
+        last = fetched(tmp_path)
+    monkeypatch.setattr(constants, "HF_HUB_OFFLINE", True)
+    assert fetched(tmp_path) == last
+
+
+def with_shards_named(pattern):
+    def change(folder):
+        tensors = safetensors.numpy.load_file(folder / WEIGHTS)
+        weight_map = {name: pattern.format(n % 2) for n, name in enumerate(tensors)}
+        for shard in set(weight_map.values()):
+            (folder / shard).parent.mkdir(exist_ok=True)
+            held = {name: each for name, each in tensors.items() if weight_map[name] == shard}
+            safetensors.numpy.save_file(held, folder / shard)
+        (folder / INDEX).write_text(json.dumps({"weight_map": weight_map}))
+
+    return change
+
+
+def without_single_file(folder):
+    (folder / WEIGHTS).unlink()
+
+
+def with_bare_names(folder):
+    tensors = safetensors.numpy.load_file(folder / WEIGHTS)
+    bare = {name.removeprefix("model."): each for name, each in tensors.items()}
+    safetensors.numpy.save_file(bare, folder / WEIGHTS)
+
+
+def with_unused_weights(folder):
+    for name in ("consolidated.safetensors", "model.fp16.safetensors", "pytorch_model.bin"):
+        (folder / name).write_text("unused")
+
+
+LAYOUTS = {
+    "shards of any name": [with_shards_named("tuned[{}].safetensors"), without_single_file],
+    "shards in a folder": [with_shards_named("weights/{}.safetensors"), without_single_file],
+    "shards beside their copy": [with_shards_named("model-{}.safetensors")],
+    "no prefix": [with_bare_names],
+    "no prefix in shards": [with_bare_names, with_shards_named("{}.st"), without_single_file],
+    "other formats too": [with_unused_weights],
+}
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_every_layout_is_the_same_model_on_disk_and_by_name(hub, tmp_path, layout):
+    hub.folder = tiny_model(tmp_path / "repository")
+    plain = pin(hub.folder)
+    for change in LAYOUTS[layout]:
+        change(hub.folder)
+    for folder in (hub.folder, fetched(tmp_path)):
+        assert pin(folder) == plain
+        Llama().verify(folder, plain, range(3))
+        assert Llama().layout(folder, plain, range(3)).weight_bytes
+    assert all(each.read_bytes() != b"unused" for each in fetched(tmp_path).glob("*.*"))
+
+
+@pytest.mark.parametrize(
+    ("name", "cure"),
+    [("pytorch_model.bin", "convert"), ("q4.gguf", "convert"), ("tuned.safetensors", "rename")],
+)
+def test_weights_in_another_form_are_named(hub, tmp_path, name, cure):
+    hub.folder = tiny_model(tmp_path / "repository")
+    (hub.folder / WEIGHTS).rename(hub.folder / name)
+    with pytest.raises(ModelError, match=f"{cure} {name}"):
+        pin(hub.folder)
+    with pytest.raises(ModelError, match=f"{cure} {name}"):
+        fetched(tmp_path)
+
+
+def dangle(path):
+    path.unlink()
+    path.symlink_to("../blobs/1")
+
+
+def make_directory(path):
+    path.unlink()
+    path.mkdir()
+
+
+@pytest.mark.parametrize(
+    ("name", "damage", "said"),
+    [
+        (WEIGHTS, lambda p: p.write_text("version https://git-lfs.github.com/"), "git lfs pull"),
+        ("tokenizer.json", lambda p: p.write_text("version https://git-lfs"), "git lfs pull"),
+        (WEIGHTS, lambda p: p.write_bytes(p.read_bytes()[:-9]), "cut short.*copy it again"),
+        (WEIGHTS, lambda p: p.write_bytes(b""), "cut short"),
+        (WEIGHTS, dangle, "link to ../blobs/1.*cp -rL"),
+        ("tokenizer_config.json", dangle, "link to ../blobs/1"),
+        (WEIGHTS, make_directory, "Is a directory"),
+    ],
+)
+def test_a_file_that_is_not_what_it_seems_is_named_with_its_cure(tmp_path, name, damage, said):
+    sound = pin(tiny_model(tmp_path))
+    damage(tmp_path / name)
+    with pytest.raises(ModelError, match=f"{name}.*{said}"):
+        pin(tmp_path)
+    with pytest.raises(ModelError, match=f"{name}.*{said}"):
+        Llama().verify(tmp_path, sound, range(3))
+
+
+def test_a_folder_with_only_a_slow_tokenizer_is_told_how_to_get_the_other(tmp_path):
+    (tiny_model(tmp_path) / "tokenizer.json").rename(tmp_path / "tokenizer.model")
+    with pytest.raises(ModelError, match=r"no tokenizer\.json.*save_pretrained"):
+        pin(tmp_path)
+
+
+@pytest.mark.parametrize("private", [f"model/{WEIGHTS}", "model"])
+def test_weights_that_may_not_be_read_are_not_called_missing(tmp_path, monkeypatch, private):
+    tiny_model(tmp_path / "model")
+    (tmp_path / private).chmod(0)
+    tmp_path.chmod(0o755)
+    monkeypatch.chdir(tmp_path)
+    user = os.geteuid()
+    os.seteuid(user or NOBODY)  # Root may read anything.
+    try:
+        with pytest.raises(ModelError) as caught, open_tensors(Path("model", WEIGHTS), "numpy"):
+            pass
+    finally:
+        os.seteuid(user)
+        (tmp_path / private).chmod(0o700)
+    assert f"Permission denied; {private} has the mode 0000" in str(caught.value)
+    assert "chmod" in str(caught.value)
