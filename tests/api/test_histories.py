@@ -21,7 +21,7 @@ STRICT = (
     "{{ raise_exception('turns must alternate') }}{% endif %}"
     "{% if not m.content and m.role == 'assistant' %}{{ raise_exception('empty') }}{% endif %}"
     "{% set due.user = not due.user %}{% endif %}{% endfor %}"
-) + CALLING_TEMPLATES["mistral_args"].replace("{% else %}", "{% endif %}{% if true %}")
+) + CALLING_TEMPLATES["mistral_args"]
 
 
 def say(role, content, **more):
@@ -67,6 +67,46 @@ def test_any_interrupted_chat_reaches_a_strict_template_with_all_its_text(tmp_pa
         for text in filter(None, (message.get("content") for message in chat)):
             _, found, rest = rest.partition(text)
             assert found, chat
+
+
+@pytest.mark.parametrize("call_format", CALLING_TEMPLATES)
+def test_text_beside_a_call_comes_before_it_though_the_template_has_no_place_for_it(
+    tmp_path, call_format
+):
+    model = scripted(tmp_path, ["<:>"], call_format=call_format)
+    chat = [
+        *HI,
+        calling("a", content="LOOKING", arguments='{"city": "OSLO"}'),
+        result("a", "FOUND"),
+    ]
+    text = prompt(model, chat, tools=tools())
+    assert text.index("LOOKING") < text.index("OSLO") < text.index("FOUND")
+    assert text.count("<|start|>user") == 1
+
+
+@pytest.mark.parametrize(
+    ("printed", "changed", "param"),
+    [
+        ("c.function.arguments | tojson", "'{}'", r"messages\[1\].tool_calls`, in its arguments"),
+        ("tools | tojson", "tools[0].function.name", "tools`, in a description"),
+        ("m.content", "m.content if m.role != 'assistant'", r"messages\[1\]`, whose role"),
+    ],
+)
+def test_text_that_no_form_brings_out_is_refused_by_name(tmp_path, printed, changed, param):
+    template = CALLING_TEMPLATES["mistral_args"].replace(printed, changed)
+    chat = [*HI, calling("a", content="LOOKING", arguments='{"city": "X"}'), result("a", "FOUND")]
+    with pytest.raises(ApiError, match=f"would leave out `{param}"):
+        prompt(scripted(tmp_path, ["<:>"], template=template), chat, tools=tools(description="D"))
+
+
+@pytest.mark.parametrize("thinking", ["", "<think>Hm.</think>"])
+@pytest.mark.parametrize("special", [(), ("<think>", "</think>")])
+def test_a_template_drops_past_thinking_but_no_text_before_a_later_tag(tmp_path, thinking, special):
+    template = CALLING_TEMPLATES["hermes"].replace("m.content", "m.content.split('</think>')[-1]")
+    model = scripted(tmp_path, ["<think>", "</think>"], template=template, special=special)
+    said = "End with </think>, and begin with <think>."
+    text = prompt(model, [*HI, say("assistant", thinking + said), *HI])
+    assert f"assistant<:>{said}<|end|>" in text
 
 
 def test_a_chat_that_a_template_takes_as_it_is_stays_so(tmp_path):

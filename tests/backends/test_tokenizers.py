@@ -224,7 +224,11 @@ def test_a_developer_message_is_a_system_message_unless_the_template_knows_bette
         ),
         ({"tools": [{"function": {"name": "user"}}]}, "tools"),
         (
-            {"messages": [{"role": "user", "content": "", "tool_calls": [{"function": {}}]}]},
+            {
+                "messages": [
+                    {"role": "user", "content": "", "tool_calls": [{"id": "1", "function": {}}]}
+                ]
+            },
             "messages[0].tool_calls",
         ),
         ({"variables": {"enable_thinking": True}}, "chat_template_kwargs"),

@@ -1,7 +1,8 @@
 """A model's chat template, rendered as `transformers` renders it.
 
 - A template passes over what it has no branch for. So each chat is also rendered with a mark in
-  place of each of its parts, and is refused if a mark does not come out.
+  place of each of its texts. The first of `turns.FORMS` in which every mark comes out is used, and
+  a chat that has none is refused. Only past thinking is the template's to leave out.
 - Where probes show that a template cannot take an ordinary chat, the chat is put in a form that it
   can take, with nothing left out.
 - Some templates open a thinking block whatever they are told, and some leave that to the model.
@@ -28,9 +29,10 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from ringserve.backends.features import CallFormat, Chat
+from ringserve.backends.folder import digest
 from ringserve.backends.interface import ModelError, PromptError
 from ringserve.backends.llama.checkpoint import Checkpoint
-from ringserve.backends.llama.turns import alternating
+from ringserve.backends.llama.turns import FORMS, Form
 from ringserve.backends.llama.vocabulary import Vocabulary
 
 FILES = {"default": "chat_template.jinja", "tool_use": "additional_chat_templates/tool_use.jinja"}
@@ -122,10 +124,10 @@ class ChatTemplate:
         answered = self._try(replace(_CALLING, messages=[*_CALLING.messages, _RESULT]))
         return lambda token: token in plain or answered.count(token) > calling.count(token)
 
-    def render(self, chat: Chat, check_parts: bool = True) -> str:
+    def render(self, chat: Chat) -> str:
         if any(chat.variables.get(name) is False for name in _THINKING_SWITCHES):
             chat = replace(chat, may_think=False)
-        text = self._render(chat)
+        text = self._render_whole(chat)
         think, thought = self._think_tags
         thinks = chat.add_generation_prompt and text.rstrip().endswith(think)
         for name, value in chat.variables.items():
@@ -138,38 +140,66 @@ class ChatTemplate:
             text = f"{text.rstrip()}\n\n{thought}\n\n"
         elif self._thinks_unasked and chat.add_generation_prompt and not chat.may_think:
             text += "" if text.rstrip().endswith(thought) else f"{think}\n\n{thought}\n\n"
-        if check_parts:
-            self._check_parts(chat)
         return text
 
-    def _check_parts(self, chat: Chat) -> None:
+    def _render_whole(self, chat: Chat) -> str:
+        """A chat that the template takes whole as it is stays so, as `transformers` renders it."""
+        chat, tags = self._without_stray_tags(chat)
         marked, parts = _mark_parts(chat)
-        # A template that refuses the marks has read them, and so has not passed them over.
-        if shown := self._try(marked):
+        refusals = []
+        for form in FORMS:
+            try:
+                text = self._render(chat, form)
+            except PromptError as error:
+                refusals.append(error)
+                continue
+            # A template that refuses the marks has read them, and so has not passed them over.
+            shown = self._try(marked, form)
             found = set(map(int, _MARKS.findall(shown)))
-            for number, (param, what) in enumerate(parts):
-                if number not in found:
-                    message = f"the model's chat template would leave out `{param}`{what}"
-                    raise PromptError(message, param, unsupported=True)
+            lost = [part for number, part in enumerate(parts) if shown and number not in found]
+            if not lost:
+                for stand_in, tag in tags.items():
+                    text = text.replace(stand_in, tag)
+                return text
+            param, what = lost[0]
+            message = f"the model's chat template would leave out `{param}`{what}"
+            refusals.append(PromptError(message, param, unsupported=True))
+        raise refusals[0]
 
-    def _try(self, chat: Chat) -> str:
+    def _without_stray_tags(self, chat: Chat) -> tuple[Chat, dict[str, str]]:
+        """Thinking is only what begins an answer, but templates cut one at any thinking tag.
+
+        Return the chat with a number for each other tag, and the tag of each number.
+        """
+        think, thought = self._think_tags
+        tags: dict[str, str] = {}
+        messages = []
+        for message in chat.messages:
+            block, text = "", message["content"]
+            if message["role"] == "assistant" and (think in text or thought in text):
+                if text.lstrip().startswith(think):
+                    thinking, end, text = text.partition(thought)
+                    block = thinking + end
+                if not tags:  # No text can hold its own digest, so none can forge these.
+                    number = int(digest(ascii(chat).encode()), 16)
+                    tags = {f"{number}1": think, f"{number}2": thought}
+                for stand_in, tag in tags.items():
+                    text = text.replace(tag, stand_in)
+            messages.append(message | {"content": block + text})
+        return replace(chat, messages=messages), tags
+
+    def _try(self, chat: Chat, form: Form = list) -> str:
         try:
-            return self._render(chat) or " "
+            return self._render(chat, form) or " "
         except PromptError:
             return ""
 
-    def _render(self, chat: Chat) -> str:
-        """A chat that the template takes as it is stays so, as `transformers` would render it."""
-        try:
-            return self._fill(chat)
-        except PromptError:
-            return self._fill(replace(chat, messages=alternating(chat.messages)))
-
-    def _fill(self, chat: Chat) -> str:
+    def _render(self, chat: Chat, form: Form) -> str:
         switches = {} if chat.may_think else dict.fromkeys(_THINKING_SWITCHES, False)
         taken = {name: value for name, value in chat.variables.items() if name in self._variables}
         variables = self._given | switches | taken
-        messages = list(map(self._adapt, chat.messages))
+        roles = map(self._with_known_role, chat.messages)
+        messages = list(map(self._adapt, form(list(roles))))
         if self._one_call_a_turn:
             messages = _one_call_a_turn(messages)
         if self._system_needs_user:
@@ -184,6 +214,11 @@ class ChatTemplate:
         except Exception as error:  # A template is a program, and can raise anything.
             raise PromptError(f"the model's chat template refuses this chat: {error}") from error
 
+    def _with_known_role(self, message: dict[str, Any]) -> dict[str, Any]:
+        if message["role"] == "developer" and not self._knows_developer:
+            return message | {"role": "system"}
+        return message
+
     def _adapt(self, message: dict[str, Any]) -> dict[str, Any]:
         if reasoning := message.get("reasoning_content") or message.get("thinking"):
             # Templates know it by either name, and `transformers` fills in both.
@@ -192,8 +227,6 @@ class ChatTemplate:
         silent = not (message["content"] or "tool_calls" in message)
         if message["role"] == "assistant" and silent and self._refuses_silence:
             return message | {"content": " "}
-        if message["role"] == "developer" and not self._knows_developer:
-            return message | {"role": "system"}
         if self.call_format in ("mistral", "mistral_args"):  # They take ids of nine characters.
             if "tool_call_id" in message:
                 return message | {"tool_call_id": _nine(message["tool_call_id"])}
@@ -240,17 +273,22 @@ def _mark_parts(chat: Chat) -> tuple[Chat, list[tuple[str, str]]]:
         parts.append((param, what))
         return _MARK.format(len(parts) - 1)
 
-    def renamed(holder: dict[str, Any], param: str) -> dict[str, Any]:
-        return holder | {"function": holder["function"] | {"name": mark(param)}}
+    def marked(holder: dict[str, Any], param: str) -> dict[str, Any]:
+        """A tool or a call."""
+        function = holder["function"] | {"name": mark(param)}
+        if function.get("description"):
+            function["description"] = mark(param, ", in a description")
+        if function.get("arguments"):
+            function["arguments"] = {"x": mark(param, ", in its arguments")}
+        return holder | {"function": function}
 
-    tools = chat.tools and [renamed(tool, "tools") for tool in chat.tools]
+    tools = chat.tools and [marked(tool, "tools") for tool in chat.tools]
     messages = []
     for index, message in enumerate(chat.messages):
         if calls := message.get("tool_calls"):
-            # Some formats have no place for what the model said beside its calls.
             param = f"messages[{index}].tool_calls"
-            message = message | {"tool_calls": [renamed(call, param) for call in calls]}
-        elif message["content"]:
+            message = message | {"tool_calls": [marked(call, param) for call in calls]}
+        if message["content"].strip():
             content = mark(f"messages[{index}]", f", whose role is {message['role']}")
             message = message | {"content": content}
         messages.append(message)

@@ -176,7 +176,7 @@ class LlamaTokenizer:
         if blunt == given:
             return
         harmless = replace(chat, messages=messages, tools=tools, variables=variables)
-        own = Counter(self._spelling.findall(template.render(harmless, check_parts=False)))
+        own = Counter(self._spelling.findall(template.render(harmless)))
         for token in Counter(self._spelling.findall(text)) - own:
             raise PromptError(f"the model's chat template would make {token} of this chat's text")
 

@@ -1,13 +1,15 @@
-"""Puts a chat in the form that the strictest templates demand, with none of its text left out.
+"""The forms in which a chat is offered to a template. None leaves out any of its text.
 
-Such a template wants one system message, then a user's and the assistant's turns in alternation,
-and a result for every call. A user who interrupts an answer or a tool loop, and then types again,
-breaks each of these rules.
+The strictest templates want one system message, then a user's and the assistant's turns in
+alternation, and a result for every call. A user who interrupts an answer or a tool loop, and then
+types again, breaks each of these rules. Some also have no place for text beside a call.
 """
 
+from collections.abc import Callable
 from typing import Any
 
 _Message = dict[str, Any]
+Form = Callable[[list[_Message]], list[_Message]]
 
 
 def alternating(messages: list[_Message]) -> list[_Message]:
@@ -33,6 +35,29 @@ def alternating(messages: list[_Message]) -> list[_Message]:
             turns.append({"role": "user", "content": ""})
         turns.append(message)
     return turns
+
+
+def apart(messages: list[_Message], prompted: bool = False) -> list[_Message]:
+    """Give the text beside a call a turn of its own. `prompted`: an empty user's turn follows."""
+    turns: list[_Message] = []
+    for index, message in enumerate(messages):
+        if message.get("tool_calls") and message["content"].strip():
+            turns.append({name: each for name, each in message.items() if name != "tool_calls"})
+            if prompted:  # Templates look for the last user's turn by comparing whole messages.
+                turns.append({"role": "user", "content": "", "index": index})
+            message = {"role": "assistant", "content": "", "tool_calls": message["tool_calls"]}
+        turns.append(message)
+    return turns
+
+
+FORMS: tuple[Form, ...] = (
+    list,
+    apart,
+    alternating,
+    lambda messages: apart(alternating(messages)),
+    lambda messages: apart(alternating(messages), prompted=True),
+)
+"""The chat as it is, and then with more and more changes."""
 
 
 def _join(*texts: str) -> str:
