@@ -53,7 +53,7 @@ def test_the_example_serves_through_a_reload(cluster, tmp_path, requirement):
         if path.suffix not in (".pyc", ".so", ".c", ".h"):
             assert (installed / path.relative_to(checkout)).exists(), "missing from the package"
 
-    # A gateway checks the answers of a plug-in's earlier generation with this, whatever its extras.
+    # A gateway checks a plug-in's schemas with this, whatever its extras.
     run(venv / "bin" / "python", "-c", "import ringserve.backends.llama.matcher")
 
     def command(*words):

@@ -64,6 +64,7 @@ def _snapshot(name: str, revision: str | None) -> Path:
     def fetch(at: str | None, files: Collection[str]) -> Path:
         patterns = list(map(glob.escape, files))
         folder = Path(snapshot_download(name, revision=at, allow_patterns=patterns))
+        # Safeguard: only the commit that the hub names
         if folder.name != found.sha or not all((folder / each).exists() for each in files):
             raise ModelError(
                 f"the hub named the commit {found.sha}, but did not give it; try again"

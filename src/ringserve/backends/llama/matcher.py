@@ -45,14 +45,6 @@ def is_empty(grammar: str, fuel: int) -> bool | None:
     return True if _problem(matcher).startswith("NoExtension") else None
 
 
-def reach(grammar: str, text: str) -> int:
-    """How many of the text's bytes can begin a match, and one more if all of it is a match."""
-    matcher = compiled(LLTokenizer("byte"), grammar)
-    data = text.encode()
-    count = matcher.try_consume_tokens(list(data))
-    return count + (count == len(data) and matcher.is_accepting())
-
-
 def take_tokens(texts: list[bytes]) -> None:
     global _tokenizer
     _tokenizer = LLTokenizer(TokenizerWrapper(_Tokens(texts)))

@@ -157,6 +157,7 @@ class ChatTemplate:
             shown = self._try(marked, form)
             found = set(map(int, _MARKS.findall(shown)))
             lost = [part for number, part in enumerate(parts) if shown and number not in found]
+            # Safeguard: no text of a chat is left out
             if not lost:
                 for stand_in, tag in tags.items():
                     text = text.replace(stand_in, tag)
