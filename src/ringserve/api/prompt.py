@@ -21,7 +21,7 @@ from ringserve.api.reading import Style
 from ringserve.api.request import PLAIN, Ask, Endpoint, Extras
 from ringserve.api.response import ENCODERS
 from ringserve.api.text import AnswerText
-from ringserve.api.thinking import Thinking
+from ringserve.api.thinking import Thinking, thinking_after
 from ringserve.api.tool_calls import Calling
 from ringserve.backends.features import Chat, Features
 from ringserve.backends.interface import PromptError, Tokenizer
@@ -156,8 +156,11 @@ def prepare(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes)
         top_p=ask.top_p,
         cache_salt=ask.cache_salt,
     )
-    style = Style(_thinking(ask, tokens, tokenizer.features) if ask.chat else None)
-    prompt = Prompt(tokens, options, drawn, style, ask.endpoint)
+    thinking = None
+    if ask.chat and not ask.extras.constraint.from_first_token:
+        with blaming("messages"):
+            thinking = thinking_after(tokens, tokenizer.features, ask.extras.thinking)
+    prompt = Prompt(tokens, options, drawn, Style(thinking), ask.endpoint)
     if tokenizer.features and (ask.extras is not PLAIN or ask.stop):
         return postponable(partial(_with_extras, prompt, ask, tokenizer.features))
     return prompt
@@ -170,17 +173,6 @@ def least_length(min_tokens: int, tokenizer: Tokenizer) -> int:
     stand-in's last token is a word like any other.
     """
     return min_tokens + 1 if min_tokens and tokenizer.features else min_tokens
-
-
-def _thinking(ask: Ask, tokens: TokenIds, features: Features | None) -> Thinking | None:
-    if ask.extras.constraint.from_first_token:
-        return None
-    if features is None:
-        return Thinking(shown=ask.extras.thinking)
-    with blaming("messages"):
-        ending = features.decode(tokens[-16:].tolist()).rstrip()
-    tags = getattr(features, "think_tags", Thinking().tags)  # A plug-in need not name any.
-    return Thinking(tags, ending.endswith(tags[0]), ask.extras.thinking)
 
 
 def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:

@@ -9,7 +9,8 @@ from typing import Literal
 
 from msgspec import Struct
 
-from ringserve.backends.features import THINK, THOUGHT
+from ringserve.backends.features import THINK, THOUGHT, Features, ThinkTags
+from ringserve.rows import TokenIds
 
 Shown = Literal["apart", "inline", "hidden"]
 """Where thinking goes: in a field of its own, in the content with its tags, or nowhere."""
@@ -20,10 +21,17 @@ _BREAKS = "\r\n"
 
 
 class Thinking(Struct, frozen=True):
-    tags: tuple[str, str] = (THINK, THOUGHT)
+    tags: ThinkTags = (THINK, THOUGHT)
     opened: bool = False
     """The prompt ends with the opening tag."""
     shown: Shown = "apart"
+
+
+def thinking_after(prompt: TokenIds, features: Features | None, shown: Shown = "apart") -> Thinking:
+    """How to read the answer to this chat."""
+    tags = getattr(features, "think_tags", (THINK, THOUGHT))  # A plug-in need not name any.
+    ending = features.decode(prompt[-16:].tolist()) if features else ""
+    return Thinking(tags, ending.rstrip().endswith(tags[0]), shown)
 
 
 class ThoughtParser:

@@ -55,6 +55,7 @@ EARLY_HEAD_S = 39.0
 
 class _Message(msgspec.Struct, gc=False):
     content: str | None = None
+    reasoning: str | None = None
 
 
 class _Choice(msgspec.Struct, gc=False):
@@ -135,7 +136,7 @@ class Call:
             return
         choice = event.choices[0] if event.choices else _Choice()
         message = choice.delta or choice.message
-        text = message.content if message else choice.text
+        text = (message.reasoning or "") + (message.content or "") if message else choice.text
         tokens = None
         if usage := event.usage:
             cached = usage.prompt_tokens_details.cached_tokens

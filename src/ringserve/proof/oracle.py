@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from ringserve.answer import Finish, Options
+from ringserve.api.thinking import Thinking, ThoughtParser, thinking_after
 from ringserve.backends.reference import Reference
 from ringserve.proof.history import Exchange
 from ringserve.rows import TokenIds
@@ -19,6 +20,7 @@ Body = dict[str, Any]
 @dataclass(frozen=True)
 class Expected:
     text: str
+    """A chat's thinking and then its content, without the tags."""
     tokens: int
     finish_reason: str | None
     """None if the answer goes on beyond `text`."""
@@ -65,7 +67,10 @@ class Oracle:
         options = _options(body, real=self._is_real(model))
         enough = characters + sum(map(len, options.stop))
         text = bytearray()
-        tokens = self._reference(model).generate(self.prompt(model, body), options)
+        reference, prompt = self._reference(model), self.prompt(model, body)
+        features = reference.tokenizer.features
+        thinking = thinking_after(prompt, features) if "messages" in body else None
+        tokens = reference.generate(prompt, options)
         for count, (_, piece, finish) in enumerate(tokens, 1):
             before = len(text)
             text += piece
@@ -74,9 +79,8 @@ class Oracle:
                 del text[min(start for start in starts if start >= 0) :]
             if finish:
                 reason = "length" if finish is Finish.LENGTH else "stop"
-                return Expected(text.decode(errors="replace"), count, reason)
-            # The last character may be only half there.
-            if len(text) > enough and len(known := text.decode(errors="replace")[:-1]) > enough:
+                return Expected(_said(text, thinking, last=True), count, reason)
+            if len(text) > enough and len(known := _said(text, thinking, last=False)) > enough:
                 return Expected(known, count, None)
         raise AssertionError("the reference ends every answer")
 
@@ -98,6 +102,13 @@ class Oracle:
             if exchange.tokens[::2] != counts:
                 return f"its prompt and completion tokens are {exchange.tokens[::2]}, not {counts}"
         return ""
+
+
+def _said(written: bytearray, thinking: Thinking | None, *, last: bool) -> str:
+    text = written.decode(errors="replace")
+    if not last:
+        text = text[:-1]  # The last character may be only half there.
+    return "".join(ThoughtParser(thinking).feed(text, last)) if thinking else text
 
 
 def _joined(content: str | list[dict[str, str]], between: str) -> str:
