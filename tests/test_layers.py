@@ -13,11 +13,11 @@ SOURCE = Path(ringserve.__file__).parent
 SHELLS = {
     "agent": "children data_plane keeping pool sender_process shell stages verify",
     "api": "",
-    "gateway": "older parse_pool metrics reply shell site tenants",
+    "gateway": "parse_pool metrics reply shell site tenants",
     "head": "",
     "health": "",
     "keeper": "handover messages process",
-    "loader": "keys reserve shell store witness",
+    "loader": "key_store keys reserve shell store witness",
     "mirror": "image sender shell",
     "protocol": "handshake link lobby trust",
     "stage": "arena flags linux loading process",

@@ -1,75 +1,89 @@
-"""Stands between a node's core and its loader, for all that concerns idempotency keys.
+"""Logs each key that the loader has bound before the gateway's core hears of it, and sends the log.
 
-The log is used on a thread, so a slow disk delays only the requests that have a key. Messages keep
-their order. So a `Bound` is logged before the core hears of it, and on a new link no `Bind` gets
-ahead of the offer, which may hold that very key.
+The log is used on a thread, so a slow disk delays only the requests that have a key.
 """
 
 import asyncio
-from collections.abc import Callable
+import logging
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from itertools import islice
 from typing import NoReturn
 
 from ringserve.key_log import KeyLog
-from ringserve.protocol.control import Bind, Bound, Restore, Restored
-from ringserve.protocol.keys import Offer
+from ringserve.protocol.control import Bound, KeyPage, SendKeys
+from ringserve.protocol.keys import PAGE
 
 MAX_WAITING = 65_536
 """Past this, keys are dropped. The core asks again, and refuses the request at its deadline."""
+RETRY_S = 5.0
 
-Send = Callable[[Bind | Restore], None]
-_Job = tuple[Send, Bind | Bound | Restored | None]
-"""None stands for a new link."""
-_Result = tuple[Send, Bind | Bound | Restore]
+Send = Callable[[KeyPage], None]
+log = logging.getLogger(__name__)
 
 
 class KeyKeeper:
-    def __init__(self, log: KeyLog) -> None:
-        self._log = log
-        self._offer = Offer(log.newest_first)
-        self._waiting: list[_Job] = []
+    def __init__(self, key_log: KeyLog) -> None:
+        self._log = key_log
+        self._waiting: list[Bound] = []
+        self._wanted: tuple[Send, SendKeys] | None = None
+        self._sending: tuple[Send, SendKeys] | None = None
+        """The link and the recovery that `_rest` is for. Any other gets the log from its start."""
+        self._rest: Iterator[Bound] = iter(())
+        self._served_at = 0.0
+        self._has_begun = False
         self._due = asyncio.Event()
 
-    def linked(self, send: Send) -> None:
-        # What was for an earlier link is void, but a key is worth keeping.
-        self._waiting = [job for job in self._waiting if isinstance(job[1], Bound)]
-        self._waiting.append((send, None))
-        self._due.set()
-
-    def take(self, send: Send, message: Bind | Bound | Restored) -> None:
-        if len(self._waiting) < MAX_WAITING or isinstance(message, Restored):
-            self._waiting.append((send, message))
+    def serving(self, unix_time: float) -> None:
+        """The gateway has an assignment, so from this time on it may answer under keys."""
+        if not self._served_at:
+            self._served_at = unix_time
             self._due.set()
+
+    def keep(self, key: Bound) -> None:
+        if len(self._waiting) < MAX_WAITING:
+            self._waiting.append(key)
+            self._due.set()
+
+    def send_page(self, send: Send, order: SendKeys) -> None:
+        self._wanted = send, order
+        self._due.set()
 
     async def run(self, bound: Callable[[Bound], None]) -> NoReturn:
         while True:
             await self._due.wait()
             self._due.clear()
-            jobs = self._waiting
-            self._waiting = []
-            for send, message in await asyncio.to_thread(self._work, jobs):
-                if isinstance(message, Bound):
-                    bound(message)
-                else:
-                    send(message)
+            keys, self._waiting = self._waiting, []
+            wanted, self._wanted = self._wanted, None
+            if self._served_at and not self._has_begun:
+                self._has_begun = True
+                with suppress(OSError):  # The first key tries again, and reports a failure.
+                    await asyncio.to_thread(self._log.begin, self._served_at)
+            if to_log := [key for key in keys if key.generation]:
+                # Safeguard: a key is logged before its answer leaves
+                await asyncio.to_thread(self._log.add, *to_log)
+            for key in keys:
+                bound(key)
+            if wanted:
+                await self._send_page(*wanted)
 
-    def _work(self, jobs: list[_Job]) -> list[_Result]:
-        results: list[_Result] = []
-        unlogged: list[Bound] = []
-        for send, message in jobs:
-            if isinstance(message, Bound) and message.generation:
-                unlogged.append(message)
-            if isinstance(message, Bind | Bound):
-                results.append((send, message))
-            else:
-                self._write(unlogged)
-                page = self._offer.restored(message) if message else self._offer.linked()
-                results.append((send, page))
-        self._write(unlogged)
-        return results
+    async def _send_page(self, send: Send, order: SendKeys) -> None:
+        # Safeguard: a log that was cut off is sent again from its start
+        if self._sending != (send, order):
+            self._sending = send, order
+            self._rest = self._log.newest_first()
+        try:
+            page = await asyncio.to_thread(self._read_page, order.recovered_at)
+        except OSError as error:
+            log.warning("cannot send the loader this gateway's idempotency keys: %s", error)
+            self._sending = None
+            asyncio.get_running_loop().call_later(RETRY_S, self._try_again, send, order)
+        else:
+            send(page)
 
-    def _write(self, keys: list[Bound]) -> None:
-        if keys:
-            # Safeguard: a key is logged before its answer leaves
-            self._log.add(*keys)
-            self._offer.logged(len(keys))
-        keys.clear()
+    def _read_page(self, recovered_at: float) -> KeyPage:
+        return KeyPage(recovered_at, tuple(islice(self._rest, PAGE)), self._log.begun_at())
+
+    def _try_again(self, send: Send, order: SendKeys) -> None:
+        if not (self._wanted or self._sending):
+            self.send_page(send, order)

@@ -1,12 +1,10 @@
 """A key is looked up before any row runs, so that a resend runs only where it first did."""
 
-import time
-from contextlib import closing
-
 import pytest
+from msgspec.structs import replace
 
-from ringserve.loader.keys import Keys
 from ringserve.protocol.control import Bind, Bound
+from ringserve.protocol.keys import after_question
 from tests.gateway.rig import DRAINING, LIMITS, SERVING, WAITING, Rig, load
 from tests.gateway.test_answers import END, begun
 
@@ -60,13 +58,10 @@ def test_a_full_backlog_refuses_only_a_key_that_is_free(bound_to, code):
     assert client.code == code and not rig.opens
 
 
-LONG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it could make the swap's outage longer"
-)
-
-
-@pytest.mark.parametrize("max_tokens", [50, pytest.param(None, marks=LONG)])
-def test_the_draining_ring_takes_a_resend_past_a_full_backlog(max_tokens):
+@pytest.mark.parametrize("max_tokens", [50, None])
+def test_the_draining_ring_takes_a_resend_past_a_full_backlog_unless_it_may_prolong_a_swap(
+    max_tokens,
+):
     rig = swapping()
     while not rig.ask("x" * 9000).error:
         pass
@@ -74,8 +69,8 @@ def test_the_draining_ring_takes_a_resend_past_a_full_backlog(max_tokens):
     rig.keys_are_free = False
     client = rig.ask(key="k", max_tokens=max_tokens)
     look_up(rig, 2)
-    assert client.code is None
-    assert [each.ring.generation for each in rig.opens] == [2]
+    assert client.code == (None if max_tokens else "generation_retired")
+    assert [each.ring.generation for each in rig.opens] == ([2] if max_tokens else [])
 
 
 def test_a_key_that_was_free_is_looked_up_again_after_its_wait_for_a_ring():
@@ -99,25 +94,18 @@ def test_with_no_store_a_key_is_never_bound_and_its_request_is_refused_in_time()
     assert len(rig.sent[Bind]) > 1 and all(bind.only_looks for bind in rig.sent[Bind])
 
 
-def test_a_look_leaves_a_key_free_and_finds_one_that_is_bound(tmp_path):
-    look, bind = Bind(1, b"k" * 16, b"one", 7, only_looks=True), Bind(2, b"k" * 16, b"two", 8)
-    with closing(Keys(tmp_path)) as keys:
-        answers = [keys.bind([each], time.time())[0] for each in (look, bind, look)]
-    assert [(each.question, each.generation) for each in answers] == [(1, 0), (2, 8), (1, 8)]
-
-
-@pytest.mark.xfail(strict=True, reason="another gateway may have answered under that binding")
-def test_a_key_that_was_bound_only_after_its_refusal_is_free_after_a_reload(tmp_path):
+def test_a_key_that_was_bound_only_after_its_refusal_stays_with_that_load():
+    """The store cannot tell it from a key under which a gateway answered, and then died."""
     rig = Rig(load(1, a=SERVING))
     first = rig.ask("Hi", key="k")
     rig.give(rig.opens[0], 0, finish=END)
     rig.wait(LIMITS.queue_s + 1)
-    if first.code != "store_unavailable":
-        pytest.fail("it was not refused")
+    assert first.code == "store_unavailable"
     rig.assign(load(2, a=SERVING), retired=[1])
     rig.keys_are_free = False
     again = rig.ask("Hi", key="k")
-    with closing(Keys(tmp_path)) as keys:
-        for bind in list(rig.sent[Bind]):
-            rig.call("from_loader", keys.bind([bind], time.time())[0])
-    assert again.error is None
+    held = None
+    for bind in list(rig.sent[Bind]):
+        held = after_question(held, bind, 0)
+        rig.call("from_loader", replace(held, question=bind.question))
+    assert again.code == "generation_retired" and len(rig.opens) == 1

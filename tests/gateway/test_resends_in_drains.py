@@ -137,7 +137,6 @@ def test_a_long_resend_is_taken_in_an_overlap_while_a_third_load_waits_and_the_s
     assert [each.ring for each in rig.opens] == [OLD, OLD]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its wait counts from its start")
 def test_a_gateway_whose_first_assignment_is_late_takes_the_resends_of_a_drain():
     _, key = answered()
     rig = Rig()

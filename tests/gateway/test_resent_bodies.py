@@ -43,7 +43,7 @@ def earlier_id():
     rig = Rig(load(1, a=SERVING))
     name = answered(rig, user="one")
     (request,) = rig.core.answers.requests.values()
-    return replace(name, input_hash=request.arrival.ask.input_hash(request.arrival.tenant))
+    return replace(name, input_hash=request.arrival.ask.input_hash("t"), born=0)
 
 
 def test_an_earlier_release_s_id_gets_its_answer():
@@ -52,7 +52,7 @@ def test_an_earlier_release_s_id_gets_its_answer():
 
 
 @pytest.mark.parametrize("has_begun", [False, True])
-def test_an_earlier_release_s_key_gets_its_answer_or_is_told_to_try_again(has_begun):
+def test_an_earlier_release_s_key_gets_its_answer_even_if_the_request_had_begun(has_begun):
     stored = earlier_id().input_hash
     rig = Rig(load(1, a=SERVING))
     rig.keys_are_free = has_begun
@@ -60,9 +60,12 @@ def test_an_earlier_release_s_key_gets_its_answer_or_is_told_to_try_again(has_be
     if has_begun:
         rig.give(rig.opens[0], 0)
     rig.call("from_loader", Bound(rig.sent[Bind][-1].question, stored, 1, load_id=1001))
-    if has_begun:
-        assert client.error.status == 503 and client.heading is None
-    else:
-        rig.give(rig.opens[0], 0)
-        assert client.heading.id.input_hash == stored
-        assert client.heading.id.request == rig.opens[0].request
+    assert client.heading is None and len(rig.opens) == 1 + has_begun
+    rig.give(rig.opens[-1], 0)
+    assert client.heading.id.input_hash == stored
+    assert client.heading.id.request == rig.opens[-1].request
+
+
+def test_an_id_with_a_birth_holds_the_hash_of_the_labels_too():
+    key = str(replace(earlier_id(), born=1))
+    assert Rig(load(1, a=SERVING)).ask("hello", key=key).code == "idempotency_key_reused"

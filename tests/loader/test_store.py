@@ -1,9 +1,6 @@
 """The journal and the idempotency keys, on SQLite and on a real PostgreSQL server."""
 
-import os
 import sqlite3
-import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import msgspec
@@ -13,12 +10,10 @@ from ringserve.errors import RingserveError
 from ringserve.loader import store
 from ringserve.loader.core import Commit
 from ringserve.loader.election import ALONE_S, TAKEOVER_S, Isolation, Lead, Standby
-from ringserve.loader.keys import BATCH, RETENTION_S, Keys
 from ringserve.loader.records import Entry, NodeJoined, RunsNoted
 from ringserve.loader.state import State
 from ringserve.loader.store import DeposedError, Store
 from ringserve.proof.local import wait_for
-from ringserve.protocol.control import Bind, Bound
 from ringserve.sql import Database, StoreError
 from tests.postgres import Postgres, postgres  # noqa: F401
 
@@ -302,92 +297,3 @@ def test_a_bad_url_is_refused_without_its_password():
     with pytest.raises(RingserveError) as refusal:
         Store("postgres//user:secret@127.0.0.1/db", "c").lead()
     assert "secret" not in str(refusal.value)
-
-
-@pytest.fixture
-def later(monkeypatch):
-    """Moves the clock that cannot be set, by that many seconds from the start."""
-    monkeypatch.setattr("ringserve.clock.now", lambda: 0)
-    return lambda seconds: monkeypatch.setattr("ringserve.clock.now", lambda: seconds)
-
-
-def test_the_first_binding_of_a_key_stands_until_its_retention_ends(location, later):
-    def bind(at, *binds):
-        later(at)
-        return [Bound(b.question, b.input_hash, b.generation) for b in keys.bind(binds, at)]
-
-    first, second = Bind(1, b"k" * 16, b"one", 7), Bind(2, b"k" * 16, b"two", 8)
-    with closing(Keys(location)) as keys:
-        assert bind(0, first, second) == [Bound(1, b"one", 7), Bound(2, b"one", 7)]
-    with closing(Keys(location)) as keys:
-        assert bind(0, second) == bind(RETENTION_S, second) == [Bound(2, b"one", 7)]
-        assert bind(RETENTION_S + 1, second) == [Bound(2, b"two", 8)]
-
-
-@pytest.mark.parametrize("days", [2, -2])
-def test_a_wrong_clock_shortens_no_keys_day(location, later, days):
-    def bind(at, wrong, generation):
-        later(at)
-        binds = [Bind(0, name, b"", generation) for name in (b"early", b"late")[: 1 + bool(at)]]
-        return [key.generation for key in keys.bind(binds, 1.8e9 + at + wrong * RETENTION_S)]
-
-    with closing(Keys(location)) as keys:
-        assert bind(0, 0, 1) == [1]
-        assert bind(10, days, 2) == [1, 2]
-    for at, wrong in (20, days), (30, 0):  # A restart with the wrong clock, and one without.
-        with closing(Keys(location)) as keys:
-            assert bind(at, wrong, 3) == bind(at + 1, wrong, 3) == [1, 2]
-    with closing(Keys(location)) as keys:
-        assert bind(40, 0, 3) == bind(RETENTION_S, 0, 3) == [1, 2]
-        assert bind(4 * RETENTION_S, 0, 4) == [4, 4]
-
-
-def test_keys_from_before_the_store_kept_time_outlast_a_wrong_clock(location):
-    with closing(Keys(location)) as keys:
-        keys.bind([Bind(0, b"k", b"", 1)], 1.8e9)
-    with closing(Database(location, "keys")) as database, database.transaction():
-        database.execute("DROP TABLE keys_clock")
-    with closing(Keys(location)) as keys:
-        assert keys.bind([Bind(0, b"k", b"", 2)], 1.9e9)[0].generation == 1
-
-
-def test_a_key_that_no_store_could_take_holds_up_no_other(location):
-    now = time.time()
-    huge, usual = (Bound(0, b"", 1, request, now) for request in (os.urandom(10_000), b"k" * 16))
-    with closing(Keys(location)) as keys:
-        assert keys.restore([huge, usual], now) == 1
-
-
-@pytest.mark.parametrize("isolation", ["read committed", "serializable"])
-def test_two_loaders_that_bind_the_same_keys_agree(url, isolation):
-    name = url.rpartition("/")[2]
-    change(url, f"ALTER DATABASE {name} SET default_transaction_isolation = '{isolation}'")
-
-    def bind(generation):
-        binds = [Bind(n, n.to_bytes(16), b"", generation) for n in range(BATCH)]
-        with closing(Keys(url)) as keys:
-            return [(key.request, key.generation) for key in keys.bind(binds, time.time())]
-
-    with closing(Keys(url)) as keys:
-        keys.bind([Bind(0, b"first", b"", 1)], time.time())
-    with ThreadPoolExecutor() as pool:
-        first, second = pool.map(bind, (1, 2))
-    assert first == second
-
-
-def test_a_key_is_not_confirmed_at_a_second_try_while_no_replica_has_it():
-    """A commit stands if its wait for the replica is cancelled, and reading never waits."""
-    binds = [Bind(1, b"k" * 16, b"", 1)]
-    cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
-    with closing(Postgres()) as server:
-        url = server.database()
-        server.execute("ALTER SYSTEM SET synchronous_standby_names = 'absent'")
-        server.crash()
-        server.start()
-        idle = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'CheckpointerMain'"
-        wait_for(lambda: server.execute(idle), "the checkpointer, which applies that setting")
-        for _ in range(2):
-            with closing(Keys(url)) as keys, ThreadPoolExecutor(1) as pool:
-                bound = pool.submit(keys.bind, binds, time.time())
-                wait_for(lambda bound=bound: bound.done() or server.execute(cancel), "the commit")
-                assert isinstance(bound.exception(), StoreError)

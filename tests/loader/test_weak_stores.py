@@ -15,7 +15,7 @@ import pytest
 from ringserve import sql, sql_worker
 from ringserve.loader import store
 from ringserve.loader.core import Commit
-from ringserve.loader.keys import Keys
+from ringserve.loader.key_store import Keys
 from ringserve.loader.store import Store
 from ringserve.proof.local import wait_for
 from ringserve.protocol.control import Bind
@@ -27,7 +27,10 @@ from tests.loader.test_store import joined, lead, set_on, weakness
 from tests.loader.world import PIN, World, plan, why
 from tests.postgres import Postgres, postgres  # noqa: F401
 
-BIND = [Bind(1, b"k" * 16, b"", 1)]
+
+def bind(keys):
+    keys.open(time.time())
+    return keys.bind([Bind(1, b"k" * 16, b"", 1)], time.time())[0]
 
 
 def run(database, statement):
@@ -44,12 +47,12 @@ def test_a_replica_that_lags_binds_no_key_and_lacks_a_mark_once_promoted():
             with closing(lead(url)[0]) as leader:
                 wait_for(lambda: weakness(leader) == sql.LAGGING, "the replica to connect")
                 with closing(Keys(url)) as keys, pytest.raises(StoreError, match="no replica"):
-                    keys.bind(BIND, time.time())
+                    bind(keys)
                 replica.crash()
                 wait_for(lambda: not weakness(leader), "the replica to have gone")
             later = lead_once(url)
             with closing(Keys(url)) as keys:
-                assert keys.bind(BIND, time.time())[0].new
+                assert bind(keys).generation == 1
             primary.crash()
             primary.start()
             assert not lacking(url, later)
@@ -237,6 +240,7 @@ def test_a_backup_of_a_damaged_file_fails(journal, damage):
 def test_an_archiver_does_not_pass_for_the_synchronous_replica(names):
     with closing(Postgres()) as server:
         server.execute("CREATE ROLE stats LOGIN IN ROLE pg_read_all_stats")
+        server.execute("GRANT CREATE ON SCHEMA public TO stats")
         set_on(server, "synchronous_standby_names", names)
         (folder := server._root / "archive").mkdir()
         folder.chmod(0o777)
@@ -247,6 +251,6 @@ def test_an_archiver_does_not_pass_for_the_synchronous_replica(names):
             try:
                 wait_for(lambda: server.execute(in_step), "the archiver")
                 with closing(Keys(url)) as keys, pytest.raises(StoreError, match="an archiver"):
-                    keys.bind(BIND, time.time())
+                    bind(keys)
             finally:
                 archiver.kill()

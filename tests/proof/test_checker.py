@@ -212,15 +212,13 @@ def test_a_key_may_be_forgotten_with_the_stores_disk_but_an_id_may_not(honest, m
     killed = {"killed": Fault(15, 15.5, "kill", "loader", "loader")}
     away = {"away": Fault(15, 17, "pause", "gateway", "g")}
     kept = {"kept": Fault(15, 15.5, "old-disk", "loader", "loader", copied_at=14.9)}
-    assert rules(honest | by_key | lost | away) == set()
-    for excuse in lost, away, kept | away:
+    wiped = {"wiped": Fault(15, 15.5, "wipe", "gateway", "g")}
+    assert rules(honest | by_key | lost | wiped) == set()
+    for excuse in lost, wiped, lost | away, kept | wiped:
         assert rules(honest | by_key | excuse) == {(4, "two answers")}
     assert rules(honest | by_key | killed) == rules(honest | by_id | lost) == {(4, "two answers")}
-    other = {"other": replace(answer(models, 17, 2, "c10"), gateway="g2")}
-    assert rules(honest | by_key | lost | away | other) == {(4, "two answers")}
-    for at in 0, 15:  # As the key was bound, or when it was needed.
-        both = {"both": Fault(at, at + 5, "pause", "gateway", "g2")}
-        assert rules(honest | by_key | lost | away | other | both) == set()
+    other = {"other": Fault(15, 15.5, "wipe", "gateway", "g2")}
+    assert rules(honest | by_key | lost | other) == {(4, "two answers")}
 
 
 def test_an_amendment_changes_what_is_planned(honest, models):

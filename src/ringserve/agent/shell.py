@@ -28,21 +28,16 @@ from ringserve.agent.link import Transmit
 from ringserve.agent.stages import Stages
 from ringserve.agent.verify import verify
 from ringserve.keeper.messages import Parcel
-from ringserve.key_keeper import KeyKeeper
-from ringserve.key_log import KeyLog
 from ringserve.mirror.feed import CopyBlocks, MirrorTo
 from ringserve.mirror.shell import Mirrors
 from ringserve.protocol.control import (
     SILENT_S,
     AgentStatus,
     Assignment,
-    Bound,
     Current,
     Hold,
     Join,
     LoaderToAgent,
-    OfferKeys,
-    Restored,
     Verify,
 )
 from ringserve.protocol.handshake import Identity
@@ -57,7 +52,7 @@ from ringserve.usage.reporter import Reporter
 LAST_WORD_S = 0.005
 """The event loop writes what is sent only on a later turn."""
 SHUT_DOWN_S = 3.0
-_FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent | Bound | OfferKeys | Restored)
+_FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent)
 _FROM_GATEWAY = msgspec.msgpack.Decoder(GatewayToHead | Delivered)
 log = logging.getLogger(__name__)
 
@@ -79,7 +74,6 @@ async def run(
     core = AgentCore(identity.name, identity.incarnation, state.read())
     reporter = Reporter(identity, state_dir)
     reporter.may_forget = state.is_behind
-    keys = KeyKeeper(KeyLog(state_dir))
     async with asyncio.TaskGroup() as tasks:
         shell = Shell(
             identity, address, core, state, tasks, children, reporter, model_root, inherited
@@ -89,8 +83,7 @@ async def run(
         ticking = tasks.create_task(shell.tick())
         for work in (
             serve(identity, listener, shell.converse, take_rows=shell.data_plane.take),
-            stay_with_loader(identity, "control", partial(shell.obey, keys), shell.name_taken),
-            keys.run(lambda _: None),
+            stay_with_loader(identity, "control", shell.obey, shell.name_taken),
             state.run(shell.stored),
             state.store_marks(),
             shell.data_plane.run(),
@@ -196,8 +189,8 @@ class Shell:
         self._core.stored(known.sequence, problem, clock.now())
         self._drain()
 
-    async def obey(self, keys: KeyKeeper, link: Link) -> None:
-        link.send(Join(self._address, self._core.known, self._state.mark, keeps_keys=True))
+    async def obey(self, link: Link) -> None:
+        link.send(Join(self._address, self._core.known, self._state.mark))
         self._loader = link
         self._core.send_status(clock.now())
         self._drain()
@@ -211,10 +204,6 @@ class Shell:
                 self._state.keep_mark(message.mark)
             elif isinstance(message, Hold):
                 self._core.held(message.notices, clock.now())
-            elif isinstance(message, OfferKeys):
-                keys.linked(link.send)
-            elif isinstance(message, Bound | Restored):
-                keys.take(link.send, message)
             else:
                 self._tasks.create_task(self._answer(message, link))
             self._drain()

@@ -20,6 +20,7 @@ STATUS = {
     "method_not_allowed": 405,
     "request_timeout": 408,
     "generation_retired": 410,
+    "resend_expired": 410,
     "body_too_large": 413,
     "unsupported_media_type": 415,
     "idempotency_key_reused": 422,

@@ -4,8 +4,9 @@
   again with no store. The nonce is random, or derived from the tenant and an idempotency key.
 - It also holds the load's random id. A generation's number can return when every disk is put back
   to an old copy, and the id must not then get another model's answer.
-- The request id that rows carry is derived from both the nonce and the hash. Otherwise a client
-  could send new prompts under an old nonce, and have their rows counted as repeats.
+- It ends with the request's birth: see `gateway.births`. Ids that lack one have a birth of 0.
+- The request id that rows carry is derived from the nonce, the hash and the birth. Otherwise a
+  client could send new prompts under an old nonce, and have their rows counted as repeats.
 """
 
 import re
@@ -16,7 +17,9 @@ from msgspec import Struct
 ID_BYTES = 16
 NO_LOAD = -1
 """Stands in for the load of an id that names none. It equals no load's id."""
-_ID = re.compile(r"(chat)?cmpl-([0-9]{1,18})-([0-9a-f]{32})([0-9a-f]{32})([0-9a-f]{16})?")
+_ID = re.compile(
+    r"(chat)?cmpl-([0-9]{1,18})-([0-9a-f]{32})([0-9a-f]{32})(?:([0-9a-f]{16})([0-9a-f]{12})?)?"
+)
 
 
 class CompletionId(Struct, frozen=True):
@@ -25,25 +28,27 @@ class CompletionId(Struct, frozen=True):
     nonce: bytes
     input_hash: bytes
     load_id: int = NO_LOAD
+    born: int = 0
+    """Unix time in milliseconds, on the cluster's clock."""
 
     @property
     def request(self) -> bytes:
-        return request_id(self.nonce, self.input_hash)
+        return request_id(self.nonce, self.input_hash, self.born)
 
     def __str__(self) -> str:
         kind = "chatcmpl" if self.chat else "cmpl"
         load = "" if self.load_id == NO_LOAD else f"{self.load_id:016x}"
-        return f"{kind}-{self.generation}-{self.nonce.hex()}{self.input_hash.hex()}{load}"
+        born = f"{self.born:012x}" if load and self.born else ""
+        return f"{kind}-{self.generation}-{self.nonce.hex()}{self.input_hash.hex()}{load}{born}"
 
 
 def parse_completion_id(text: str) -> CompletionId | None:
     """Return the id's parts, or None if the text is no completion's id."""
     if match := _ID.fullmatch(text):
-        chat, generation, nonce, input_hash, load = match.groups()
+        chat, generation, nonce, input_hash, load, born = match.groups()
         load_id = int(load, 16) if load else NO_LOAD
-        return CompletionId(
-            bool(chat), int(generation), bytes.fromhex(nonce), bytes.fromhex(input_hash), load_id
-        )
+        hashes = bytes.fromhex(nonce), bytes.fromhex(input_hash)
+        return CompletionId(bool(chat), int(generation), *hashes, load_id, int(born or "0", 16))
     return None
 
 
@@ -56,6 +61,8 @@ def key_nonce(tenant: str, key: str) -> bytes:
     return digest(digest(tenant.encode()) + key.encode())
 
 
-def request_id(nonce: bytes, input_hash: bytes) -> bytes:
+def request_id(nonce: bytes, input_hash: bytes, born: int = 0) -> bytes:
+    # Safeguard: the usage key has the birth
+    birth = born.to_bytes(8) if born else b""
     # Safeguard: the usage key has the input
-    return digest(nonce + input_hash)
+    return digest(nonce + input_hash + birth)

@@ -8,24 +8,21 @@
 - A session on a broken ring is given up only once another ring takes the request, so that a pause
   costs no replay where there is nowhere else to go. If the broken ring is back before the other
   has given a token, the request returns to its cache there.
-- A request is stalled only if neither its head nor a recovery shows progress. A recovery has a
-  limit of its own, so a stage that crashes at every start cannot hold a stream for ever.
-- No request stands still for longer than the longest silence. Only a token counts against that, or
-  work of which there is only so much: its own rows, and those of sessions that are due before it.
 - A request that may still start over does not stall with its ring while another load is on its way.
 """
 
 import math
-from functools import cache
+from functools import cache, partial
 from random import Random
 
 from ringserve.answer import Finish
 from ringserve.api.errors import ApiError
-from ringserve.api.ids import ID_BYTES, NO_LOAD, key_nonce, parse_completion_id
 from ringserve.api.prompt import Prompt, check_size, prepare
 from ringserve.api.response import Heading
+from ringserve.gateway.arrivals import key_reused, make_request
 from ringserve.gateway.backlog import Backlog
-from ringserve.gateway.conversation import recognise
+from ringserve.gateway.births import Births
+from ringserve.gateway.deadlines import Deadlines
 from ringserve.gateway.instructions import (
     Announce,
     Begin,
@@ -35,19 +32,18 @@ from ringserve.gateway.instructions import (
     Text,
     ToHead,
     Tokenize,
-    ToLoader,
 )
 from ringserve.gateway.pacing import Pacing
+from ringserve.gateway.questions import Questions
 from ringserve.gateway.requests import Arrival, Draft, Origin, Request
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.gateway.routing import Router
 from ringserve.gateway.tally import Tally
 from ringserve.head import closing
-from ringserve.plan.schema import Limits
-from ringserve.protocol.control import Bind, Bound
+from ringserve.protocol.control import Bound
 from ringserve.protocol.fence import admits
 from ringserve.protocol.sessions import Cancel, Ended, Open, Progress, Tokens
-from ringserve.protocol.usage import NEVER, Delivery, Result
+from ringserve.protocol.usage import Delivery, Result
 
 INLINE_SIZE = 16_384
 """A prompt of more characters is tokenized away from the streams."""
@@ -60,7 +56,6 @@ INLINE_BURST = 8 * INLINE_SIZE
 ANNOUNCE_S = 40.0
 """A stream with no token yet gets its status line after this long. Proxies give up at 50 or 60 s.
 Until then a refusal can be a real HTTP error."""
-BIND_AGAIN_S = 1.0
 MAX_REREADS = 3
 """After more losses with no token between them, reading the same rows again is no advance."""
 
@@ -81,48 +76,18 @@ class Answers:
         """Those with no session, or with one on a broken ring."""
         self.emptied = False
         """Set when a leaving ring may have seen its last session."""
-        self.loader_clock = -NEVER, NEVER
-        """The least and the most by which the loader's Unix time is ahead of `now`."""
+        self.births = Births()
         self._sessions: dict[int, Request] = {}
-        self._questions: dict[int, Request] = {}
+        self.questions = Questions(self.births, random, out)
         self._backlog = Backlog(rings)
         self._inline_left = math.inf
         self.pacing = Pacing(out)
 
     def arrive(self, now: float, arrival: Arrival) -> None:
-        bare = arrival.ask.input_hash(arrival.tenant)
-        input_hash = arrival.ask.body_hash(bare)
-        hashes = input_hash, bare
-        key = arrival.key
-        earlier = parse_completion_id(key) if key else None
-        if earlier:
-            # Safeguard: the usage key is the same for a resend
-            nonce = earlier.nonce
-            input_hash = earlier.input_hash if earlier.input_hash in hashes else input_hash
-        else:
-            nonce = key_nonce(arrival.tenant, key) if key else self._random.randbytes(ID_BYTES)
-        request = self.requests[arrival.client] = Request(
-            arrival,
-            now - arrival.waited_s,
-            recognise(arrival.tenant, arrival.ask),
-            nonce,
-            input_hash,
-            hashes,
-            must_bind=bool(key and not earlier),
-            # Safeguard: a completion id fixes the generation
-            fixed=earlier.generation if earlier else arrival.generation,
-            origin=Origin(earlier.load_id) if earlier else None,
-            token_at=now,
-        )
-        # Safeguard: a completion id's input
-        if earlier and earlier.input_hash != input_hash:
-            self.fail(request, _key_reused())
-        elif earlier and arrival.generation not in (None, earlier.generation):
-            text = f"this Idempotency-Key is the id of an answer by generation {earlier.generation}"
-            self.fail(request, ApiError("idempotency_key_reused", text))
-        elif earlier and earlier.load_id == NO_LOAD:
-            text = "this completion id names no load, so the same answer cannot be promised"
-            self.fail(request, ApiError("generation_retired", text))
+        request, refusal = make_request(now, arrival, self._random)
+        self.requests[arrival.client] = request
+        if refusal:
+            self.fail(request, refusal)
         else:
             self._place(now, request)
 
@@ -238,32 +203,28 @@ class Answers:
                 self._place(now, request, refusal)
 
     def bound(self, now: float, message: Bound) -> None:
-        request = self._questions.pop(message.question, None)
+        request = self.questions.end(message.question)
         if request is None:
             return
-        request.question = 0
         request.looking = None
         request.looked_up = True
         if not message.generation:
-            request.progress_at = now
-            self._place(now, request)
+            if self._take_name(request, request.input_hash, message.born):
+                request.progress_at = now
+                self._place(now, request)
             return
-        request.must_bind = False
-        asked_for = request.arrival.generation
-        if message.input_hash != request.input_hash and message.input_hash in request.hashes:
-            # Its seed and its rows' usage go by its id, so only one that has not begun can change.
-            if request.draft or request.prompts or request.tokenizing:
-                text = "another gateway has just bound this key; send the request again"
-                self.fail(request, ApiError("store_unavailable", text))
-                return
-            request.rename(message.input_hash)
+        is_same = request.is_body_of(message.input_hash, message.born)
         # Safeguard: a key's input
         # Safeguard: a key's generation, if one is asked for
-        if message.input_hash != request.input_hash or asked_for not in (None, message.generation):
-            self.fail(request, _key_reused())
+        if not is_same or request.arrival.generation not in (None, message.generation):
+            self.fail(request, key_reused())
             return
+        # Safeguard: the store's birth wins
+        if not self._take_name(request, message.input_hash, message.born):
+            return
+        request.must_bind = False
         request.fixed = message.generation
-        request.origin = Origin(message.load_id, message.at, message.new)
+        request.origin = Origin(message.load_id, message.at)
         request.token_at = now
         if request.draft is None:
             self._place(now, request)
@@ -277,6 +238,18 @@ class Answers:
             self._conclude(request, "unknown")
             request.draft = None
             self._place(now, request)
+
+    def _take_name(self, request: Request, input_hash: bytes, born: int) -> bool:
+        """Give the request the id that its key has in the store. False if it has been refused."""
+        if (input_hash, born) == (request.input_hash, request.born):
+            return True
+        if request.tokenizing:  # The prompt that is on its way has the seed of the old id.
+            text = "another gateway has just bound this key; send the request again"
+            self.fail(request, ApiError("store_unavailable", text))
+            return False
+        self._start_over(request)
+        request.rename(input_hash, born)
+        return True
 
     def strand(self, ring: RingView, *, lost: bool) -> None:
         """Have a broken ring's requests look for another. `lost`: its sessions are gone."""
@@ -319,49 +292,29 @@ class Answers:
 
     def expire(self, now: float) -> None:
         """End the requests that have waited too long."""
-        patience = cache(self._patience)
+        deadlines_of = cache(partial(Deadlines, now, self._rings))
         for request in list(self.requests.values()):
             draft = request.draft
-            limits, swapping, longest_s = patience(self._router.model_of(request))
-            if swapping and draft is None and request.fixed is None and not request.tokenizing:
+            deadlines = deadlines_of(self._router.model_of(request))
+            if (
+                deadlines.is_swapping
+                and not (draft or request.tokenizing)
+                and request.fixed is None
+            ):
                 request.progress_at = now  # The drain brings its ring nearer.
             if now - request.arrived_at > ANNOUNCE_S and not (draft and draft.flowing):
                 self._announce(request)
-            idle_s = now - max(request.token_at, request.progress_at)
-            still_s = now - max(request.token_at, request.advanced_at)
-            if still_s > longest_s and not (draft and draft.finish):
-                error = ApiError("stalled", f"no ring gave a token for {longest_s:.0f} s")
-                self.fail(request, error if draft else self._no_ring(request))
-            elif draft is None and request.tokenizing:
-                if idle_s > limits.stall_s:
-                    text = "the gateway is too busy to tokenize this prompt; try again later"
-                    self.fail(request, ApiError("overloaded", text))
-            elif draft is None and not request.question:
-                if idle_s > limits.queue_s and not self._ring_is_coming(now, request, idle_s):
-                    # Safeguard: the time limit with no ring
-                    self.fail(request, self._no_ring(request))
-            elif request.question and now - request.asked_at > limits.queue_s:
-                text = "the store cannot bind the Idempotency-Key now; try again, or send none"
-                # Safeguard: the time limit with no store
-                self.fail(request, ApiError("store_unavailable", text))
-            # Safeguard: the time limit with no token
-            elif draft and not draft.finish and idle_s > _patience_s(now, draft.generation):
+            if error := deadlines.passed(request):
+                self.fail(request, error)
+            elif error := deadlines.stall(request):
                 may_leave = request.fixed is None and request.arrival.client in self.waiting
-                if may_leave and self._ring_is_coming(now, request, idle_s):
+                if may_leave and deadlines.ring_is_coming(request):
                     # Its session or its tokens would keep the old ring's drain open.
                     self._start_over(request)
                     request.held = True  # It was accepted, so the backlog may not refuse it.
                     self._place(now, request)
                 else:
-                    text = f"no ring of generation {draft.generation.number} gave a token"
-                    self.fail(request, ApiError("stalled", f"{text} for {idle_s:.0f} s"))
-
-    def _patience(self, model: str) -> tuple[Limits, bool, float]:
-        """A model's limits, whether it waits for a drain, and its longest silence."""
-        rings = self._rings
-        generations = rings.of(model) or rings.generations.values()
-        longest_s = max(map(_longest_silence_s, generations), default=math.inf)
-        return rings.limits(model), rings.drain_left_s(model) > 0, longest_s
+                    self.fail(request, error)
 
     def running(self) -> dict[int, Delivery]:
         """What has been passed on so far, for each client whose request a ring has been given."""
@@ -394,12 +347,7 @@ class Answers:
         assert held == len(self._sessions), "a session is on a ring that is gone"
         for request in (*self.waiting.values(), *self._sessions.values()):
             assert self.requests[request.arrival.client] is request
-        assert all(question == each.question for question, each in self._questions.items())
-
-    def ask_again(self, now: float, older_than_s: float = BIND_AGAIN_S) -> None:
-        for request in self._questions.values():
-            if now - request.asked_at >= older_than_s:
-                self._ask(request)
+        self.questions.check_invariants()
 
     def fail(self, request: Request, error: ApiError) -> None:
         draft = request.draft
@@ -418,24 +366,6 @@ class Answers:
             request.fixed, name = load.generation, request.completion_id(load)
         self._out.append(Announce(request.arrival.client, name))
 
-    def _ring_is_coming(self, now: float, request: Request, waited_s: float) -> bool:
-        model = self._router.model_of(request)
-        for generation in self._rings.generations.values():
-            if request.fixed is None:
-                suits = generation.is_default and generation.model == model
-            else:
-                suits = request.fixed == generation.number
-            if suits and generation.is_coming(now) and waited_s < generation.recovery_s:
-                return True
-        return False
-
-    def _no_ring(self, request: Request) -> ApiError:
-        known = self._rings.assignment
-        if known and request.arrival.generation not in (None, *self._rings.generations):
-            return ApiError("generation_not_found", f"there is no generation {request.fixed}")
-        why = "no ring can answer now" if known else "the gateway has not reached a loader yet"
-        return ApiError("no_ring", f"{why}; try again later", retry_after_s=2)
-
     def _place(self, now: float, request: Request, refusal: ApiError | None = None) -> None:
         """Open a session if some ring will do, and otherwise wait, or give the refusal."""
         self.waiting[request.arrival.client] = request
@@ -448,7 +378,9 @@ class Answers:
                 self.fail(request, refusal)
             elif ring and request.must_bind and not request.looked_up:
                 request.looking = ring.generation.load
-                self._begin_question(now, request)
+                self.questions.begin(now, request)
+            elif ring and not self.births.admit(request, ring.generation.load):
+                return
             elif ring and (prompt := self._prompt(now, request, ring.generation)):
                 request.paced = self.pacing.must_wait(ring.head, request.arrival.client)
                 if not request.paced:
@@ -473,7 +405,7 @@ class Answers:
         newest = next(reversed(generations or self._rings.generations.values()), None)
         if newest and request.must_bind and not request.looked_up:
             request.looking = newest.load
-            self._begin_question(now, request)
+            self.questions.begin(now, request)
             return
         self._backlog.join(request)
         request.held = True
@@ -518,9 +450,7 @@ class Answers:
         if not request.offered_at:
             request.offered_at = now
         if not request.began:
-            # This machine's clock counts only as far as it agrees with the loader's.
-            least, most = (request.arrived_at + ahead for ahead in self.loader_clock)
-            request.began = min(max(request.arrival.unix_time, least), most)
+            request.began = self.births.arrived_at(request)
         request.attempts += 1
         if request.origin and not draft.flowing:
             self._note_resend(request, draft)
@@ -555,17 +485,18 @@ class Answers:
 
     def _note_resend(self, request: Request, draft: Draft) -> None:
         """Before any row runs, since nobody else could tell the ledger if this gateway died."""
-        if (delivery := request.delivery(draft, "unknown")).first_sent:
+        delivery = request.delivery(draft, "unknown")
+        word = Passed(request.arrival.client, delivery, False, draft.last_ring.head)
+        if word.is_early:
             draft.listed = True
-            self._out.append(Passed(request.arrival.client, delivery, False, draft.last_ring.head))
+            self._out.append(word)
 
     def _start_over(self, request: Request) -> None:
         """Drop the request's draft, of which nothing has left."""
         self._conclude(request, "unknown")
         self._tally.restarts += bool(request.made)
         # An answer to the old question would say nothing about the new draft.
-        self._questions.pop(request.question, None)
-        request.question = 0
+        self.questions.end(request.question)
         request.draft = None
 
     def _replay(self, now: float, request: Request, ring: RingView) -> None:
@@ -615,24 +546,11 @@ class Answers:
         tally.prompt_tokens += length
         tally.cached_tokens += draft.cached_tokens
 
-    def _begin_question(self, now: float, request: Request) -> None:
-        request.question = self._random.randrange(1, 1 << 63)
-        request.asked_at = now
-        self._questions[request.question] = request
-        self._ask(request)
-
-    def _ask(self, request: Request) -> None:
-        load = request.draft.generation.load if request.draft else request.looking
-        assert load
-        key = request.question, request.nonce, request.input_hash
-        bind = Bind(*key, load.generation, load.load_id, only_looks=bool(request.looking))
-        self._out.append(ToLoader(bind))
-
     def _release(self, now: float, request: Request, draft: Draft) -> None:
         # Safeguard: nothing leaves until the key is bound
         if request.must_bind:
             if not request.question:
-                self._begin_question(now, request)
+                self.questions.begin(now, request)
             return
         client = request.arrival.client
         load = draft.generation.load
@@ -668,21 +586,4 @@ class Answers:
         del self.requests[client]
         if self.waiting.pop(client, None) and request.wanted is not None:
             self.emptied = True
-        self._questions.pop(request.question, None)
-
-
-def _longest_silence_s(generation: Generation) -> float:
-    """The time that a ring has to come up, and then that within which it gives a token."""
-    load = generation.load
-    return load.plan.reload.place_s + 2 * load.pin.load_s + generation.limits.silence_s
-
-
-def _patience_s(now: float, generation: Generation) -> float:
-    """How long a request of this generation may see no progress."""
-    return generation.recovery_s if generation.is_coming(now) else generation.limits.stall_s
-
-
-def _key_reused() -> ApiError:
-    return ApiError(
-        "idempotency_key_reused", "this Idempotency-Key was first used for a different request"
-    )
+        self.questions.end(request.question)

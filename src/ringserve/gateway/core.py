@@ -195,7 +195,7 @@ class Gateway:
         self._address = address
         self.out.append(ToLoader(Join(address, self.rings.known, mark)))
         self._send_status(now)
-        self.answers.ask_again(now, older_than_s=0)
+        self.answers.questions.ask_again(now, older_than_s=0)
 
     def from_loader(self, now: float, message: Assignment | Bound | Current | Hold) -> None:
         if isinstance(message, Assignment):
@@ -210,7 +210,7 @@ class Gateway:
             self._note_drains(now)
         else:
             if message.unix_time:
-                self.answers.loader_clock = (
+                self.answers.births.loader_clock = (
                     message.unix_time - now,
                     message.unix_time - message.asked_at,
                 )
@@ -220,6 +220,11 @@ class Gateway:
                 generation = self.rings.generations.get(ring.generation)
                 if generation and not (view and view.drained):
                     generation.recovering_at = now
+
+    def heard_horizon(self, horizon: float) -> None:
+        """From now on, no resend that was born before this Unix time gets a session."""
+        births = self.answers.births
+        births.horizon = max(births.horizon or 0, horizon)
 
     def tokenizer_loaded(self, now: float, load: Load, result: Tokenizer | str) -> None:
         """Take a load's tokenizer, or the reason why there is none."""
@@ -268,6 +273,8 @@ class Gateway:
     def _assign(self, now: float, assignment: Assignment) -> None:
         if self.rings.is_stale(assignment):
             return
+        if self.rings.assignment is None:
+            self._current_at = now  # It could hear no head before now, however long it has run.
         before = list(self.rings.generations.values())
         for view in self.rings.assign(assignment, self._current_at):
             self._break(now, view, lost=True)
@@ -427,7 +434,7 @@ class Gateway:
 
     def _sweep(self, now: float) -> None:
         self.answers.expire(now)
-        self.answers.ask_again(now)
+        self.answers.questions.ask_again(now)
         self.trials.review(now)
         self.warming.review(now, self.router.can_answer)
         if self.stopping:

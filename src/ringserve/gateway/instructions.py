@@ -11,6 +11,7 @@ from ringserve.api.ids import CompletionId
 from ringserve.api.request import Ask
 from ringserve.api.response import Heading
 from ringserve.backends.interface import Tokenizer
+from ringserve.gateway.births import RECENT_S
 from ringserve.protocol.control import GatewayToLoader, Load
 from ringserve.protocol.sessions import GatewayToHead
 from ringserve.protocol.usage import Delivery
@@ -98,9 +99,9 @@ class Passed(Struct, frozen=True):
 
     @property
     def is_early(self) -> bool:
-        """It calls a sending a resend, ahead of its first row."""
+        """It gives the birth of a resend that is not recent, ahead of its first row."""
         word = self.delivery
-        return bool(word.first_sent) and not (self.is_last or word.completion_tokens)
+        return word.born < word.began - RECENT_S and not (self.is_last or word.completion_tokens)
 
 
 Instruction = (

@@ -14,7 +14,7 @@ from ringserve.gateway.rings import Generation, RingView
 from ringserve.protocol.control import Load
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.sessions import Share
-from ringserve.protocol.usage import SKEW_S, Delivery, Result
+from ringserve.protocol.usage import Delivery, Result
 
 
 class Arrival(Struct, frozen=True):
@@ -40,8 +40,6 @@ class Origin(Struct, frozen=True):
     load_id: int
     bound_at: float = 0
     """A stored key may have a load id of 0. Its load was then saved before this Unix time."""
-    is_new: bool = False
-    """This sending bound the key."""
 
     def matches(self, load: Load) -> bool:
         # Safeguard: an id or key belongs to one load
@@ -79,8 +77,8 @@ class Request:
     conversation: Conversation
     nonce: bytes
     input_hash: bytes
-    hashes: tuple[bytes, ...]
-    """Its hashes in each release. Its key or id says which is its `input_hash`."""
+    born: int | None
+    """See `births`. None until its key has been looked up or, with no key, it has found a ring."""
     must_bind: bool
     """Nothing may leave until the store has said which generation the key is bound to."""
     fixed: int | None
@@ -131,13 +129,29 @@ class Request:
     question: int = 0
     """The unanswered `Bind`, if there is one."""
     asked_at: float = 0
+    awaits_horizon: bool = False
+    """It is an old resend, and the gateway has yet to hear the ledger."""
 
     def __post_init__(self) -> None:
-        self.id = request_id(self.nonce, self.input_hash)
+        self.id = request_id(self.nonce, self.input_hash, self.born or 0)
 
-    def rename(self, input_hash: bytes) -> None:
+    def is_body_of(self, input_hash: bytes, born: int) -> bool:
+        """Whether a key or an id with this hash and birth was first sent with this body."""
+        if input_hash == self.input_hash:
+            return True
+        # One with no birth may be from before `model` and the labels were hashed.
+        return not born and input_hash == self.arrival.ask.input_hash(self.arrival.tenant)
+
+    def rename(self, input_hash: bytes, born: int) -> None:
+        """Its seed and its rows' usage go by its id, so it must have no draft."""
         self.input_hash = input_hash
-        self.id = request_id(self.nonce, input_hash)
+        self.born = born
+        self.id = request_id(self.nonce, input_hash, born)
+        self.prompts.clear()
+
+    def born_at(self, load: Load) -> float:
+        """Its birth as a Unix time."""
+        return self.born / 1000 if self.born else load.saved_at
 
     def avoids(self, now: float, ring: RingView) -> bool:
         return self.avoid.get(ring.id, now) > now
@@ -146,29 +160,18 @@ class Request:
         chat = self.arrival.ask.chat
         # A key that was stored with no load id was first answered under an id with none.
         load_id = NO_LOAD if self.origin and not self.origin.load_id else load.load_id
-        return CompletionId(chat, load.generation, self.nonce, self.input_hash, load_id)
+        hashes = self.nonce, self.input_hash
+        return CompletionId(chat, load.generation, *hashes, load_id, self.born or 0)
 
     def delivery(self, draft: Draft, result: Result) -> Delivery:
         """Only tokens that the client has been sent are billed."""
         known = self.id, draft.generation.number, self.arrival.tenant, self.began, result
         load = draft.generation.load
-        first_sent = self._first_sent(load)
-        resend = first_sent, bool(first_sent and self.origin and self.origin.bound_at)
+        born = self.born_at(load)
         if not draft.flowing:
-            return Delivery(*known, 0, 0, 0, str(self.completion_id(load)), *resend)
+            return Delivery(*known, 0, 0, 0, str(self.completion_id(load)), born=born)
         tokens = len(draft.prompt.tokens), draft.cached_tokens, len(draft.tokens)
-        return Delivery(*known, *tokens, draft.completion_id, *resend)
-
-    def _first_sent(self, load: Load) -> float:
-        """For a resend, the earliest time at which this load may have answered it. Otherwise 0."""
-        origin = self.origin
-        if not origin or origin.is_new or self.fixed != load.generation or not origin.matches(load):
-            return 0
-        if not origin.bound_at:
-            return load.saved_at
-        # Its own question may have been asked twice. A time to come is an earlier, faster loader's.
-        latest = self.began + self.token_at - self.arrived_at
-        return 0 if self.began - SKEW_S <= origin.bound_at <= latest + SKEW_S else origin.bound_at
+        return Delivery(*known, *tokens, draft.completion_id, born=born)
 
     @property
     def made(self) -> int:

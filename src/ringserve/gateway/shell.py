@@ -50,13 +50,12 @@ from ringserve.plan.schema import Plan
 from ringserve.protocol.control import (
     SILENT_S,
     Assignment,
-    Bind,
     Bound,
     Current,
     Hold,
     Load,
     LoaderToGateway,
-    Restored,
+    SendKeys,
     Unreachable,
     Verified,
     Verify,
@@ -86,8 +85,8 @@ FLUSH_S = 2.0
 """How long a gateway that is leaving waits for its last words to be sent."""
 
 _FROM_HEAD: Decoder[HeadToGateway] = Decoder(HeadToGateway)
-_FROM_LOADER: Decoder[LoaderToGateway | Restored | Verify] = Decoder(
-    LoaderToGateway | Restored | Verify
+_FROM_LOADER: Decoder[LoaderToGateway | SendKeys | Verify] = Decoder(
+    LoaderToGateway | SendKeys | Verify
 )
 log = logging.getLogger(__name__)
 
@@ -133,6 +132,7 @@ class Shell:
         self._reporter.may_forget = settings.state.is_behind
         self._bills = Bills(self._book, self._reporter.streams.count)
         self._reporter.running = lambda: self._bills.running(self._core.answers.running())
+        self._reporter.heard_horizon = self._core.heard_horizon
         self._site = Site(self._core, self._act, settings.access, connections, self._bills)
         self._keeper = KeyKeeper(settings.key_log)
         self._loader: Link | None = None
@@ -269,9 +269,7 @@ class Shell:
             case Fail():
                 self._site.fail(instruction)
             case ToLoader(message):
-                if self._loader and isinstance(message, Bind):
-                    self._keeper.take(self._loader.send, message)
-                elif self._loader:
+                if self._loader:
                     self._loader.send(message)
             case Dial(host, address):
                 self._redial(host, address)
@@ -292,13 +290,14 @@ class Shell:
             return
         self._loader = link
         try:
-            self._keeper.linked(link.send)
             self._core.loader_linked(clock.now(), self._settings.address, self._settings.state.mark)
             self._act()
             while True:
                 message = await link.receive(_FROM_LOADER, SILENT_S)
-                if isinstance(message, Bound | Restored):
-                    self._keeper.take(link.send, message)
+                if isinstance(message, Bound):
+                    self._keeper.keep(message)
+                elif isinstance(message, SendKeys):
+                    self._keeper.send_page(link.send, message)
                 elif isinstance(message, Verify):
                     self._start(self._verify(link, message))
                 else:
@@ -309,6 +308,8 @@ class Shell:
     def _from_loader(self, message: Assignment | Bound | Current | Hold) -> None:
         if isinstance(message, Current):
             self._settings.state.keep_mark(message.mark)
+            if self._core.rings.assignment:
+                self._keeper.serving(message.unix_time)
         self._core.from_loader(clock.now(), message)
         self._settings.state.keep(self._core.rings.known)
         self._act()

@@ -21,7 +21,7 @@ from ringserve.loader.election import POLL_S, Isolation, Lead, Standby
 from ringserve.loader.keys import KeyService
 from ringserve.loader.review import listed
 from ringserve.loader.store import DeposedError, Store
-from ringserve.protocol.control import AgentToLoader, Bind, GatewayToLoader, Join, Restore
+from ringserve.protocol.control import AgentToLoader, Bind, GatewayToLoader, Join, KeyPage, Leave
 from ringserve.protocol.handshake import Hello, Identity, LinkError
 from ringserve.protocol.link import Link, serve
 from ringserve.protocol.marks import Mark
@@ -52,12 +52,7 @@ class Leadership:
     def __init__(self, core: Loader, term: int, location: str | Path) -> None:
         self.core = core
         self.term = term
-        self._keys = KeyService(
-            location,
-            lambda: core.state.gateways,
-            lost=False,
-            unix_time=lambda: core.unix_time(clock.now()),
-        )
+        self._keys = KeyService(location, core)
         self._ledger = LedgerService(Database(location, "ledger", PATIENT_MS), core)
         self._links: dict[int, Link] = {}
         self._numbers = itertools.count()
@@ -90,12 +85,14 @@ class Leadership:
                     said = await link.receive(FROM_NODE[peer.role])
                     if isinstance(said, Bind):
                         self._keys.ask(link, said)
-                    elif isinstance(said, Restore):
-                        self._keys.restore(link, said)
+                    elif isinstance(said, KeyPage):
+                        self._keys.take_page(link, said)
+                    elif isinstance(said, Leave) and self._keys.needs_log_of(peer.name):
+                        return  # It stays enrolled, as if it had been killed.
                     else:
                         core.node_said(clock.now(), number, said)
-                        if isinstance(said, Join) and said.keeps_keys:
-                            self._keys.host_linked(link)
+                        if isinstance(said, Join) and peer.role == "gateway":
+                            self._keys.linked(link)
                         self._wake_for_news()
         except LinkError as error:
             if isinstance(error.__cause__, EOFError):

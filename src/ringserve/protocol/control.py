@@ -164,8 +164,6 @@ class Join(Struct, frozen=True, tag=True):
     known: Assignment | None
     """The newest assignment that it has, with every tombstone that it has learnt since."""
     mark: Mark | None = None
-    keeps_keys: bool = False
-    """For an agent: it logs each `Bound`, and offers its log when it gets `OfferKeys`."""
 
 
 class StageStatus(Struct, frozen=True):
@@ -337,41 +335,42 @@ class Bind(Struct, frozen=True, tag=True):
     """The limits keep out what the store would refuse, along with the rest of its batch."""
     load_id: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
     only_looks: bool = False
-    """Leave a free key free, and answer with generation 0."""
+    """Leave a free key free, and answer with generation 0 and the birth that it is to have."""
+    born: Annotated[int, Meta(ge=0, lt=2**48)] = 0
+    """The birth of the request to bind the key to. In a lookup, the earliest that would do."""
 
 
 class Bound(Struct, frozen=True, tag=True):
     """What the store durably holds for the key. With no store, no answer comes."""
 
     question: int
-    """0 in a copy, which is only to be logged."""
     input_hash: bytes
     generation: int
     request: bytes = b""
     at: float = 0
     """The Unix time at which it was bound."""
-    new: bool = False
-    """This question bound it."""
     load_id: int = 0
     """0 if the key is bound to the generation's number alone."""
+    born: int = 0
+    """The birth of the key's request. 0 in a key that was stored without one."""
 
 
-class Restore(Struct, frozen=True, tag=True):
-    """A page of a node's log of keys: see `protocol.keys`. An empty one ends the offer."""
+class SendKeys(Struct, frozen=True, tag=True):
+    """After a recovery: send the next page of the gateway's log of keys."""
 
+    recovered_at: float
+
+
+class KeyPage(Struct, frozen=True, tag=True):
+    """Answers `SendKeys`. An empty one says that the whole log has been sent."""
+
+    recovered_at: float
     keys: tuple[Bound, ...]
+    begun_at: float
+    """When the log was begun, on the cluster's clock."""
 
 
-class OfferKeys(Struct, frozen=True, tag=True):
-    """The store may have lost keys. A gateway is not asked: it offers them on every new link."""
-
-
-class Restored(Struct, frozen=True, tag=True):
-    missing: int
-    """How many keys of the page the store lacked, or has only from some gateway. It has all now."""
-
-
-AgentToLoader = Join | AgentStatus | Verified | Restore
+AgentToLoader = Join | AgentStatus | Verified
 LoaderToAgent = Assignment | Current | Hold | Verify
-GatewayToLoader = Join | GatewayStatus | Verified | Bind | Restore | Leave
+GatewayToLoader = Join | GatewayStatus | Verified | Bind | KeyPage | Leave
 LoaderToGateway = Assignment | Current | Hold | Bound

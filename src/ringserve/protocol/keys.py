@@ -1,129 +1,60 @@
-"""How the gateways give a store back the idempotency keys that it has lost. Pure.
+"""The rules for idempotency keys, with no I/O.
 
-A store cannot tell a key that it has lost from a new one, and would bind it to today's generation.
-So a gateway logs each `Bound` before the first token leaves, and offers its log on every new link,
-newest first. A loader binds no key until the gateways have had their say. It waits for a silent one
-only briefly, unless it alone may have what the store has lost. A gateway may share the store's
-fate, so the loader also sends each `Bound` to two other gateways. A gateway that
-links is sent the keys that it has missed. While there are too few gateways for that, some hosts log
-the keys too. They are asked for them only after a known loss, so a host can bind no key otherwise.
-
-A store that went back in time lacks only the newest keys. So an offer ends at a page of which
-nothing was ever missing, usually the first. A key that any offer has restored counts as missing.
-That page must hold a key that was new when it was logged, since resends log old ones, and must lie
-beyond all that an interrupted offer has sent.
+- A key's first lookup fixes the birth of its request. So every try has one request id, and a key
+  that is used again after it has expired names a new request.
+- A key's first binding to a load wins.
+- A store cannot tell a key that it has lost from a new one. So each gateway logs a `Bound` before
+  the first token leaves, and sends its whole log after a recovery. Until every gateway that the
+  operator named has done so, the store answers only for keys that it knows. A log that was begun
+  after the recovery is on a new disk, and does not count.
 """
 
-import heapq
 import math
-from collections.abc import Callable, Collection, Iterator
-from itertools import islice
 
-from ringserve.protocol.control import SILENT_S, Bound, Restore, Restored
+from ringserve.protocol.control import Bind, Bound, KeyPage
 
 RETENTION_S = 24 * 3600
 """A key is kept for at least this long. After that, it may name a new request."""
-PAGE = 500
-MIN_HOLD_S = 1.0
-"""For a gateway that an old journal does not know to dial."""
-MAX_HOLD_S = 5.0
-COPIES = 2
+PAGE = 1000
+"""The most keys in one `KeyPage`."""
 
 
-def copy_to(gateway: str, linked: Collection[str]) -> list[str]:
-    """Who else logs this gateway's keys: the next by name, so that all get as many."""
-    others = sorted(set(linked) - {gateway}, key=lambda name: (name < gateway, name))
-    # Safeguard: other gateways get a copy of a key
-    return others[:COPIES]
+def birth_at(unix_time: float) -> int:
+    """A birth is a Unix time in whole milliseconds, rounded up."""
+    return math.ceil(unix_time * 1000)
 
 
-def hosts_to_copy_to(gateways: Collection[str], hosts: Collection[str]) -> list[str]:
-    """Of those that are linked. Two of them may share the loader's and the gateway's machines."""
-    return [] if len(gateways) > COPIES else heapq.nsmallest(COPIES + 1, hosts)
+def after_question(held: Bound | None, bind: Bind, unix_time: float) -> Bound:
+    """What the store is to hold for a key, given what it held before this question."""
+    # Safeguard: a key's first binding wins
+    if held and held.generation:
+        return held
+    if not bind.only_looks:
+        load = bind.generation, bind.request, unix_time, bind.load_id
+        return Bound(0, bind.input_hash, *load, bind.born)
+    # Safeguard: a key's first lookup fixes its birth
+    if held and held.born >= bind.born:
+        return held
+    return Bound(0, b"", 0, bind.request, unix_time, born=max(birth_at(unix_time), bind.born))
 
 
-class Offer:
-    """A node's end."""
+def after_return(held: Bound | None, logged: Bound) -> Bound:
+    """What the store is to hold for a key that a gateway has logged.
 
-    def __init__(self, newest_first: Callable[[], Iterator[Bound]]) -> None:
-        self._newest_first = newest_first
-        self._rest: Iterator[Bound] = iter(())
-        self._sent = 0
-        self._conclusive = False
-        self._reach = 0
-        """How many of the newest keys unfinished offers have sent."""
-        self._doubtful = 0
-        self._since = 0
-        """Keys logged since this offer began."""
-
-    def logged(self, count: int) -> None:
-        self._since += count
-        if self._reach:
-            self._reach += count
-
-    def linked(self) -> Restore:
-        self._rest = self._newest_first()
-        self._sent = 0
-        self._doubtful = self._reach
-        self._since = 0
-        return self._page()
-
-    def restored(self, answer: Restored) -> Restore:
-        # Safeguard: an offer goes on while keys are missing
-        if self._conclusive and not answer.missing:
-            self._rest = iter(())
-        return self._page()
-
-    def _page(self) -> Restore:
-        keys = tuple(islice(self._rest, PAGE))
-        # Safeguard: an offer goes past an interrupted one
-        # Safeguard: resent keys end no offer
-        self._conclusive = self._sent >= self._doubtful and any(key.new for key in keys)
-        self._sent += len(keys)
-        self._reach = max(self._reach, self._sent + self._since) if keys else 0
-        return Restore(keys)
+    A key has two bindings only if the first had expired, so the later one holds.
+    """
+    return held if held and held.generation and held.at >= logged.at else logged
 
 
-class Hold:
-    """The loader's end: says when keys must wait."""
+def ends_whole_log(page: KeyPage) -> bool:
+    # Safeguard: a log on a new disk ends no wait
+    return not page.keys and page.begun_at < page.recovered_at
 
-    def __init__(
-        self,
-        gateways: Callable[[], Collection[str]],
-        *,
-        lost: bool,
-        needed: Callable[[], Collection[str]] = tuple,
-    ) -> None:
-        """`lost`: the journal was, so `gateways` may lack any. `needed` are always waited for."""
-        self._needed = needed
-        self._gateways = gateways
-        self._least_s = MAX_HOLD_S if lost else MIN_HOLD_S
-        self._began_at = math.inf
-        """When the first gateway spoke. Until then the others may not have got through either."""
-        self._done: set[str] = set()
-        self._offering: dict[tuple[str, str], float] = {}
 
-    def heard(self, now: float, gateway: str, page: Restore) -> None:
-        self._began_at = min(self._began_at, now)
-        if page.keys:
-            self._offering["gateway", gateway] = now
-        else:
-            self._offering.pop(("gateway", gateway), None)
-            self._done.add(gateway)
-
-    def heard_host(self, now: float, host: str, *, offering: bool) -> None:
-        """A host is waited for only while it is in contact, and until its offer ends."""
-        self._offering["host", host] = now if offering else -math.inf
-
-    def holds(self, now: float) -> bool:
-        self._began_at = min(self._began_at, now)
-        # Safeguard: keys wait for the gateways
-        hold_s = self._least_s if self._done.issuperset(self._gateways()) else self._longest_s()
-        offering = any(now - at < SILENT_S for at in self._offering.values())
-        return now < self._began_at + hold_s or offering
-
-    def _longest_s(self) -> float:
-        return MAX_HOLD_S if self._done.issuperset(self._needed()) else math.inf
+def is_certain(held: Bound | None, recovered_at: float) -> bool:
+    """Whether no gateway's log can overrule this. An old binding may have expired and been made
+    again after the copy from which the store was restored."""
+    return bool(held and held.generation and held.at > recovered_at - RETENTION_S)
 
 
 class SureClock:

@@ -1,11 +1,8 @@
 """Promise 4: every request ends, says truthfully how, and has at most one answer."""
 
-from functools import partial
-
 from ringserve.proof.check.facts import DISK_LOSSES, Facts
 from ringserve.proof.check.verdict import Verdict
-from ringserve.proof.history import Exchange, Fault
-from ringserve.protocol.keys import COPIES
+from ringserve.proof.history import Exchange
 
 _EVIDENCE = {
     "complete": "answers",
@@ -46,40 +43,18 @@ def check(facts: Facts, verdict: Verdict) -> None:
 
 
 def _key_lost(facts: Facts, first: Exchange, resend: Exchange) -> bool:
-    """The stated limit: the store lost the key, and no gateway could give it back in time."""
-    # Another gateway has a copy only if it was in touch with the loader as the key was bound.
-    copied = [
-        gateway
-        for gateway in facts.gateways - {first.gateway}
-        if not facts.cut_off(gateway, first.at, first.chunks[0].at)
-    ]
-    # The history does not say which were chosen, so those that may have missed it count first.
-    others = len(facts.gateways) - 1
-    sure = min(COPIES, others) - (others - len(copied))
-    for loss in facts.store_losses + [each for each in facts.faults if each.kind == "lost-keys"]:
-        bound_between = loss.copied_at <= first.chunks[0].at and first.at <= loss.ended_at
-        if not bound_between or loss.at > resend.ended_at:
-            continue
-        failed = partial(_could_not_give_back, facts, first, resend, loss)
-        if failed(first.gateway) and sum(map(failed, copied)) >= sure:
-            return True
-    return False
-
-
-def _could_not_give_back(
-    facts: Facts, first: Exchange, resend: Exchange, loss: Fault, gateway: str
-) -> bool:
-    own = [each for each in facts.faults if (each.role, each.name) == ("gateway", gateway)]
-    forgot = any(
-        fault.kind in (*DISK_LOSSES, "full-disk")
-        and first.at <= fault.ended_at
-        and fault.at <= resend.ended_at
-        for fault in own
+    """The stated limit: the store lost the key, and so did the gateway that answered under it."""
+    losses = facts.store_losses + [each for each in facts.faults if each.kind == "lost-keys"]
+    in_store = (loss for loss in losses if loss.copied_at <= first.chunks[0].at)
+    in_log = (
+        fault
+        for fault in facts.faults
+        if (fault.role, fault.name) == ("gateway", first.gateway)
+        and fault.kind in (*DISK_LOSSES, "full-disk")
     )
-    return forgot or any(
-        fault in own
-        or (fault.role == "loader" and not fault.kind.startswith(("kill", *DISK_LOSSES)))
-        for fault in facts.faults_during(loss.at, resend.ended_at)
+    return all(
+        any(first.at <= loss.ended_at and loss.at <= resend.ended_at for loss in copy)
+        for copy in (in_store, in_log)
     )
 
 

@@ -313,7 +313,7 @@ class Faults:
         if not self._kill(gateways[name]):
             return None
         disk = gateways[name].core.rings.known if self._world.chance(0.7) else None
-        keys = gateways[name].keys if disk else []
+        key_log = gateways[name].key_log if disk else None
         if not disk:
             self._world.history.append(
                 Fault(self._world.now, self._world.now, "wipe", "gateway", name)
@@ -321,7 +321,7 @@ class Faults:
 
         def restart() -> None:
             mark = gateways[name].mark if disk else None
-            gateways[name] = Gateway(self._site, name, disk, keys)
+            gateways[name] = Gateway(self._site, name, disk, key_log)
             gateways[name].mark = mark
             self._cluster.note_lost_retirements()
 
@@ -347,7 +347,6 @@ class Faults:
         cluster.store.put_back(cluster.store.recovered() if lost else self._old_journal)
         now = self._world.now
         copied_at = 0 if lost else self._copied_at
-        cluster.store.keys = {r: key for r, key in cluster.store.keys.items() if key.at < copied_at}
         self._world.history.append(Fault(now, now, "lost-keys", "store", "store", copied_at))
         cluster.note_lost_retirements()
         self._copied_at = copied_at

@@ -1,6 +1,7 @@
 """A gateway's shell. Its clients call it directly, and it writes their exchanges to the history."""
 
-from collections.abc import Callable, Iterable
+import math
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -26,16 +27,25 @@ from ringserve.protocol.control import (
     Assignment,
     Bound,
     Current,
+    KeyPage,
     Load,
     LoaderToGateway,
-    Restored,
+    SendKeys,
     Verified,
     Verify,
 )
-from ringserve.protocol.keys import Offer
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.sessions import Ended, HeadToGateway
 from ringserve.protocol.usage import Delivered
+
+PAGE = 5
+"""Short, so that faults come between the pages of a log."""
+
+
+@dataclass
+class KeyLog:
+    keys: list[Bound] = field(default_factory=list)
+    begun_at: float = math.inf
 
 
 @dataclass
@@ -55,11 +65,12 @@ class Gateway(Process):
         site: Site,
         name: str,
         remembered: Assignment | None = None,
-        keys: Iterable[Bound] = (),
+        key_log: KeyLog | None = None,
     ) -> None:
         super().__init__(site.world, name)
-        self.keys = list(keys)
-        self._offer = Offer(lambda: iter(self.keys[::-1]))
+        self.key_log = key_log or KeyLog()
+        self._sent: tuple[float, int] = (0, 0)
+        """The recovery for which this link is sent the log, and how many keys it has had."""
         self.core = core.Gateway(self.clock, Random(site.world.random.getrandbits(64)), remembered)
         self.mark: Mark | None = None
         self.calls: dict[int, Call] = {}
@@ -79,20 +90,24 @@ class Gateway(Process):
 
     def _join(self) -> None:
         self._feed(self.core.loader_linked, self.clock, self.machine, self.mark)
-        self._loader.send(self._offer.linked())
+        self._sent = 0, 0
 
-    def _from_loader(self, message: LoaderToGateway | Restored | Verify) -> None:
+    def _from_loader(self, message: LoaderToGateway | SendKeys | Verify) -> None:
         if isinstance(message, Verify):
             self._loader.send(Verified(message.question))
             return
-        if isinstance(message, Restored):
-            self._loader.send(self._offer.restored(message))
+        if isinstance(message, SendKeys):
+            start = self._sent[1] if self._sent[0] == message.recovered_at else 0
+            keys = tuple(self.key_log.keys[start : start + PAGE])
+            self._sent = message.recovered_at, start + len(keys)
+            self._loader.send(KeyPage(message.recovered_at, keys, self.key_log.begun_at))
             return
         if isinstance(message, Bound) and message.generation:
-            self.keys.append(message)
-            self._offer.logged(1)
+            self.key_log.keys.append(message)
         if isinstance(message, Current):
             self.mark = message.mark
+            if self.core.rings.assignment:
+                self.key_log.begun_at = min(self.key_log.begun_at, message.unix_time)
         self._feed(self.core.from_loader, self.clock, message)
 
     def call(self, call: Call, hang_up_s: float | None) -> None:

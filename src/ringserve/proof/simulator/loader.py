@@ -1,7 +1,6 @@
 """A loader's shell, and the store that all loaders share."""
 
 from collections.abc import Callable
-from copy import copy
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import TypeVar
@@ -11,6 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from ringserve.loader import core
 from ringserve.loader.election import POLL_S, Lead, Standby
+from ringserve.loader.keys import named_gateways
 from ringserve.loader.records import Entry, Halted, LoadSaved, Record
 from ringserve.loader.state import State
 from ringserve.proof.history import LoadCommand
@@ -23,11 +23,11 @@ from ringserve.protocol.control import (
     Bind,
     Bound,
     Join,
-    Restore,
-    Restored,
+    KeyPage,
+    SendKeys,
 )
 from ringserve.protocol.handshake import Hello
-from ringserve.protocol.keys import Hold, copy_to
+from ringserve.protocol.keys import after_question, after_return, ends_whole_log, is_certain
 from ringserve.protocol.marks import next_term
 from ringserve.protocol.signing import Signer
 
@@ -43,6 +43,11 @@ class Journal:
     lead: Lead = field(default_factory=lambda: Lead(0, 0, ""))
     entries: tuple[bytes, ...] = ()
     sequence: int = 0
+    keys: dict[bytes, Bound] = field(default_factory=dict)
+    """The store of keys is copied, lost and put back together with the journal."""
+    key_commits: int = 0
+    logs_sent: frozenset[tuple[float, str]] = frozenset()
+    """The time of a recovery, and a gateway that it waits for no longer."""
 
 
 class Store(Process):
@@ -50,7 +55,6 @@ class Store(Process):
         super().__init__(site.world, "store")
         self._site = site
         self.journal = Journal()
-        self.keys: dict[bytes, Bound] = {}
         self.on_write: list[Callable[[Record], None]] = []
         """Called as each record becomes durable, which is before the loader hears of that."""
         self.writing: tuple[Entry, ...] = ()
@@ -58,7 +62,7 @@ class Store(Process):
         self._restorations: set[tuple[int, int]] = set()
 
     def backup(self) -> Journal:
-        return copy(self.journal)
+        return replace(self.journal, keys=dict(self.journal.keys))
 
     def recovered(self) -> Journal:
         entry = Entry(1, EPOCH_S + self.world.now, Halted("its journal was lost"))
@@ -77,20 +81,29 @@ class Store(Process):
             state.apply(_ENTRY.decode(entry))
         return state
 
-    def bind(self, bind: Bind) -> Bound:
-        if bind.only_looks and bind.request not in self.keys:
-            return Bound(bind.question, b"", 0)
-        new = Bound(0, bind.input_hash, bind.generation, bind.request, self.world.now)
-        new = msgspec.structs.replace(new, load_id=bind.load_id)
-        first = self.keys.setdefault(bind.request, new)
-        self.world.reached["key bound elsewhere"] += first.generation != bind.generation
-        return msgspec.structs.replace(first, question=bind.question, new=first is new)
+    def bind(self, bind: Bind, recovered_at: float, awaited: set[str]) -> Bound | None:
+        journal = self.journal
+        journal.key_commits += 1
+        held = journal.keys.get(bind.request)
+        if self.lacks_logs(recovered_at, awaited) and not is_certain(held, recovered_at):
+            self.world.reached["key waits for a log"] += 1
+            return None
+        held = journal.keys[bind.request] = after_question(held, bind, EPOCH_S + self.world.now)
+        self.world.reached["key bound elsewhere"] += held.generation not in (0, bind.generation)
+        return msgspec.structs.replace(held, question=bind.question)
 
-    def restore(self, page: Restore) -> Restored:
-        missing = {key.request: key for key in page.keys[::-1] if key.request not in self.keys}
-        self.keys |= missing
-        self.world.reached["key given back"] += len(missing)
-        return Restored(len(missing))
+    def lacks_logs(self, recovered_at: float, gateways: set[str]) -> bool:
+        return any((recovered_at, name) not in self.journal.logs_sent for name in gateways)
+
+    def take_back(self, gateway: str, page: KeyPage) -> SendKeys | None:
+        journal = self.journal
+        journal.key_commits += 1
+        for key in page.keys:
+            self.world.reached["key given back"] += key.request not in journal.keys
+            journal.keys[key.request] = after_return(journal.keys.get(key.request), key)
+        if ends_whole_log(page):
+            journal.logs_sent |= {(page.recovered_at, gateway)}
+        return SendKeys(page.recovered_at) if page.keys else None
 
     def commit(self, commit: core.Commit) -> bool:
         journal = self.journal
@@ -130,7 +143,8 @@ class Loader(Process):
         self._store = store
         self._standby = Standby()
         self._links: dict[int, End] = {}
-        self._keepers: dict[str, int] = {}
+        self._asked_for: dict[tuple[End, str], float] = {}
+        """For each gateway's link, the last recovery for which its log was asked for."""
         site.network.listeners[name] = self, self._accept
         self.every(TICK_S, self._tick)
         self._stand()
@@ -175,7 +189,8 @@ class Loader(Process):
         unix_time = EPOCH_S + self.world.now
         self.core = core.Loader(self.machine, SIGNER, term, state, self.clock, unix_time)
         self.core.marks.chance = self.world.random
-        self._hold = Hold(lambda: state.gateways, lost=False)
+        self.core.counted("keys", journal.key_commits)
+        self._asked_for.clear()
 
     def _accept(self, end: End, hello: Hello) -> bool:
         leader = self.core
@@ -188,10 +203,12 @@ class Loader(Process):
         else:
             leader.node_connected(self.clock, link, hello)
             end.on_message = partial(self._from_node, leader, link, end, hello.name)
+            if hello.role == "gateway":
+                self._asked_for[end, hello.name] = 0
         return True
 
     def _disconnected(self, leader: core.Loader, link: int, hello: Hello) -> None:
-        del self._links[link]
+        self._asked_for.pop((self._links.pop(link), hello.name), None)
         leader.peer_closed(hello)
         leader.disconnected(self.clock, link)
 
@@ -201,39 +218,50 @@ class Loader(Process):
         link: int,
         end: End,
         name: str,
-        message: core.FromNode | Bind | Restore,
+        message: core.FromNode | Bind | KeyPage,
     ) -> None:
         if isinstance(message, Join):
             self._site.limits.node_joined(message.known)
             for notify in self._site.on_join:
                 notify()
         if isinstance(message, Bind):
-            self._bind(leader, end, name, message)
-        elif isinstance(message, Restore):
-            self._keepers[name] = link
-            self._hold.heard(self.clock, name, message)
-            if message.keys:
-                self._ask_store(partial(self._store.restore, message), end.send)
+            self._bind(leader, end, message)
+        elif isinstance(message, KeyPage):
+            self._use_keys(leader, end, partial(self._store.take_back, name, message))
         else:
             leader.node_said(self.clock, link, message)
             leader.check_invariants()
 
-    def _bind(self, leader: core.Loader, end: End, name: str, bind: Bind) -> None:
-        if leader is not self.core:
-            return
-        if self._hold.holds(self.clock):
-            self.after(TICK_S, partial(self._bind, leader, end, name, bind))
-        else:
-            self._ask_store(partial(self._store.bind, bind), partial(self._hand_out, end, name))
+    def _bind(self, leader: core.Loader, end: End, bind: Bind) -> None:
+        """A gateway repeats a question that gets no answer."""
+        state = leader.state
+        recovered_at = state.recoveries[-1].at if state.recoveries else 0
+        awaited = named_gateways(state.recoveries) & state.gateways.keys()
+        if leader.sure:
+            self._use_keys(leader, end, partial(self._store.bind, bind, recovered_at, awaited))
 
-    def _hand_out(self, end: End, gateway: str, bound: Bound) -> None:
-        ends = {name: self._links[n] for name, n in self._keepers.items() if n in self._links}
-        for name in copy_to(gateway, ends) if bound.generation else ():
-            ends[name].send(msgspec.structs.replace(bound, question=0))
-        end.send(bound)
+    def _use_keys(
+        self, leader: core.Loader, end: End, commit: Callable[[], Bound | SendKeys | None]
+    ) -> None:
+        def done(answer: Bound | SendKeys | None) -> None:
+            if leader is self.core:
+                leader.counted("keys", self._store.journal.key_commits)
+                if answer:
+                    end.send(answer)
+
+        self._ask_store(commit, done)
+
+    def _ask_for_logs(self, leader: core.Loader) -> None:
+        if leader.sure and leader.state.recoveries:
+            recovered_at = leader.state.recoveries[-1].at
+            for (end, name), asked_for in self._asked_for.items():
+                if asked_for != recovered_at and self._store.lacks_logs(recovered_at, {name}):
+                    self._asked_for[end, name] = recovered_at
+                    end.send(SendKeys(recovered_at))
 
     def _tick(self) -> None:
         if self.core:
+            self._ask_for_logs(self.core)
             self.core.tick(self.clock)
             self.core.check_invariants()
             self._obey(self.core)

@@ -1,0 +1,56 @@
+"""Makes a request of an arrival, whose `Idempotency-Key` may be the id of an earlier completion."""
+
+from random import Random
+
+from ringserve.api.errors import ApiError
+from ringserve.api.ids import ID_BYTES, NO_LOAD, CompletionId, key_nonce, parse_completion_id
+from ringserve.gateway.conversation import recognise
+from ringserve.gateway.requests import Arrival, Origin, Request
+
+
+def make_request(now: float, arrival: Arrival, random: Random) -> tuple[Request, ApiError | None]:
+    """Return the request, and its refusal if it cannot have the answer that it names."""
+    key = arrival.key
+    earlier = parse_completion_id(key) if key else None
+    if earlier:
+        # Safeguard: the usage key is the same for a resend
+        nonce = earlier.nonce
+    else:
+        nonce = key_nonce(arrival.tenant, key) if key else random.randbytes(ID_BYTES)
+    request = Request(
+        arrival,
+        now - arrival.waited_s,
+        recognise(arrival.tenant, arrival.ask),
+        nonce,
+        arrival.ask.body_hash(arrival.ask.input_hash(arrival.tenant)),
+        born=None,
+        must_bind=bool(key and not earlier),
+        # Safeguard: a completion id fixes the generation
+        fixed=earlier.generation if earlier else arrival.generation,
+        origin=Origin(earlier.load_id) if earlier else None,
+        token_at=now,
+    )
+    refusal = _refusal(request, earlier) if earlier else None
+    if earlier and not refusal:
+        # Safeguard: a resend by id has its first sending's birth
+        request.rename(earlier.input_hash, earlier.born)
+    return request, refusal
+
+
+def key_reused() -> ApiError:
+    return ApiError(
+        "idempotency_key_reused", "this Idempotency-Key was first used for a different request"
+    )
+
+
+def _refusal(request: Request, earlier: CompletionId) -> ApiError | None:
+    # Safeguard: a completion id's input
+    if not request.is_body_of(earlier.input_hash, earlier.born):
+        return key_reused()
+    if request.arrival.generation not in (None, earlier.generation):
+        text = f"this Idempotency-Key is the id of an answer by generation {earlier.generation}"
+        return ApiError("idempotency_key_reused", text)
+    if earlier.load_id == NO_LOAD:
+        text = "this completion id names no load, so the same answer cannot be promised"
+        return ApiError("generation_retired", text)
+    return None

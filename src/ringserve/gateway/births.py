@@ -1,0 +1,62 @@
+"""Gives each request its birth, and refuses a resend that the ledger could not tell from a new one.
+
+- A birth is a time on the cluster's clock. It is part of the request id, so a client that edits the
+  birth in a completion id only makes a new request, which is billed as one.
+- The ledger keeps the details of every request that was born since its horizon. So a resend that
+  is let through here is never billed twice.
+- An id or key from before births existed counts as born with its load.
+"""
+
+from ringserve.api.errors import ApiError
+from ringserve.gateway.requests import Request
+from ringserve.protocol.control import Load
+from ringserve.protocol.keys import birth_at
+from ringserve.protocol.usage import NEVER
+
+RECENT_S = 300.0
+"""The horizon is always further back than this, so such a birth need not wait to hear it."""
+AHEAD_S = 60.0
+"""How far the birth in a completion id may lie ahead of the clock. The ledger would keep the
+details of a later one for as long as its client liked."""
+
+
+class Births:
+    def __init__(self) -> None:
+        self.loader_clock = -NEVER, NEVER
+        """The least and the most by which the loader's Unix time is ahead of `now`."""
+        self.horizon: float | None = None
+        """None until the ledger has been heard."""
+
+    @property
+    def earliest(self) -> int:
+        """No new request is born before this, even if the clock has been set back."""
+        return birth_at(self.horizon or 0)
+
+    def arrived_at(self, request: Request) -> float:
+        """This machine's clock counts only as far as it agrees with the loader's."""
+        least, most = (request.arrived_at + ahead for ahead in self.loader_clock)
+        return min(max(request.arrival.unix_time, least), most)
+
+    def admit(self, request: Request, load: Load) -> bool:
+        """Whether the request may have a session now. Raise if waiting cannot help."""
+        arrived_at = self.arrived_at(request)
+        if request.born is None:
+            request.rename(request.input_hash, max(birth_at(arrived_at), self.earliest, 1))
+        if not request.arrival.key or request.made:
+            return True
+        born_at = request.born_at(load)
+        is_from_client = request.born and request.origin and not request.origin.bound_at
+        is_ahead = is_from_client and born_at > max(arrived_at, self.horizon or 0) + AHEAD_S
+        if self.horizon is None:
+            request.awaits_horizon = bool(is_ahead) or born_at < arrived_at - RECENT_S
+            return not request.awaits_horizon
+        request.awaits_horizon = False
+        # Safeguard: a resend is born since the horizon
+        if born_at < self.horizon:
+            text = "this request was first sent too long ago to be sent again; use a new key"
+            raise ApiError("resend_expired", text)
+        # Safeguard: an id is not born in the future
+        if is_ahead:
+            text = "this completion id is dated after the cluster's clock; use a new key"
+            raise ApiError("resend_expired", text)
+        return True

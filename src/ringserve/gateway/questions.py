@@ -1,0 +1,48 @@
+"""A gateway's unanswered questions to the store of idempotency keys."""
+
+from random import Random
+
+from ringserve.gateway.births import Births
+from ringserve.gateway.instructions import Instruction, ToLoader
+from ringserve.gateway.requests import Request
+from ringserve.protocol.control import Bind
+
+ASK_AGAIN_S = 1.0
+
+
+class Questions:
+    """A request has one at a time: first a lookup, and a binding before its first token."""
+
+    def __init__(self, births: Births, random: Random, out: list[Instruction]) -> None:
+        self._births = births
+        self._random = random
+        self._out = out
+        self._asking: dict[int, Request] = {}
+
+    def begin(self, now: float, request: Request) -> None:
+        request.question = self._random.randrange(1, 1 << 63)
+        request.asked_at = now
+        self._asking[request.question] = request
+        self._ask(request)
+
+    def end(self, question: int) -> Request | None:
+        """Stop asking, and return the request that asked, if any still did."""
+        if request := self._asking.pop(question, None):
+            request.question = 0
+        return request
+
+    def ask_again(self, now: float, older_than_s: float = ASK_AGAIN_S) -> None:
+        for request in self._asking.values():
+            if now - request.asked_at >= older_than_s:
+                self._ask(request)
+
+    def check_invariants(self) -> None:
+        assert all(question == each.question for question, each in self._asking.items())
+
+    def _ask(self, request: Request) -> None:
+        load = request.draft.generation.load if request.draft else request.looking
+        assert load
+        key = request.question, request.nonce, request.input_hash, load.generation, load.load_id
+        only_looks = bool(request.looking)
+        born = self._births.earliest if only_looks else request.born or 0
+        self._out.append(ToLoader(Bind(*key, only_looks, born)))
