@@ -223,8 +223,7 @@ class Gateway:
 
     def heard_horizon(self, horizon: float) -> None:
         """From now on, no resend that was born before this Unix time gets a session."""
-        births = self.answers.births
-        births.horizon = max(births.horizon or 0, horizon)
+        self.answers.births.horizon = horizon
 
     def tokenizer_loaded(self, now: float, load: Load, result: Tokenizer | str) -> None:
         """Take a load's tokenizer, or the reason why there is none."""
