@@ -18,6 +18,7 @@ from ringserve.api.reading import Reader, Style
 from ringserve.api.thinking import Thinking
 from ringserve.api.tool_calls import Calling
 from ringserve.backends.llama.matcher import compiled
+from ringserve.backends.llama.vocabulary import THINK_TAGS
 from ringserve.cli.reference import answer
 from tests.api.turns import OPENING, THINKS, choice, scripted, tools
 
@@ -95,7 +96,7 @@ def test_a_grammar_holds_just_the_calls_that_are_returned(call_format, opened, t
 
 
 @pytest.mark.parametrize("special", [False, True])
-@pytest.mark.parametrize("tags", TAGS)
+@pytest.mark.parametrize("tags", THINK_TAGS)
 def test_thinking_comes_back_apart_also_if_its_tags_are_special_tokens(tmp_path, tags, special):
     script = ["<:>", tags[0], "perhaps 7", tags[1], "12"]
     model, whole = scripted(tmp_path, script, special=tags * special), "".join(script[1:])
@@ -114,19 +115,21 @@ def test_thinking_comes_back_apart_also_if_its_tags_are_special_tokens(tmp_path,
 def test_thinking_that_the_prompt_opened_comes_back_apart(tmp_path):
     model = scripted(tmp_path, ["<think>", "Hm.", "</think>", "12"], template=THINKS)
     said = choice(model)["message"]
-    assert (said["reasoning"], said["content"]) == ("Hm.", "12")
+    assert (said.get("reasoning"), said["content"]) == ("Hm.", "12")
     cut = choice(model, max_tokens=1)
     assert (cut["message"]["reasoning"], cut["message"]["content"]) == ("Hm.", "")
     assert cut["finish_reason"] == "length"
 
 
 @pytest.mark.parametrize("strict", [False, True])
-@pytest.mark.parametrize("special", [(), TAGS[0]])
-@pytest.mark.parametrize("template", [None, THINKS])
-def test_a_draft_in_the_thinking_is_not_the_call(tmp_path, template, special, strict):
+@pytest.mark.parametrize("special", [False, True])
+@pytest.mark.parametrize("opened", [False, True])
+@pytest.mark.parametrize("tags", [THINK_TAGS[1], THINK_TAGS[-1]])
+def test_a_draft_in_the_thinking_is_not_the_call(tmp_path, tags, opened, special, strict):
     call = f'{OPENING}{{"city": "Oslo"}}}}</tool_call>'
-    script = ["<asked>", "<think>", DRAFT, "</think>", call]
-    model = scripted(tmp_path, script, template=template, special=special)
+    script = ["<asked>", tags[0], DRAFT, tags[1], call]
+    template = THINKS.replace("<think>", tags[0]) if opened else None
+    model = scripted(tmp_path, script, template=template, special=tags * special)
     found = choice(model, tools=tools(strict=strict), parallel_tool_calls=False)
     [made] = found["message"]["tool_calls"]
     assert made["function"]["arguments"] == '{"city": "Oslo"}'

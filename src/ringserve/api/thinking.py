@@ -31,6 +31,7 @@ def thinking_after(prompt: TokenIds, features: Features | None, shown: Shown = "
     """How to read the answer to this chat."""
     tags = getattr(features, "think_tags", (THINK, THOUGHT))  # A plug-in need not name any.
     ending = features.decode(prompt[-16:].tolist()) if features else ""
+    # Safeguard: a prompt can open thinking
     return Thinking(tags, ending.rstrip().endswith(tags[0]), shown)
 
 
@@ -60,6 +61,7 @@ class ThoughtParser:
     def _at_start(self, text: str, last: bool) -> tuple[str, str]:
         opener, begun = self._tags[0], text.lstrip(_SPACE)
         self._held = ""
+        # Safeguard: only a tag that comes first opens thinking
         if begun.startswith(opener):
             self._place, self._after_tag = "inside", True
             space, _, rest = text.partition(opener)

@@ -48,8 +48,17 @@ _KNOWN = frozenset(
 )
 """Settings that are read here, or with which `transformers` gives the same ids."""
 _AS_WRITTEN = ("TokenizersBackend", "PreTrainedTokenizer")
-_BRACKETED = "[THINK]", "[/THINK]"
-"""The thinking tags of Mistral's models."""
+THINK_TAGS = (
+    ("[THINK]", "[/THINK]"),
+    (THINK, THOUGHT),
+    ("<thinking>", "</thinking>"),
+    ("<thought>", "</thought>"),
+    ("<reasoning>", "</reasoning>"),
+    ("<seed:think>", "</seed:think>"),
+    ("<|START_THINKING|>", "<|END_THINKING|>"),
+    ("<|begin_of_thought|>", "<|end_of_thought|>"),
+)
+"""A model's are the first whose opening tag is one of its added tokens, or else the usual ones."""
 _END_OF_TEXT = "<|endoftext|>"
 _REBUILT = {
     "LlamaTokenizer": {"unk_token": "<unk>", "bos_token": "<s>", "eos_token": "</s>"},
@@ -83,8 +92,8 @@ class Vocabulary:
         if not self._byte_level and '"▁"' not in decoder:
             raise self._error(TOKENIZER, f"the decoder {decoder} is not supported")
         self.end_tokens = self._end_tokens()
-        has_brackets = self.tokenizer.token_to_id(_BRACKETED[0]) in self.added
-        self.think_tags = _BRACKETED if has_brackets else (THINK, THOUGHT)
+        names = {added.content for added in self.added.values()}
+        self.think_tags = next((tags for tags in THINK_TAGS if tags[0] in names), (THINK, THOUGHT))
 
     def texts(self) -> list[bytes]:
         """Return each id's bytes.
