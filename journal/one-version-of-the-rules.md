@@ -4,7 +4,7 @@
 
 A generation's answers must not change, so 0.7.0 kept five versions of its grammars, prompts and rotary
 rates, in over 30 branches. Old grammars let invalid text through, so their answers were checked a second
-time at the gateway, and could end in `model_error`. Four known issues mentioned an earlier release.
+time at the gateway, and could end in `model_error`. Four known issues about answers mentioned an earlier release.
 The version hid in three places: the arithmetic's text, a suffix on the digest of `config.json`, and a
 suffix on a plug-in's arithmetic.
 
