@@ -102,7 +102,7 @@ def test_a_last_load_converges_and_every_request_is_answered(seed):
     settled = world.load(last, force=True)
     assert settled == op.Settled(world.core.state.highest_generation)
     world.run(1)
-    saved = world.core.state.newest.load.plan
+    saved = world.core.state.live[settled.generation].load.plan
     assert world.placed() == placement(settled.generation, saved)
     for ring, placed in zip(last.rings, saved.rings, strict=True):
         for old, new in ring.substitutions(placed.stage_hosts).items():

@@ -33,11 +33,9 @@ def previous(world):
 
 
 def roll_back(world, which="previous", old_hosts=False):
-    """As the command does."""
-    earlier = world.ask(op.GetLoad(which)).load
-    today = world.ask(op.GetLoad("today")).load.plan
-    new = earlier.plan if old_hosts else on_todays_rings(earlier.plan, today)
-    return begin(world, new, force=True, rolls_back=earlier.generation)
+    saved = world.roll_back(0 if which == "previous" else which, old_hosts=old_hosts)
+    world.run(2)
+    return saved
 
 
 def serving(world):

@@ -7,6 +7,7 @@ from random import Random
 import msgspec
 
 from ringserve import __version__
+from ringserve.backends.features import RULES
 from ringserve.backends.interface import Pin
 from ringserve.health.links import links
 from ringserve.loader.core import TICK_S, Close, Commit, Loader
@@ -23,7 +24,7 @@ from ringserve.protocol.marks import Mark, next_term
 from ringserve.protocol.sessions import RingReport
 
 UNIX_TIME = 1_800_000_000
-PIN = Pin("fake", "1", 12, 8, {}, can_slow=True)
+PIN = Pin("fake", "1", 12, 8, {}, can_slow=True, rules=RULES)
 
 
 def plan(model="a", rings=None, standby="", **reload):
@@ -416,6 +417,9 @@ class World:
         saved = self.save(plan, **options)
         failed = isinstance(saved, operator.Failure)
         return saved if failed else self.ask(operator.Wait(saved.generation))
+
+    def roll_back(self, generation=0, **options):
+        return self.ask(operator.Rollback(next(self._numbers), generation, **options))
 
     def status(self):
         return self.ask(operator.GetStatus())

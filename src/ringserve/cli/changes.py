@@ -7,13 +7,14 @@ from typing import Literal, TypedDict
 
 from ringserve.backends.interface import Pin
 from ringserve.cli import options
-from ringserve.cli.client import Client, whoami
+from ringserve.cli.client import Client, RefusedError, whoami
 from ringserve.cli.terminal import listed, say, show_result
 from ringserve.errors import RingserveError
 from ringserve.plan.diff import on_running_hosts
 from ringserve.plan.file import read_plan
 from ringserve.plan.parse import DAY_S
 from ringserve.plan.schema import Plan
+from ringserve.protocol.control import Load
 from ringserve.protocol.operator import (
     Fetched,
     GetHistory,
@@ -44,7 +45,7 @@ def add_change(parser: argparse.ArgumentParser) -> None:
         "--if-generation",
         type=generation,
         metavar="N",
-        help="refuse unless N is the newest live generation (0: none is live)",
+        help="refuse unless N is the model's newest live generation (0: none is live)",
     )
 
 
@@ -71,6 +72,19 @@ def add_plan(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="use the hosts that the rings run on now, after any moves, in place of the plan's",
     )
+    sharing = parser.add_mutually_exclusive_group()
+    sharing.add_argument(
+        "--beside", action="store_true", help="serve it on hosts that another model uses too"
+    )
+    sharing.add_argument(
+        "--replace", action="store_true", help="a new name takes the place of the running model"
+    )
+
+
+def add_model(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--model", default="", metavar="NAME", help="which model, once several are live"
+    )
 
 
 def given_plan(
@@ -80,15 +94,21 @@ def given_plan(
     if args.keep_hosts:
         client = Client(args.cluster, patient=patient)
         # An amendment changes the newest load, which may be a canary on hosts of its own.
-        plan = on_running_hosts(plan, running_plan(client, "newest" if amends else "today"))
+        load = running_load(client, plan, "newest" if amends else "today", replace=args.replace)
+        if load is None:
+            raise RingserveError(f"{plan.name} has not been loaded, so there are no hosts to keep")
+        plan = on_running_hosts(plan, load.plan)
     return plan, pin
 
 
-def running_plan(client: Client, which: Literal["newest", "today"] = "today") -> Plan:
-    load = client.call(GetLoad(which), Fetched).load
-    if load is None:
-        raise RingserveError("nothing has been loaded, so there are no hosts to keep")
-    return load.plan
+def running_load(
+    client: Client, plan: Plan, which: Literal["newest", "today"], *, replace: bool
+) -> Load | None:
+    """Of the plan's model, or else of the only one, if the plan is to replace that."""
+    fetched = client.call(GetLoad(which, plan.name), Fetched)
+    if fetched.load is None and replace and len(fetched.models) == 1:
+        fetched = client.call(GetLoad(which, fetched.models[0]), Fetched)
+    return fetched.load
 
 
 def add_no_wait(parser: argparse.ArgumentParser) -> None:
@@ -99,6 +119,7 @@ def add_held(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "generation", type=generation, nargs="?", help="default: the load that is held"
     )
+    add_model(parser)
 
 
 def generation(text: str) -> int:
@@ -143,19 +164,30 @@ def new_save(
     force: bool = False,
     share: float | None = None,
 ) -> Save:
-    load_id = 1 + secrets.randbelow(2**63 - 1)
-    return Save(load_id, plan, pin, force, share, client.highest_generation + 1, **signed)
+    return Save(new_load_id(), plan, pin, force, share, client.highest_generation + 1, **signed)
+
+
+def new_load_id() -> int:
+    return 1 + secrets.randbelow(2**63 - 1)
 
 
 def held_generation(client: Client, args: argparse.Namespace, action: str) -> int:
     """The load that is held, or else the one to which `action` was the last thing done."""
     if args.generation is not None:
         return int(args.generation)
-    load = client.call(GetLoad("newest"), Fetched).load
+    fetched = client.call(GetLoad("newest", args.model), Fetched)
+    load = fetched.load
+    if args.model not in fetched.models and (args.model or len(fetched.models) > 1) and not load:
+        raise RingserveError(
+            f"name a live model with --model: {listed(fetched.models) or 'none is'}"
+        )
     if load and load.share is not None:
         return load.generation
-    events = client.call(GetHistory(), History).events
-    steps = [event for event in events if event.action in ("load", "promote", "abort", "unload")]
+    history = client.call(GetHistory(), History)
+    model = load.plan.name if load else args.model
+    own = {row.generation for row in history.loads if model in ("", row.name)}
+    actions = "load", "promote", "abort", "unload"
+    steps = [each for each in history.events if each.action in actions and each.generation in own]
     if steps and steps[-1].action == action and steps[-1].generation:
         return steps[-1].generation
     raise RingserveError("no load is held; `ringserve load PLAN --hold 5%` starts a canary")
@@ -179,6 +211,12 @@ def see_through(client: Client, args: argparse.Namespace, saved: Saved, done: st
     except KeyboardInterrupt:
         say(f"stopped waiting, but {name} goes on: `ringserve status` follows it")
         raise
+    except RefusedError as error:
+        if not error.restores:
+            raise
+        say(f"{error}; what served before is being put back")
+        outcome = _follow_way_back(client, args, error.restores)
+        raise RingserveError(f"{error}; {outcome}") from error
     lines = [f"{name} is serving"]
     if settled.held:
         result["held"] = True
@@ -194,6 +232,20 @@ def see_through(client: Client, args: argparse.Namespace, saved: Saved, done: st
     if notes := saved.notes + settled.notes:
         result["notes"] = notes
     show_result(args.json, result, *lines, *notes, *_unconfirmed(settled.unconfirmed_hosts))
+
+
+def _follow_way_back(client: Client, args: argparse.Namespace, generation: int) -> str:
+    try:
+        client.call(Wait(generation, goes_back=True), Settled)
+    except RingserveError as error:
+        return f"loading the old weights again failed too: {error}"
+    args.known_so_far["restored_as"] = generation
+    load = client.call(GetLoad(generation), Fetched).load
+    if load and load.rolls_back and generation > args.known_so_far["generation"]:
+        return (
+            f"the weights of generation {load.rolls_back} serve again, as generation {generation}"
+        )
+    return f"generation {generation} serves as before"
 
 
 def show_unloaded(args: argparse.Namespace, unloaded: Unloaded) -> None:

@@ -16,7 +16,7 @@ from ringserve.cluster import SETTINGS_FILE
 from ringserve.errors import RingserveError
 from ringserve.plan import diff
 from ringserve.plan.schema import Plan
-from ringserve.protocol.operator import CheckHosts, Fetched, GetLoad, HostsChecked
+from ringserve.protocol.operator import CheckHosts, HostsChecked
 
 MAX_ROWS = 24
 OVERLAP_FITS = 'Every host has the memory for strategy = "overlap", which has no outage.'
@@ -52,8 +52,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> None:
     plan, pin = changes.given_plan(args)
-    checked = Client(args.cluster).call(CheckHosts(plan, pin), HostsChecked) if args.hosts else None
-    comparison = _compare(args.cluster, plan, pin)
+    check = CheckHosts(plan, pin, args.beside, args.replace)
+    checked = Client(args.cluster).call(check, HostsChecked) if args.hosts else None
+    comparison = _compare(args.cluster, plan, pin, replace=args.replace)
     stages = [
         {"ring": ring.name, "index": index, "host": stage.host, "layers": stage.layers_text}
         | ({"device": stage.device} if stage.device else {})
@@ -135,7 +136,7 @@ def _shortfall(needs: dict[str, memory.Need], plan: Plan, comparison: Comparison
     return f"with full caches, {listed(short)}: {cures}" if short else ""
 
 
-def _compare(folder: Path, plan: Plan, pin: Pin) -> Comparison:
+def _compare(folder: Path, plan: Plan, pin: Pin, *, replace: bool) -> Comparison:
     if not (folder / SETTINGS_FILE).exists():
         return Comparison(f"There is no cluster at {folder} to compare it with.")
     try:
@@ -143,11 +144,11 @@ def _compare(folder: Path, plan: Plan, pin: Pin) -> Comparison:
     except RingserveError as error:  # A host's folder has no operator's credential.
         return Comparison(f"Not compared with the running plan: {error}", outage=None)
     try:
-        load = client.call(GetLoad("newest"), Fetched).load
+        load = changes.running_load(client, plan, "newest", replace=replace)
     except NoLoaderError as error:
         return Comparison(f"Not compared with the running plan: {error}", outage=None)
     if load is None:
-        return Comparison("Nothing is loaded now.")
+        return Comparison(f"Nothing is loaded as {plan.name} now.")
     differences = list(diff.differences(load.plan, load.pin, plan, pin))
     if not differences:
         summary = f"It is the same as generation {load.generation}, which `load` would join."

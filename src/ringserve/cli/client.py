@@ -45,6 +45,14 @@ T = TypeVar("T")
 _DECODER = msgspec.msgpack.Decoder(LoaderToOperator)
 
 
+class RefusedError(RingserveError):
+    """The loader has answered with a failure."""
+
+    def __init__(self, failure: Failure) -> None:
+        super().__init__(failure.message)
+        self.restores = failure.restores
+
+
 class NoLoaderError(RingserveError):
     """No loader answered in time."""
 
@@ -108,7 +116,7 @@ class Client:
             if self._patient:
                 give_up_at = clock.now() + PATIENCE_S
         if isinstance(reply, Failure):
-            raise RingserveError(reply.message)
+            raise RefusedError(reply)
         if isinstance(reply, Saved | Status):
             self._note(reply.generation if isinstance(reply, Saved) else reply.highest_generation)
         if not isinstance(reply, answer):

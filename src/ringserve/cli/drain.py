@@ -20,6 +20,7 @@ def add_targets(parser: argparse.ArgumentParser) -> None:
             metavar="A,B",
             help=f"these {kind}s",
         )
+    changes.add_model(parser)
     changes.add_change(parser)
 
 
@@ -38,5 +39,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    request = Drain(tuple(args.hosts), tuple(args.rings), args.force, **changes.signature(args))
+    signed = changes.signature(args)
+    request = Drain(tuple(args.hosts), tuple(args.rings), args.force, args.model, **signed)
     send(args, request, "drained and idle")

@@ -2,12 +2,12 @@
 
 import argparse
 
+from msgspec.structs import replace
+
 from ringserve.cli import changes
 from ringserve.cli.client import Client
-from ringserve.cli.terminal import say
-from ringserve.errors import OptionError, RingserveError
-from ringserve.protocol.control import BY_LOADER, Load
-from ringserve.protocol.operator import Amend, Fetched, GetLoad, Saved, Settled, Wait
+from ringserve.errors import OptionError
+from ringserve.protocol.operator import Amend, Saved
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -37,34 +37,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> None:
     if args.amend and args.hold is not None:
         raise OptionError("--amend makes no new generation, so there is none to --hold")
+    if args.replace and (args.amend or args.hold is not None):
+        raise OptionError("--replace gives a model another name, which takes a plain load")
     plan, pin = changes.given_plan(args, patient=True, amends=args.amend)
     client = Client(args.cluster, patient=True)
     signed = changes.signature(args)
     if args.amend:
-        saved = client.call(Amend(plan, pin, not args.no_wait, **signed), Saved)
+        saved = client.call(Amend(plan, pin, not args.no_wait, args.beside, **signed), Saved)
         done = "is amended"
     else:
         save = changes.new_save(client, plan, pin, signed, force=args.force, share=args.hold)
-        saved = client.call(save, Saved)
+        saved = client.call(replace(save, beside=args.beside, replaces=args.replace), Saved)
         done = "is saved"
     if saved.joined:
         done = "already has this plan and these weights"
-    try:
-        changes.see_through(client, args, saved, done)
-    except RingserveError as error:
-        newest = client.call(GetLoad("newest"), Fetched).load
-        if not newest or newest.by != BY_LOADER or newest.generation <= saved.generation:
-            raise
-        say(f"{error}; a swap had stopped the generation before it, which is loaded again")
-        raise RingserveError(f"{error}; {_follow_restoration(client, args, newest)}") from error
-
-
-def _follow_restoration(client: Client, args: argparse.Namespace, load: Load) -> str:
-    try:
-        client.call(Wait(load.generation), Settled)
-    except RingserveError as error:
-        return f"loading the old weights again failed too: {error}"
-    args.known_so_far["restored_as"] = load.generation
-    return (
-        f"the weights of generation {load.rolls_back} serve again, as generation {load.generation}"
-    )
+    changes.see_through(client, args, saved, done)

@@ -14,6 +14,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=changes.percent,
         help="keep it held, with this share of new conversations, such as 25%%",
     )
+    parser.add_argument(
+        "--force", action="store_true", help="even if it has fewer rings than serve now"
+    )
     changes.add_no_wait(parser)
     changes.add_change(parser)
 
@@ -23,7 +26,7 @@ def run(args: argparse.Namespace) -> None:
     generation = changes.held_generation(client, args, "promote")
     signed = changes.signature(args)
     if args.share is None:
-        saved = client.call(Promote(generation, **signed), Saved)
+        saved = client.call(Promote(generation, args.force, **signed), Saved)
         done = "is promoted"
     else:
         saved = client.call(Share(generation, args.share, **signed), Saved)

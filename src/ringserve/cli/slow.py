@@ -14,11 +14,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--stage", type=options.whole_number(0, 2**31), required=True, help="its index, from 0"
     )
     parser.add_argument("--factor", type=float, required=True, help="1 undoes a slowdown")
+    changes.add_model(parser)
     changes.add_change(parser)
 
 
 def run(args: argparse.Namespace) -> None:
-    request = Slow(args.ring, args.stage, args.factor, **changes.signature(args))
+    request = Slow(args.ring, args.stage, args.factor, args.model, **changes.signature(args))
     note = Client(args.cluster).call(request, Done).note
     speed = "at its own speed" if args.factor == 1 else f"{args.factor:g} times slower"
     show_result(

@@ -9,5 +9,5 @@ add_arguments = drain.add_targets
 
 
 def run(args: argparse.Namespace) -> None:
-    request = Undrain(tuple(args.hosts), tuple(args.rings), **changes.signature(args))
+    request = Undrain(tuple(args.hosts), tuple(args.rings), args.model, **changes.signature(args))
     drain.send(args, request, "back in service")

@@ -1,32 +1,42 @@
-"""Makes the journal's live loads those of one gateway's assignment."""
+"""The loader's `Standing` in a gateway's assignment, and its way back into a recovered journal."""
 
+import zlib
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from ringserve.loader import intent as intents
 from ringserve.loader import records
+from ringserve.loader.intent import Intent
 from ringserve.loader.journal import Journal
-from ringserve.protocol.control import Assignment, RingState
+from ringserve.loader.live import Standing
+from ringserve.protocol.control import Assignment
+
+
+def packed(standing: Standing) -> bytes:
+    return zlib.compress(msgpack.encode(standing), 1)
 
 
 def adopt(journal: Journal, known: Assignment) -> None:
     """The journal already has the assignment's tombstones, and has retired all other loads."""
     state = journal.state
-    journal.rest(known.rest_orders)
-    floor = max((each.load.generation + 1 for each in known.loads if each.rolled_back), default=0)
-    if floor > state.rollback:
-        journal.write(records.TookOver(floor, rollback=True))
-    for assigned in known.loads:
-        load = assigned.load
-        held = state.live.get(load.generation)
-        if held and held.load.load_id != load.load_id:
-            journal.retire_generations(load.generation, load.generation)
-        if state.tombstones.covers_generation(load.generation):
-            continue
-        journal.write(records.LoadSaved(load, assigned.ring_names))
-        rings = state.live[load.generation].rings
-        for ring in load.plan.rings:
-            if load.placements.get(ring.name):
-                journal.retire_placements(load.ring_id(ring.name), ring.stage_hosts)
-        for step in RingState.PLACING, RingState.SERVING, RingState.DRAINING:
-            journal.move((rings[name] for name, at in assigned.states.items() if at >= step), step)
-        if assigned.completion:
-            journal.write(records.LoadCompleted(load.generation, assigned.completion))
-        if assigned.took_over:
-            journal.write(records.TookOver(load.generation))
+    standing = msgpack.decode(zlib.decompress(known.standing), type=Standing)
+    wishes = dict(standing.intents)
+    for live in standing.live:
+        held = state.live.get(live.generation)
+        if held and held.load.load_id != live.load.load_id:
+            journal.retire_generations(live.generation, live.generation)
+        # The gateway did not hear why it was retired, and that may have been an unload.
+        if state.tombstones.covers_generation(live.generation) and live.lineage in wishes:
+            wishes[live.lineage] = intents.unload(wishes[live.lineage], live.generation)
+    journal.write(records.Adopted(replace(standing, intents=wishes)))
+
+
+def drop_doubts(journal: Journal, *, start_empty: bool) -> None:
+    """What was lost may have rejected the earlier weights, or have ended a move."""
+    for lineage, intent in list(journal.state.intents.items()):
+        kept = Intent(floor=intent.floor) if start_empty else replace(intent, previous=0)
+        journal.intend(lineage, kept)
+    for ring in [ring for ring in journal.state.rings() if ring.move]:
+        why = "the store was recovered"
+        journal.write(records.MoveCalledOff(ring.id.generation, ring.id.ring, why))

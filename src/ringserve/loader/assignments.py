@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
-from ringserve.loader import runs, staging
-from ringserve.loader.records import NodeRole
-from ringserve.loader.state import LiveLoad, LiveRing, State
+from ringserve.loader import adoption, models, runs, staging
+from ringserve.loader.live import LiveLoad, LiveRing, NodeRole
+from ringserve.loader.state import State
 from ringserve.protocol.control import AssignedLoad, Assignment, RingState
 from ringserve.protocol.fence import Tombstones
 
@@ -42,7 +42,9 @@ class Assignments:
         heads += (ring.outgoing.ring.head for ring in rings if ring.outgoing)
         assignment = self._assignment(rings, heads, state.tombstones, None)
         assignment = replace(assignment, gateways=(*state.gateways,), agents=(*state.agents,))
-        return replace(assignment, rest_orders=tuple(state.rest_orders.values()))
+        return replace(
+            assignment, models=_models(state), standing=adoption.packed(state.standing())
+        )
 
     def _agent(self, host: str) -> Assignment:
         state = self._state
@@ -61,7 +63,7 @@ class Assignments:
             (slowed.ring, slowed.stage, slowed.factor)
             for slowed in state.slowdowns.values()
             if host in slowed.hosts
-            or (not slowed.hosts and any(ring.id.ring == slowed.ring for ring in rings))
+            or (not slowed.hosts and any(ring.name == slowed.ring for ring in rings))
         )
         return replace(assignment, slowdowns=slowdowns)
 
@@ -90,16 +92,15 @@ class Assignments:
                 resting = (r.id.ring for r in own if state.rests(r))
                 assigned = _assigned(live, own, frozenset(resting))
                 outgoing = {ring.id.ring: ring.outgoing.ring for ring in own if ring.outgoing}
-                rolled_back = generation < state.rollback
+                rolled_back = generation < state.intent(live).floor
                 assigned = replace(assigned, outgoing=outgoing, rolled_back=rolled_back)
                 if agent:
                     incoming = {ring.id.ring: to for ring in own if (to := ring.incoming)}
                     mirrors = {ring.id.ring: at for ring in own if (at := self._mirror(ring))}
                     assigned = replace(assigned, incoming=incoming, mirrors=mirrors)
                 else:
-                    on_trial = frozenset(ring.id.ring for ring in own if live.on_trial(ring))
-                    assigned = replace(assigned, on_trial=on_trial, took_over=live.took_over)
-                    assigned = replace(assigned, completion=live.completion)
+                    on_trial = frozenset(ring.id.ring for ring in own if state.on_trial(ring))
+                    assigned = replace(assigned, on_trial=on_trial)
                 loads.append(assigned)
         addresses = {host: at for host in hosts if (at := state.agents.get(host))}
         numbers = self._term, state.sequence, state.highest_generation
@@ -110,14 +111,22 @@ class Assignments:
 def _assigned(live: LiveLoad, rings: list[LiveRing], resting: frozenset[str]) -> AssignedLoad:
     plan = replace(live.load.plan, rings=tuple(ring.ring for ring in rings))
     states = {ring.id.ring: ring.state for ring in rings}
-    load = replace(live.load, plan=plan)
-    return AssignedLoad(load, states, live.ring_names, resting)
+    placements = {ring.id.ring: ring.id.placement for ring in rings if ring.id.placement}
+    load = replace(live.load, plan=plan, placements=placements)
+    return AssignedLoad(load, states, tuple(ring.id.ring for ring in live.planned()), resting)
+
+
+def _models(state: State) -> tuple[str, ...]:
+    """While one name replaces another, a request with no name gets the one that has settled."""
+    settled = {intent.good.plan.name for intent in state.intents.values() if intent.good}
+    names = models.live(state)
+    return tuple(sorted(names, key=lambda name: (names[name], name not in settled)))
 
 
 def slot_host(ring: LiveRing, name: str, index: int) -> str | None:
     """The host of that device slot, if it is one of this ring's."""
     stages = ring.ring.stages
-    return stages[index].host if ring.id.ring == name and 0 <= index < len(stages) else None
+    return stages[index].host if ring.name == name and 0 <= index < len(stages) else None
 
 
 def differs(old: Assignment | None, new: Assignment) -> bool:

@@ -18,6 +18,7 @@ import msgspec
 
 from ringserve.errors import RingserveError
 from ringserve.loader import (
+    amendments,
     drains,
     loads,
     maintenance,
@@ -26,7 +27,6 @@ from ringserve.loader import (
     placements,
     records,
     recovery,
-    restoration,
     retirement,
     rollout,
     runs,
@@ -106,6 +106,8 @@ class _Request:
     told_at: float
     begun: bool = False
     """Its change is made once. Two open requests could otherwise undo each other for ever."""
+    amended: int = 0
+    """The generation of an amendment, since another load may come while it waits."""
     answered: bool = False
 
 
@@ -143,7 +145,6 @@ class Loader:
         """The mark of the last commit."""
         self._mark = Mark(0, 0)
         self._shown_marks = False
-        self._restoring = False
         self._assigned = 0
         self._review_gap_s = 0.0
         self._unsnapshotted = replayed
@@ -409,11 +410,14 @@ class Loader:
         review = self._review
         retirement.confirm(review)
         drains.note_absences(review)
+        drains.note_idle_rings(review)
         moves.advance(review)
-        self._outlooks = rollout.advance(review)
-        retirement.end_drains(review)
-        self._restoring = restoration.advance(review)
+        self._reconcile()
+        reconciled = self.state.sequence
         self._answer_requests()
+        # Safeguard: no node hears of an intent that the reconciler has not seen
+        if self.state.sequence != reconciled:
+            self._reconcile()
         recovery.renumber_moves(review)
         runs.follow_rings(self._journal, self.fleet)
         nodes = self.fleet.joined()
@@ -430,6 +434,10 @@ class Loader:
                 current = control.Current(node.asked_at, rings, unix_time, mark)
                 review.messages.append((node.link, current))
                 node.asked_at = None
+
+    def _reconcile(self) -> None:
+        self._outlooks = rollout.advance(self._review)
+        retirement.end_drains(self._review)
 
     def _hold(self) -> None:
         """Command nothing. Retirements still go out, since they are true on any store."""
@@ -487,14 +495,16 @@ class Loader:
         begun = request.begun or change_id in self.state.changes
         if not (self.sure or isinstance(message, _READS | _OF_RECOVERY)):
             return self._handle_unsure(message)
+        amended = request.amended or self.state.changes.get(change_id, 0)
         if isinstance(message, operator.Amend) and not begun:
-            progress = loads.verify_folder(self._review, message, link)
-            if progress:
+            if progress := amendments.verify_folder(self._review, message, link):
                 return progress
+            amended = amendments.amended(self.state, message.plan).generation
+        request.amended = amended
         reply = self._handle(link, message, begun)
         request.begun = True
         if change_id and not begun:
-            self._journal.write(records.ChangeBegan(change_id))
+            self._journal.write(records.ChangeBegan(change_id, amended))
         return reply
 
     def _handle_unsure(self, request: OperatorToLoader) -> LoaderToOperator:
@@ -520,13 +530,15 @@ class Loader:
         review = self._review
         match request:
             case operator.Save():
-                return loads.save(review, request)
+                return loads.save(review, request, link)
+            case operator.Rollback():
+                return loads.roll_back(review, request)
             case operator.Amend():
-                return loads.amend(review, request, begun)
+                return amendments.amend(review, request, self._requests[link].amended, begun)
             case operator.Replace():
                 return placements.replace_host(review, request, link, begun)
             case operator.Wait():
-                return self._wait(request.generation)
+                return loads.wait(review, request, self._outlooks)
             case operator.Share():
                 return loads.share(review, request, begun)
             case operator.Promote():
@@ -536,7 +548,7 @@ class Loader:
             case operator.Unload():
                 return loads.unload(review, request)
             case operator.GetLoad():
-                return loads.fetch(review, request)
+                return loads.fetch(review.state, request)
             case operator.Drain():
                 return maintenance.drain(review, request, link, begun)
             case operator.Undrain():
@@ -559,28 +571,3 @@ class Loader:
                 return summary.history(review.state)
             case _:
                 assert_never(request)
-
-    def _wait(self, generation: int) -> LoaderToOperator:
-        state = self._review.state
-        live = state.live.get(generation)
-        past = state.past.get(generation)
-        kept = state.load(generation)
-        outlook = self._outlooks.get(generation)
-        if live and outlook and not state.stopped(live):
-            if outlook.error:
-                return Failure(f"generation {generation}: {outlook.error}")
-            return outlook.settled or Progress(outlook.progress)
-        if kept.settled if kept else past and past.row.complete:
-            return operator.Settled(generation)
-        if live and not state.stopped(live):
-            # No rollout moves a load while a newer one is there to replace it.
-            if newer := [g for g in self._outlooks if g > generation]:
-                return Failure(f"generation {generation} was superseded by generation {min(newer)}")
-            return Progress("")
-        hosts = [host for host, left in state.leftovers.items() if generation in left]
-        stopping = any(host in self.fleet.agents for host in hosts)
-        if stopping and self._review.waited("failed", generation) < loads.UNLOAD_WAIT_S:
-            return Progress("stopping its stages")
-        if self._restoring:
-            return Progress("loading the old weights again")
-        return Failure(loads.ending(state, generation))

@@ -12,8 +12,9 @@
 import math
 
 from ringserve.loader import records
+from ringserve.loader.live import LiveRing
 from ringserve.loader.review import Review
-from ringserve.loader.state import LiveRing
+from ringserve.loader.state import State
 
 UNHEARD_S = 180.0
 
@@ -32,6 +33,15 @@ def note_absences(review: Review) -> None:
             source = state.sources.get(("gateway", name), "")
             address = state.gateways[name]
             review.journal.write(records.NodeJoined("gateway", name, address, False, source, True))
+
+
+def note_idle_rings(review: Review) -> None:
+    """From then on a drained ring's hosts may be switched off, and no standby takes over."""
+    state = review.state
+    resting = (ring for ring in state.rings() if not ring.idle and state.rests(ring))
+    idle = [ring.id for ring in resting if review.idle(ring, state.rested_at)]
+    if idle:
+        review.journal.write(records.RingsIdle(tuple((at.generation, at.ring) for at in idle)))
 
 
 def is_stuck(review: Review, ring: LiveRing) -> bool:
@@ -61,8 +71,12 @@ def handed_over(review: Review, ring: LiveRing) -> bool:
     return in_force.outgoing is ring and head is not None and head.has(ring.sequence)
 
 
+def limit_s(state: State, ring: LiveRing) -> float:
+    """The hard limit of its model's newest plan."""
+    newest = state.intent(ring).newest or state.live[ring.id.generation].target
+    return newest.plan.reload.drain_limit_s
+
+
 def is_overdue(review: Review, ring: LiveRing) -> bool:
-    """For a draining ring or an outgoing placement. The newest plan's hard limit applies."""
-    newest = review.state.newest
-    assert newest
-    return review.drained_s(ring) >= newest.load.plan.reload.drain_limit_s or is_stuck(review, ring)
+    """For a draining ring or an outgoing placement."""
+    return review.drained_s(ring) >= limit_s(review.state, ring) or is_stuck(review, ring)

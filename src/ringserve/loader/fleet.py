@@ -4,8 +4,8 @@ from collections import Counter
 from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
 
+from ringserve.loader.live import LiveRing
 from ringserve.loader.records import NodeRole
-from ringserve.loader.state import LiveRing
 from ringserve.protocol.control import (
     AgentStatus,
     Assignment,

@@ -2,12 +2,12 @@
 
 from collections.abc import Iterable
 
-from msgspec.structs import replace
-
 from ringserve.loader import records
+from ringserve.loader.intent import Intent
+from ringserve.loader.live import LiveRing
 from ringserve.loader.records import Entry, Record
-from ringserve.loader.state import LiveRing, State
-from ringserve.protocol.control import Load, RestOrder, RingState
+from ringserve.loader.state import State
+from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import Move, RingId, Tombstones
 
 
@@ -40,30 +40,14 @@ class Journal:
             self.write(records.RingsMoved(generation, tuple(dict.fromkeys(names)), state))
         self.retire(Tombstones(rings=frozenset(retired)))
 
-    def revise(self, load: Load, ring_names: tuple[str, ...]) -> None:
-        self.write(records.LoadSaved(replace(load, revision=load.revision + 1), ring_names))
+    def intend(self, lineage: int, intent: Intent) -> None:
+        if intent != self.state.intents.get(lineage):
+            self.write(records.Intended(lineage, intent))
 
     def retire_placements(self, ring: RingId, hosts: tuple[str, ...]) -> None:
         """Put this placement of the ring in force on these hosts, and retire all earlier ones."""
         move = Move(ring.generation, ring.ring, ring.placement, hosts)
         self.retire(Tombstones(moves=frozenset({move})))
-
-    def rest(self, orders: Iterable[RestOrder]) -> None:
-        """Follow the orders that are later than the journal's own."""
-        state = self.state
-        later = []
-        resting = {"host": set(state.resting_hosts), "ring": set(state.resting_rings)}
-        for order in orders:
-            held = state.rest_orders.get((order.kind, order.name))
-            # Safeguard: the later of a drain and an undrain holds
-            if held is None or order.at > held.at:
-                later.append(order)
-                names = resting[order.kind]
-                (names.add if order.drained else names.discard)(order.name)
-        if later:
-            hosts = frozenset(resting["host"])
-            rings = frozenset(resting["ring"])
-            self.write(records.RestingSet(hosts, rings, tuple(later)))
 
     def retire(self, tombstones: Tombstones) -> None:
         if self.state.tombstones.merge(tombstones) != self.state.tombstones:

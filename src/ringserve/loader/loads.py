@@ -1,98 +1,133 @@
-"""The operator's requests that save, change or end a load.
+"""The operator's requests that start, change or end a load. Each writes a new intent.
 
 Each review runs an open request's handler again until it answers, and the operator repeats the
 request after a crash. So a handler first looks whether its change has been made already.
 """
 
-import zlib
-
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
+from ringserve.backends.registry import renewed
 from ringserve.errors import RingserveError
-from ringserve.loader import placements, preflight, records, succession, trials
+from ringserve.loader import generations, models, placements, records, trials
+from ringserve.loader import intent as intents
+from ringserve.loader.generations import LARGEST, note
+from ringserve.loader.intent import Intent, Target
+from ringserve.loader.live import LiveLoad
 from ringserve.loader.review import Review, listed, placement_s
-from ringserve.loader.state import UNLOADED, LiveLoad, State
-from ringserve.plan.diff import same_model
+from ringserve.loader.rollout import Outlook
+from ringserve.loader.state import State
+from ringserve.plan.parse import check_depth
 from ringserve.plan.schema import Plan
+from ringserve.plan.values import PlanError
 from ringserve.protocol import operator
-from ringserve.protocol.control import Load, RingState
-from ringserve.protocol.operator import Change, Event, Progress, Saved, Unloaded
+from ringserve.protocol.control import RingState
+from ringserve.protocol.operator import Change, Failure, Progress, Saved, Settled, Unloaded
 
-MAX_LIVE_LOADS = 16
-MAX_PLANS_BYTES = 14 << 20
-"""A gateway's assignment has every live plan, and its seal too. A message has at most 16 MiB."""
 UNLOAD_WAIT_S = 4.0
 CLOCK_LEAD_S = 2.0
-LARGEST = 2**53
-"""The limit of generations. They stay exact in any JSON reader."""
+NO_SWAP_FOR_CANARIES = 'a held load runs beside the old one: use strategy "overlap"'
 
 
-def note(
-    review: Review, change: Change, action: str, generation: int | None, detail: str = ""
-) -> None:
-    event = Event(review.journal.unix_time, action, generation, detail, change.by, change.reason)
-    review.journal.write(records.Noted(event))
-
-
-def save(review: Review, request: operator.Save) -> Saved | Progress:
+def save(review: Review, request: operator.Save, link: int) -> Saved | Progress:
     state = review.state
-    ids = {live.load.load_id: generation for generation, live in state.live.items()}
-    ids |= {past.load_id: generation for generation, past in state.past.items()}
     # Safeguard: a repeated save makes one load
-    if request.load_id in ids:
-        return Saved(ids[request.load_id])
-    plan, notes = placements.reconcile(review, request.plan)
-    newest = state.newest
-    if newest and _repeats(state, request, plan, newest):
-        # The request that saved the load passes its own guard, as long as it changes nothing.
-        changes_share = newest.held and request.share not in (None, newest.load.share)
-        if changes_share or request.if_generation != newest.load.follows:
-            state.guard(request)
-        _join(review, request, newest)
-        return Saved(newest.generation, joined=True)
-    state.guard(request)
-    _check_room(state, plan, request.pin, request.share)
-    _check_store(review)
-    names = _names(request.plan)
-    # Safeguard: numbers do not outrun the clock
-    if 0 < state.next_generation - review.journal.unix_time < CLOCK_LEAD_S:
-        # After a lost journal, numbers start at the time. Ahead of it, a second loss repeats them.
+    if saved := _saved_as(state, request.load_id):
+        return Saved(saved)
+    lineage, plan, notes, same = examine(review, request)
+    if same:
+        return _join(review, request, same)
+    models.guard(state, request, lineage)
+    check_store(review)
+    intent = state.intents.get(lineage, Intent())
+    if request.share is not None and (progress := _await_rest(review, lineage, request, link)):
+        return progress
+    if _is_ahead_of_the_clock(review):
         return Progress("")
-    generation = _number(review, request.at_least)
-    for live in list(state.live.values()):
-        # One that has taken over must still be whole if this load fails.
-        if not live.took_over and not live.outcome and (live.held or request.share is None):
-            _supersede(review, live, generation)
-    load = Load(
-        generation, request.load_id, plan, request.pin, share=request.share,
-        saved_at=review.journal.unix_time, by=request.by, reason=request.reason,
-        rolls_back=request.rolls_back, follows=newest.generation if newest else 0,
+    number = generations.next_number(state, request.at_least)
+    lineage = lineage or number
+    target = Target(number, number, plan, request.plan)
+    generations.save(
+        review, request, lineage, target, request.load_id, request.pin,
+        share=request.share, notes=notes,
     )  # fmt: skip
-    review.journal.write(records.LoadSaved(load, names))
-    note(review, request, "load", generation, "; ".join((plan.model, *notes)))
-    return Saved(generation, notes=notes, warnings=placements.stranded_answers(review, plan))
+    if request.share is None:
+        _supersede(review, lineage, intents.load(intent, target), number)
+    else:
+        _supersede(review, lineage, intents.hold(intent, target, request.share), number)
+    _keep_drains(review, lineage, plan.name)
+    return Saved(number, notes=notes, warnings=placements.stranded_answers(review, lineage, plan))
 
 
-def _repeats(state: State, request: operator.Save, plan: Plan, newest: LiveLoad) -> bool:
-    """Whether the request asks for what the newest load is already."""
-    if state.stopped(newest):
-        return False
-    # Safeguard: a repeated rollback goes no further
-    if request.rolls_back and request.rolls_back == newest.load.rolls_back:
-        today = succession.today(state) if newest.took_over else None
-        return _places(plan) in (_places(newest.load.plan), today and _places(today[1]))
-    same_plan = _with_idle_standbys(newest.load.plan) == _with_idle_standbys(plan)
-    return not request.force and same_plan and newest.load.pin == request.pin
+def examine(
+    review: Review, request: operator.Save
+) -> tuple[int, Plan, tuple[str, ...], LiveLoad | None]:
+    """Raise what a save would, and change nothing. Return the model's lineage, the plan as it would
+    be placed, notes on that, and the newest load if the request only repeats it."""
+    state = review.state
+    check_rings(request.plan)
+    if request.share is not None and not 0 <= request.share <= 1:
+        raise RingserveError(f"a share must be from 0 to 1, not {request.share}")
+    if request.share is not None and state.live and request.plan.name not in models.live(state):
+        raise RingserveError("a held load shares a model's requests, so it must keep its name")
+    lineage = models.place(state, request.plan, beside=request.beside, replace=request.replaces)
+    intent = state.intents.get(lineage, Intent())
+    newest = intent.newest
+    same = newest and state.live[newest.generation]
+    if request.force or not (newest and same and same.load.pin == request.pin):
+        same = None
+    plan = request.plan
+    notes: tuple[str, ...] = ()
+    if not (same and newest and plan == newest.written):
+        plan, notes = placements.reconcile(review, lineage, plan)
+        same = same if newest and _as_run(plan) == _as_run(newest.plan) else None
+    if same and same.held and request.share is None:
+        held = f"this plan is held as generation {same.generation}"
+        raise RingserveError(f"{held}; promote or abort it")
+    if same:
+        return lineage, plan, notes, same
+    if request.share is not None and plan.reload.strategy == "swap":
+        raise RingserveError(NO_SWAP_FOR_CANARIES)
+    if request.share is not None and not intent.want:
+        raise RingserveError("no load is serving, so there is none to hold this one beside")
+    generations.check_limits(state, lineage, plan, request.pin)
+    return lineage, plan, notes, None
 
 
-def _places(plan: Plan) -> set[tuple[object, ...]]:
-    rings = _with_idle_standbys(plan).rings
-    return {(ring.name, ring.stage_hosts, frozenset(ring.standby)) for ring in rings}
+def check_rings(plan: Plan) -> None:
+    names = {ring.name for ring in plan.rings}
+    # A record that broke this would fail every replay.
+    if not (0 < len(names) == len(plan.rings) and all(ring.stages for ring in plan.rings)):
+        raise RingserveError("a plan needs rings, each with stages and a name of its own")
 
 
-def _with_idle_standbys(plan: Plan) -> Plan:
+def check_store(review: Review) -> None:
+    if review.fleet.replica_lags:
+        raise RingserveError(
+            "nothing was saved, since a failover to PostgreSQL's replica could lose it; "
+            "name the replica in synchronous_standby_names"
+        )
+
+
+def try_again(review: Review, live: LiveLoad) -> None:
+    """A new command must not inherit the error of an earlier one."""
+    review.tried_at[live.generation] = review.now
+    if live.undone:
+        review.journal.write(records.AmendmentUndone(live.generation, ""))
+
+
+def _saved_as(state: State, load_id: int) -> int:
+    ids = {live.load.load_id: generation for generation, live in state.live.items()}
+    return (ids | {past.load_id: g for g, past in state.past.items()}).get(load_id, 0)
+
+
+def _is_ahead_of_the_clock(review: Review) -> bool:
+    """After a recovery, numbers start at the time. Ahead of it, a second one would repeat them."""
+    # Safeguard: numbers do not outrun the clock
+    return 0 < review.state.next_generation - review.journal.unix_time < CLOCK_LEAD_S
+
+
+def _as_run(plan: Plan) -> Plan:
     """Failovers leave standbys in the list that have long been hosts of the ring."""
     rings = (
         replace(ring, standby=tuple(host for host in ring.standby if host not in ring.hosts))
@@ -101,253 +136,239 @@ def _with_idle_standbys(plan: Plan) -> Plan:
     return replace(plan, rings=tuple(rings))
 
 
-def _join(review: Review, request: operator.Save, newest: LiveLoad) -> None:
-    if newest.held and request.share is None:
-        raise _held_already(newest)
-    if request.share is not None and not newest.was_held:
+def _join(review: Review, request: operator.Save, live: LiveLoad) -> Saved:
+    changes_share = live.held and request.share != live.load.share
+    # The request that saved the load passes its own guard, as long as it changes nothing.
+    if changes_share or request.if_generation != live.load.follows:
+        models.guard(review.state, request, live.lineage)
+    if request.share is not None and not live.was_held:
         raise RingserveError(
-            f"generation {newest.generation} has this plan, and is not held: it is to take all "
+            f"generation {live.generation} has this plan, and is not held: it is to take all "
             "traffic; roll back first, and then hold the plan"
         )
-    if newest.held and request.share is not None:
-        _set_share(review, request, newest, request.share)
-    review.try_again(newest.generation)
+    if live.held and request.share is not None:
+        _set_share(review, request, live, request.share)
+    try_again(review, live)
+    return Saved(live.generation, joined=True)
 
 
-def check_save(state: State, plan: Plan, pin: Pin) -> None:
-    """Raise what a plain `Save` of the plan would, and change nothing."""
-    request = operator.Save(0, plan, pin)
-    if not state.newest or not _repeats(state, request, plan, state.newest):
-        _check_room(state, plan, pin, None)
-    elif state.newest.held:
-        raise _held_already(state.newest)
-
-
-def _held_already(live: LiveLoad) -> RingserveError:
-    return RingserveError(f"this plan is held as generation {live.generation}; promote or abort it")
-
-
-def _check_store(review: Review) -> None:
-    if review.fleet.replica_lags:
-        raise RingserveError(
-            "nothing was saved, since a failover to PostgreSQL's replica could lose it; "
-            "name the replica in synchronous_standby_names"
-        )
-
-
-def _check_room(state: State, plan: Plan, pin: Pin, share: float | None) -> None:
-    """Refuse a new load that could not run beside the live ones."""
-    if _checked(share) is not None:
-        if plan.reload.strategy == "swap":
-            raise RingserveError('a held load runs beside the old one: use strategy "overlap"')
-        if not _serves_unheld(state):
-            raise RingserveError("no load is serving, so there is none to hold this one beside")
-        if plan.name not in (live.load.plan.name for live in state.live.values()):
-            raise RingserveError("a held load shares a model's requests, so it must keep its name")
-    if len(state.live) >= MAX_LIVE_LOADS:
-        raise RingserveError(f"{MAX_LIVE_LOADS} generations are live already; unload one first")
-    loads = [(live.load.plan, live.load.pin, live.completion) for live in state.live.values()]
-    # The new plan is sent twice once it is complete, but the older ones have gone by then.
-    for assigned in [*loads, (plan, pin)], [(plan, pin, plan)]:
-        plain = msgpack.encode(assigned)
-        large = 2 * len(plain) > MAX_PLANS_BYTES
-        if large and len(plain) + len(zlib.compress(plain, 1)) > MAX_PLANS_BYTES:
-            raise RingserveError(
-                f"with the live ones, the plans would take over {MAX_PLANS_BYTES >> 20} MiB in a "
-                "message; wait for a drain to end, or unload a generation"
-            )
-
-
-def _number(review: Review, at_least: int) -> int:
+def _await_rest(review: Review, lineage: int, request: operator.Save, link: int) -> Progress | None:
+    """A canary displaces nothing, so it must not take the room of a change that is under way."""
     state = review.state
-    generation = max(state.next_generation, at_least)
-    for first, last in state.tombstones.generations:
-        # Safeguard: a retired number is skipped
-        if first <= generation <= last:
-            generation = last + 1
-    if generation > LARGEST:
-        raise RingserveError(f"generation {generation} is over the limit of {LARGEST}")
-    return generation
-
-
-def _supersede(review: Review, live: LiveLoad, by: int) -> None:
-    review.journal.write(records.LoadStopped(live.generation, f"superseded by generation {by}"))
-    if live.held and _serves_unheld(review.state):
-        _withdraw(review, live)
-
-
-def _serves_unheld(state: State) -> bool:
-    return any(live.within(RingState.SERVING) for live in state.live.values() if not live.held)
-
-
-def _withdraw(review: Review, live: LiveLoad) -> None:
-    _revise(review, live, replace(live.load, share=0.0))
-    review.journal.move(live.rings.values(), RingState.DRAINING)
-
-
-def _checked(share: float | None) -> float | None:
-    if share is not None and not 0 <= share <= 1:
-        raise RingserveError(f"a share must be from 0 to 1, not {share}")
-    return share
-
-
-def _names(plan: Plan) -> tuple[str, ...]:
-    names = {ring.name for ring in plan.rings}
-    # A record that broke this would fail every replay.
-    if not (0 < len(names) == len(plan.rings) and all(ring.stages for ring in plan.rings)):
-        raise RingserveError("a plan needs rings, each with stages and a name of its own")
-    return tuple(ring.name for ring in plan.rings)
-
-
-def _revise(review: Review, live: LiveLoad, load: Load) -> None:
-    names = live.ring_names if load.plan is live.load.plan else _names(load.plan)
-    review.journal.revise(load, names)
-
-
-def verify_folder(review: Review, request: operator.Amend, link: int) -> Progress | None:
-    """Running stages read a model's new folder only when they next start, which is too late."""
-    live = review.state.newest
-    pin = request.pin
-    if not live or live.load.plan.model == request.plan.model or not same_model(pin, live.load.pin):
+    intent = state.intents[lineage]
+    assert intent.want
+    if intent.pending:
+        return Progress(f"waiting for generation {intent.want.generation} to settle")
+    own = state.live[intent.want.generation].planned()
+    late = [r for r in map(review.see, own) if r.state < RingState.SERVING]
+    late = [ring for ring in late if not (ring.dead or ring.drained)]
+    late += (review.see(ring) for ring in state.answering(lineage) if ring not in own)
+    if not late:
         return None
-    review.state.guard(request)
-    plan, _ = placements.reconcile(review, request.plan)
-    _check_amendment(review.state, live, plan, pin)
-    findings = preflight.ask(review, link, plan, pin, weights=True)
-    for host in sorted({host for ring in plan.rings for host in ring.standby}):
-        if agent := review.fleet.agents.get(host):
-            findings.add(agent, preflight.ask_standby(review, (link, "standby"), plan, pin, agent))
-    overdue = review.waited("request", link) >= placement_s(plan, pin)
-    if findings.error or (findings.obstacle and overdue):
-        why = findings.error or findings.obstacle
-        raise RingserveError(f"the model cannot move to {plan.model}: {why}; nothing was changed")
-    return Progress(findings.obstacle) if findings.obstacle else None
+    why = f"the change to generation {intent.want.generation} has not ended, as {late[0].id} shows"
+    draining = any(ring.state == RingState.DRAINING for ring in state.rings(lineage))
+    if not draining and review.waited("request", link) >= placement_s(request.plan, request.pin):
+        raise RingserveError(f"nothing was saved, since {why}")
+    return Progress(why)
 
 
-def amend(review: Review, request: operator.Amend, begun: bool) -> Saved | Progress:
+def _supersede(review: Review, lineage: int, new: Intent, by: int) -> None:
+    """Journal a new intent, and tell whoever waits for a change that it takes the place of."""
     state = review.state
-    live = state.newest
-    if not begun:
-        state.guard(request)
-    elif amended := state.changes.get(request.change_id):
-        live = _live(state, amended)  # Another load may have come since.
-    if live is None or state.stopped(live):
-        raise RingserveError("no whole load is live to amend; load the plan instead")
-    plan, notes = placements.reconcile(review, request.plan)
-    kept = [(live.rings[ring.name], ring) for ring in plan.rings if ring.name in live.rings]
-    moving = [(old, ring.stage_hosts) for old, ring in kept if old.ring.stages != ring.stages]
-    changed = bool(moving)
-    if not begun:
-        _check_store(review)
-        _check_amendment(state, live, plan, request.pin)
-        for ring, hosts in moving:
-            placements.check_new_hosts(review, ring, hosts)
-        for ring, planned in kept:
-            placements.check_no_other_move(ring, planned.stage_hosts)
-        changed |= _amend_rings_and_settings(review, request, live, plan)
-        for ring, hosts in moving:
-            placements.begin(review, request, ring, hosts)
-        review.try_again(live.generation)
-    follows_moves = request.wait and (moving or begun)
-    if follows_moves and (progress := placements.follow(review, [ring for ring, _ in moving])):
-        return progress
-    return Saved(live.generation, joined=not (changed or begun), notes=notes)
+    old = state.intents.get(lineage, Intent())
+    review.journal.intend(lineage, new)
+    outcome = f"superseded by generation {by}"
+    for target in old.wanted():
+        live = state.live[target.generation]
+        if state.is_wanted(live):
+            continue
+        if old.good and old.good.generation == target.generation:
+            if old.pending:
+                why = f"the amendment was {outcome}"
+                review.journal.write(records.AmendmentUndone(live.generation, why))
+        else:
+            review.journal.write(records.LoadStopped(live.generation, outcome))
 
 
-def _check_amendment(state: State, live: LiveLoad, plan: Plan, pin: Pin) -> None:
-    old = live.load
-    kept = (
-        ("model name", plan.name == old.plan.name),
-        ("back end's settings", plan.settings == old.plan.settings),
-        # Safeguard: an amendment keeps the weights
-        ("weights", same_model(pin, old.pin)),
-        # An answer may run to the end of the context, and a resend must end at the same place.
-        # Safeguard: an amendment keeps the context
-        ("context_tokens", plan.limits.context_tokens == old.plan.limits.context_tokens),
-        ("cache_rows of running stages", plan.limits.cache_rows == old.plan.limits.cache_rows),
+def _keep_drains(review: Review, lineage: int, name: str) -> None:
+    """A ring that is drained by name stays so under its model's new name."""
+    state = review.state
+    resting = {(ring.model, ring.name) for ring in state.rings(lineage)} & state.resting_rings
+    if renamed := {(name, ring) for _, ring in resting} - state.resting_rings:
+        rings = state.resting_rings | renamed
+        review.journal.write(records.RestingSet(state.resting_hosts, rings))
+
+
+def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
+    state = review.state
+    if saved := _saved_as(state, request.load_id):
+        load = state.load(saved)
+        return Saved(saved, rolls_back=load.load.rolls_back if load else request.generation)
+    lineage, earlier = _earlier(state, request)
+    intent = state.intents.get(lineage, Intent())
+    number = generations.next_number(state, request.at_least)
+    target = intents.restored(intent, earlier.target, number, old_hosts=request.old_hosts)
+    notes: tuple[str, ...] = ()
+    if request.old_hosts or not intent.layout:
+        plan, notes = placements.reconcile(review, lineage, target.plan)
+        target = replace(target, plan=plan)
+    moved = _as_run(target.plan).rings != _as_run(earlier.target.plan).rings
+    saved_as = Saved(number, False, notes, (), earlier.generation, moved and not request.old_hosts)
+    # Safeguard: a repeated rollback goes no further
+    if intent.good and _is_rolled_back_to(state, lineage, target):
+        live = state.live[intent.good.generation]
+        if request.if_generation != live.load.follows:
+            models.guard(state, request, lineage)
+        try_again(review, live)
+        return replace(saved_as, generation=live.generation, joined=True)
+    models.guard(state, request, lineage)
+    check_store(review)
+    pin = renewed(earlier.load.pin)
+    _check_rollback(state, lineage, target.plan, pin)
+    if _is_ahead_of_the_clock(review):
+        return Progress("")
+    reason = ": ".join(
+        filter(None, (f"rollback to generation {earlier.generation}", request.reason))
     )
-    for what, unchanged in kept:
-        if not unchanged:
-            raise RingserveError(f"an amendment cannot change the {what}; that takes a new load")
-    if live.held and plan.reload.strategy == "swap":
-        raise RingserveError('a held load runs beside the old one: use strategy "overlap"')
-    for ring in plan.rings:
-        running = live.rings.get(ring.name)
-        if (live.generation, ring.name) in state.tombstones.rings or (
-            running and running.state >= RingState.DRAINING
-        ):
-            raise RingserveError(
-                f"ring {ring.name} was removed from generation {live.generation} for good; "
-                "add it under another name"
-            )
-        # Safeguard: an amendment keeps a ring's slices
-        if running and not running.ring.same_slices(ring):
-            raise RingserveError(
-                f"an amendment cannot change the stages of ring {ring.name}, but for their hosts; "
-                "give the changed ring a new name, or make a new load"
-            )
+    generations.save(
+        review, replace(request, reason=reason), lineage, target, request.load_id, pin,
+        rolls_back=earlier.generation, notes=notes,
+    )  # fmt: skip
+    _supersede(review, lineage, intents.roll_back(intent, target), number)
+    _keep_drains(review, lineage, target.plan.name)
+    return replace(saved_as, warnings=placements.stranded_answers(review, lineage, target.plan))
 
 
-def _amend_rings_and_settings(review: Review, change: Change, live: LiveLoad, plan: Plan) -> bool:
-    """Journal all that the plan changes but hosts, and say whether there was anything."""
-    names = _names(plan)
-    unmoved = tuple(
-        ring.placed_on(live.rings[ring.name].ring.stage_hosts) if ring.name in live.rings else ring
-        for ring in plan.rings
-    )
-    plan = replace(plan, rings=unmoved)
-    if plan == live.load.plan:
+def _earlier(state: State, request: operator.Rollback) -> tuple[int, LiveLoad]:
+    """The model that is rolled back, and the load whose weights it gets."""
+    cure = "`ringserve history` lists the loads"
+    if request.generation:
+        if (earlier := state.load(request.generation)) is None:
+            raise RingserveError(f"the journal has no generation {request.generation}; {cure}")
+        lineage = models.live(state).get(earlier.model, earlier.lineage)
+        if request.model and models.chosen(state, request.model) != lineage:
+            raise RingserveError(f"generation {earlier.generation} is of model {earlier.model!r}")
+        return lineage, earlier
+    lineage = models.chosen(state, request.model)
+    if (earlier := _way_back(state, lineage)) is None:
+        raise RingserveError(
+            "the journal has no earlier load that served, and was not rolled back or unloaded; "
+            f"name a generation ({cure}), or load the plan from its file"
+        )
+    if models.live(state).get(earlier.model, lineage) != lineage:
+        raise RingserveError(
+            f"the name {earlier.model!r} of its earlier load is another model's now"
+        )
+    return lineage, earlier
+
+
+def _way_back(state: State, lineage: int) -> LiveLoad | None:
+    intent = state.intents.get(lineage, Intent())
+    earlier = state.load(intents.way_back(intent))
+    if earlier and state.is_wanted(earlier):  # It is a rollback, so this one repeats it.
+        return state.load(earlier.load.rolls_back) or earlier
+    return earlier
+
+
+def _is_rolled_back_to(state: State, lineage: int, target: Target) -> bool:
+    """Whether those weights are wanted there, and no others can go on taking requests."""
+    intent = state.intents.get(lineage, Intent())
+    good = intent.good
+    if not good or any(each.release != target.release for each in intent.targets()):
         return False
-    changes = []
-    if added := [name for name in names if name not in live.ring_names]:
-        changes.append(f"added {listed('ring', added)}")
-    if removed := [name for name in live.ring_names if name not in names]:
-        changes.append(f"removed {listed('ring', removed)}")
-    _revise(review, live, replace(live.load, plan=plan))
-    note(review, change, "amend", live.generation, ", ".join(changes) or "changed settings")
-    return True
+
+    def places(plan: Plan) -> set[tuple[str, tuple[str, ...]]]:
+        return {(ring.name, ring.stage_hosts) for ring in plan.rings}
+
+    others = any(ring.id.generation != good.generation for ring in state.answering(lineage))
+    is_same = state.is_wanted(state.live.get(good.generation) or state.recent[good.generation])
+    is_same &= places(good.plan) == places(target.plan)
+    return is_same and (intent.rollback == good.generation or not others)
 
 
-def _live(state: State, generation: int) -> LiveLoad:
+def _check_rollback(state: State, lineage: int, plan: Plan, pin: Pin) -> None:
+    try:
+        check_depth(plan, pin.layers)
+    except PlanError as error:
+        raise PlanError(f"today's rings do not fit: {error}; pass --old-hosts") from error
+    models.check_hosts(state, plan, lineage, "load the plan from its file, with --beside")
+    generations.check_limits(state, lineage, plan, pin)
+
+
+def wanted(state: State, generation: int) -> LiveLoad:
     live = state.live.get(generation)
-    if live is None or state.stopped(live):
-        raise RingserveError(ending(state, generation))
+    if live is None or not state.is_wanted(live):
+        raise RingserveError(_ending(state, generation))
     return live
 
 
-def ending(state: State, generation: int) -> str:
+def _ending(state: State, generation: int) -> str:
     """Why a generation will not become, or stay, the one that serves."""
-    if generation in state.live:
-        row = state.live[generation].row()
+    if live := state.live.get(generation):
+        row, want = live.row(), state.intent(live).want
+        usual = f"superseded by generation {want.generation}" if want else "given up"
     elif generation in state.past:
-        row = state.past[generation].row
+        row, usual = state.past[generation].row, "retired"
     else:
         return f"there is no generation {generation}"
     if row.state == "failed":
         return f"generation {generation} failed: {row.outcome}"
-    return f"generation {generation} was {row.outcome or 'retired, wholly or in part'}"
+    return f"generation {generation} was {row.outcome or usual}"
+
+
+def wait(
+    review: Review, request: operator.Wait, outlooks: dict[int, Outlook]
+) -> Settled | Progress | Failure:
+    state, generation = review.state, request.generation
+    load = state.load(generation)
+    past = state.past.get(generation)
+    if load and load.undone and not (load.failed or request.goes_back):
+        return Failure(f"generation {generation}: {load.undone}", load.restores)
+    if load and state.is_wanted(load):
+        outlook = outlooks.get(generation, Outlook())
+        if outlook.error:
+            return Failure(f"generation {generation}: {outlook.error}")
+        return outlook.settled or Progress(outlook.progress)
+    if (load.complete and not load.failed) if load else (past and past.row.complete):
+        return Settled(generation)
+    hosts = [host for host, left in state.leftovers.items() if generation in left]
+    stopping = any(host in review.fleet.agents for host in hosts)
+    if stopping and review.waited("failed", generation) < UNLOAD_WAIT_S:
+        return Progress("stopping its stages")
+    return Failure(_ending(state, generation), load.restores if load else 0)
 
 
 def share(review: Review, request: operator.Share, begun: bool) -> Saved | Progress:
-    live = _live(review.state, request.generation)
+    live = wanted(review.state, request.generation)
     if not begun:
-        review.state.guard(request)
+        models.guard(review.state, request, live.lineage)
         if not live.held:
             raise RingserveError(f"generation {live.generation} is not held, so it has no share")
+        if not 0 <= request.share <= 1:
+            raise RingserveError(f"a share must be from 0 to 1, not {request.share}")
         _set_share(review, request, live, request.share)
     return review.routed(live.sequence) or Saved(live.generation)
 
 
 def _set_share(review: Review, change: Change, live: LiveLoad, share: float) -> None:
-    if live.load.share != _checked(share):
-        _revise(review, live, replace(live.load, share=share))
+    if live.load.share != share:
+        review.journal.intend(live.lineage, replace(review.state.intent(live), share=share))
         note(review, change, "share", live.generation, f"{share * 100:g}%")
 
 
 def promote(review: Review, request: operator.Promote, link: int) -> Saved | Progress:
-    review.state.guard(request)
-    live = _live(review.state, request.generation)
+    state = review.state
+    live = wanted(state, request.generation)
+    models.guard(state, request, live.lineage)
+    intent = state.intent(live)
     if live.held:
+        now, then = len(intent.want.plan.rings) if intent.want else 0, len(live.load.plan.rings)
+        # Safeguard: a promotion does not shrink the fleet unasked
+        if then < now and not request.force:
+            raise RingserveError(
+                f"generation {live.generation} has {then} of today's {now} rings, so {now - then} "
+                "would go: add them with `load --amend` first, or pass --force"
+            )
         # Safeguard: a canary is promoted only through gateways that it answers
         for ring in filter(review.fleet.healthy, live.within(RingState.SERVING)):
             verdict = trials.judge(review.fleet, ring)
@@ -356,9 +377,9 @@ def promote(review: Review, request: operator.Promote, link: int) -> Saved | Pro
                 raise RingserveError(f"{ring.id} stays held: {verdict.problem}")
             if verdict.problem:
                 return Progress(f"{ring.id}: {verdict.problem}")
-        _revise(review, live, replace(live.load, share=None))
+        review.journal.intend(live.lineage, intents.promote(intent))
         note(review, request, "promote", live.generation)
-    review.try_again(live.generation)
+    try_again(review, live)
     return Saved(live.generation)
 
 
@@ -368,15 +389,14 @@ def abort(review: Review, request: operator.Abort) -> Unloaded | Progress:
     if live is None:
         past = state.past.get(request.generation)
         if past is None or past.row.share is None:
-            raise RingserveError(ending(state, request.generation))
+            raise RingserveError(_ending(state, request.generation))
         return _unloaded(review, request.generation)
     if not live.held:
         raise RingserveError(f"generation {live.generation} is not held; unload it, or roll back")
-    if live.within(RingState.WAITING, RingState.SERVING):
-        state.guard(request)
-        if not live.outcome:
-            review.journal.write(records.LoadStopped(live.generation, "aborted"))
-        _withdraw(review, live)
+    if state.is_wanted(live):
+        models.guard(state, request, live.lineage)
+        review.journal.write(records.LoadStopped(live.generation, "aborted"))
+        review.journal.intend(live.lineage, intents.abort(state.intent(live)))
         note(review, request, "abort", live.generation)
     return Progress(f"generation {live.generation} is draining")
 
@@ -387,13 +407,16 @@ def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
     generation = request.generation
     if not 1 <= generation <= LARGEST:
         raise RingserveError(f"a generation is a number from 1 to {LARGEST}")
-    kept = state.load(generation)
-    # One that has ended may still be what a restoration would load.
-    if not state.tombstones.covers_generation(generation) or (kept and not kept.unloaded):
-        state.guard(request)
-        live = state.live.get(generation)
-        if live and not live.failed:
-            review.journal.write(records.LoadStopped(generation, UNLOADED))
+    load = state.load(generation)
+    intent = state.intent(load) if load else Intent()
+    # One that has ended may still be where a failure or a rollback leads.
+    cleared = intents.unload(intent, generation)
+    if cleared != intent or not state.tombstones.covers_generation(generation):
+        models.guard(state, request, load.lineage if load else None)
+        if generation in state.live and not state.live[generation].failed:
+            review.journal.write(records.LoadStopped(generation, "unloaded"))
+        if load:
+            review.journal.intend(load.lineage, cleared)
         review.journal.retire_generations(generation, generation)
         note(review, request, "unload", generation)
     return _unloaded(review, generation)
@@ -426,12 +449,18 @@ def _unloaded(review: Review, generation: int) -> Unloaded | Progress:
     return Unloaded(generation, tuple(sorted(unconfirmed | lost_machines)))
 
 
-def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
-    state = review.state
-    if request.which == "newest":
-        return operator.Fetched(state.newest.load if state.newest else None)
-    if request.which == "today":
-        today = succession.today(state)
-        return operator.Fetched(replace(today[0].load, plan=today[1]) if today else None)
-    kept = state.load(succession.previous(review) if request.which == "previous" else request.which)
-    return operator.Fetched(kept.last_whole() if kept else None)
+def fetch(state: State, request: operator.GetLoad) -> operator.Fetched:
+    """With several models live and none named, there is no load, and the caller picks a model."""
+    names = models.live(state)
+    load, target = None, None
+    if isinstance(request.which, int):
+        load = state.load(request.which)
+    elif request.model in models.known(state) if request.model else len({*names.values()}) < 2:
+        lineage = models.chosen(state, request.model)
+        intent = state.intents.get(lineage, Intent())
+        if request.which == "previous":
+            load = _way_back(state, lineage)
+        elif target := intent.newest if request.which == "newest" else intent.layout or intent.want:
+            load = state.load(target.generation)
+    fetched = replace(load.load, plan=(target or load.target).plan) if load else None
+    return operator.Fetched(fetched, tuple(names))

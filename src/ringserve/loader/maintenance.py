@@ -1,32 +1,44 @@
 """The operator's requests about hosts and device slots. Each can safely be repeated."""
 
-import math
-from typing import Literal
-
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
 from ringserve.errors import RingserveError
-from ringserve.loader import drains, placements, preflight, records, trials
+from ringserve.loader import drains, loads, models, preflight, records, trials
 from ringserve.loader.assignments import slot_host
-from ringserve.loader.loads import check_save, note
+from ringserve.loader.generations import note
+from ringserve.loader.live import LiveRing
+from ringserve.loader.models import MAX_NOTE_CHARACTERS
 from ringserve.loader.review import Review, cannot_reach, listed, placement_s
-from ringserve.loader.state import MAX_NOTE_CHARACTERS, LiveRing
+from ringserve.loader.state import State
 from ringserve.plan.schema import Plan
 from ringserve.protocol import operator
-from ringserve.protocol.control import RestOrder, RingState
+from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Done, HostMemory, HostsChecked, Progress
 
 MAX_SLOWDOWN = 1000
 
 
+def _names(state: State, model: str) -> list[str]:
+    """The chosen model's. It has two while one replaces the other."""
+    lineage = models.chosen(state, model)
+    return [name for name, key in models.known(state).items() if key == lineage]
+
+
+def _named_rings(state: State, request: operator.Drain | operator.Undrain) -> set[tuple[str, str]]:
+    names = _names(state, request.model) if request.rings else ()
+    return {(model, ring) for model in names for ring in request.rings}
+
+
 def _check_names(review: Review, request: operator.Drain | operator.Undrain) -> str:
     state = review.state
-    state.guard(request)
+    of_one = request.model or not request.hosts
+    models.guard(state, request, models.chosen(state, request.model) if of_one else None)
     hosts = {*state.agents, *state.resting_hosts}
     hosts.update(host for ring in state.rings() for host in ring.all_hosts + ring.ring.standby)
-    rings = {ring.id.ring for ring in state.rings()} | state.resting_rings
+    existing = {(ring.model, ring.name) for ring in state.rings()} | state.resting_rings
+    rings = {ring for _, ring in existing & _named_rings(state, request)}
     named = []
     for noun, names, known in (("host", request.hosts, hosts), ("ring", request.rings, rings)):
         if unknown := [name for name in names if name not in known]:
@@ -38,63 +50,50 @@ def _check_names(review: Review, request: operator.Drain | operator.Undrain) -> 
     return " and ".join(named)
 
 
-def _order(review: Review, request: operator.Drain | operator.Undrain) -> None:
-    """Also one that changes nothing here: an absent node may remember an earlier, opposite one."""
-
-    def order(kind: Literal["host", "ring"], name: str) -> RestOrder:
-        held = review.state.rest_orders.get((kind, name))
-        # This loader's clock may be behind the one that dated the last order.
-        at = max(review.journal.unix_time, math.nextafter(held.at, math.inf) if held else 0)
-        return RestOrder(kind, name, isinstance(request, operator.Drain), at)
-
-    hosts = [order("host", name) for name in request.hosts]
-    review.journal.rest(hosts + [order("ring", name) for name in request.rings])
+def _concerned(state: State, request: operator.Drain | operator.Undrain) -> list[LiveRing]:
+    named, hosts = _named_rings(state, request), set(request.hosts)
+    return [r for r in state.rings() if (r.model, r.name) in named or hosts.intersection(r.hosts)]
 
 
-def _relied_on(review: Review) -> set[RingId]:
-    """The rings that answer. With none, those that are to: after a pause, or in a swap."""
+def _relied_on(review: Review, lineage: int) -> set[RingId]:
+    """The model's rings that answer. With none, those that are to: after a pause, or in a swap."""
     state = review.state
-    answering = {ring.id for ring in state.answering() if review.fleet.healthy(ring)}
-    return answering or {
-        ring.id
-        for live in state.live.values()
-        for ring in live.within(RingState.WAITING, RingState.SERVING)
-        if not live.held and not state.rests(ring)
-    }
+    answering = {ring.id for ring in state.answering(lineage) if review.fleet.healthy(ring)}
+    coming = (ring for ring in map(review.see, state.rings(lineage)) if not ring.held)
+    return answering or {r.id for r in coming if r.state <= RingState.SERVING and not r.drained}
 
 
 def drain(review: Review, request: operator.Drain, link: int, begun: bool) -> Done | Progress:
     state = review.state
     named = "" if begun else _check_names(review, request)
     hosts = set(request.hosts)
-    rings = [r for r in state.rings() if r.id.ring in request.rings or hosts.intersection(r.hosts)]
-    resting = state.resting_hosts | hosts, state.resting_rings.union(request.rings)
+    rings = _concerned(state, request)
+    resting = state.resting_hosts | hosts, state.resting_rings | _named_rings(state, request)
     if resting != (state.resting_hosts, state.resting_rings):
         if begun:
             raise RingserveError("another operator has undrained it meanwhile")
-        answering = _relied_on(review)
-        if answering and answering <= {ring.id for ring in rings} and not request.force:
-            raise RingserveError(
-                f"draining {named} would leave no ring to answer; "
-                "add one with `load --amend` first, or pass --force"
-            )
+        for name, lineage in models.live(state).items():
+            answering = _relied_on(review, lineage)
+            if answering and answering <= {ring.id for ring in rings} and not request.force:
+                raise RingserveError(
+                    f"draining {named} would leave no ring to answer for {name}; "
+                    "add one with `load --amend` first, or pass --force"
+                )
         note(review, request, "drain", None, named)
-    if not begun:
-        _order(review, request)
-    in_use = [ring for ring in rings if ring.state >= RingState.SERVING]
-    answering_still = [ring for ring in in_use if not review.idle(ring, state.rested_at)]
+        review.journal.write(records.RestingSet(*resting))
+    answering_still = [ring for ring in rings if not ring.idle]
     answering_still += (
         r for r in state.rings() if r.outgoing and hosts.intersection(r.outgoing.hosts)
     )
-    busy = list(dict.fromkeys(ring.id.ring for ring in answering_still))
-    if not busy or not state.newest:
+    if not answering_still:
         used = (host for ring in state.rings() for host in ring.all_hosts + ring.ring.standby)
         unknown = sorted(hosts.difference(state.agents, used))
         remark = f"no agent has joined as {listed('host', unknown)}: check the name"
         return review.routed(state.rested_at) or Done(remark if unknown else "")
+    busy = list(dict.fromkeys(ring.name for ring in answering_still))
     waited_s = review.waited("request", link)
     moving = [ring for ring in answering_still if not drains.is_stuck(review, ring)]
-    if not moving or waited_s >= state.newest.load.plan.reload.drain_limit_s:
+    if all(waited_s >= drains.limit_s(state, ring) for ring in moving):
         raise RingserveError(
             f"{listed('ring', busy)} may still be answering after {waited_s:.0f} s; "
             "no new request goes there, so drain again to wait longer"
@@ -106,21 +105,19 @@ def undrain(review: Review, request: operator.Undrain, begun: bool) -> Done | Pr
     state = review.state
     named = "" if begun else _check_names(review, request)
     hosts = state.resting_hosts.difference(request.hosts)
-    rings = state.resting_rings.difference(request.rings)
-    if not begun:
-        if (hosts, rings) != (state.resting_hosts, state.resting_rings):
-            note(review, request, "undrain", None, named)
-        _order(review, request)
+    rings = state.resting_rings - _named_rings(state, request)
+    if not begun and (hosts, rings) != (state.resting_hosts, state.resting_rings):
+        note(review, request, "undrain", None, named)
+        review.journal.write(records.RestingSet(hosts, rings))
     remarks: dict[str, set[str]] = {}
-    for ring in state.rings():
-        if ring.id.ring in request.rings or set(request.hosts).intersection(ring.hosts):
-            if state.rests(ring):
-                why = "still drained, by name or through another host"
-            elif ring.state == RingState.SERVING and not review.fleet.healthy(ring):
-                why = "not answering yet"
-            else:
-                continue
-            remarks.setdefault(why, set()).add(ring.id.ring)
+    for ring in _concerned(state, request):
+        if state.rests(ring):
+            why = "still drained, by name or through another host"
+        elif ring.state == RingState.SERVING and not review.fleet.healthy(ring):
+            why = "not answering yet"
+        else:
+            continue
+        remarks.setdefault(why, set()).add(ring.name)
     remark = "; ".join(f"{why}: {listed('ring', sorted(names))}" for why, names in remarks.items())
     return review.routed(state.rested_at) or Done(remark)
 
@@ -129,7 +126,7 @@ def forget(review: Review, request: operator.Forget) -> Done:
     state = review.state
     role = request.role
     name = request.name
-    state.guard(request)
+    models.guard(state, request)
     if had_strays := state.has_strays(role, name):
         review.journal.write(records.NodeLeft(role, name, former=True))
         note(review, request, "forget", None, f"the former machine of {role} {name}")
@@ -146,13 +143,13 @@ def forget(review: Review, request: operator.Forget) -> Done:
         )
     review.journal.write(records.NodeLeft(role, name))
     if role == "agent" and name in state.resting_hosts:
-        _order(review, operator.Undrain((name,)))
+        review.journal.write(records.RestingSet(state.resting_hosts - {name}, state.resting_rings))
     note(review, request, "forget", None, f"{role} {name}")
     return Done()
 
 
 def accept_gap(review: Review, request: operator.AcceptGap) -> Done:
-    review.state.guard(request)
+    models.guard(review.state, request)
     detail = f"usage gap {request.gap}: {request.text}"[:MAX_NOTE_CHARACTERS]
     if not any(event.detail == detail for event in review.state.events):
         note(review, request, "accept", None, detail)
@@ -161,15 +158,16 @@ def accept_gap(review: Review, request: operator.AcceptGap) -> Done:
 
 def slow(review: Review, request: operator.Slow, begun: bool) -> Done | Progress:
     state = review.state
-    slot = (request.ring, request.stage)
+    lineage = models.chosen(state, request.model)
+    slot = (next(iter(_names(state, request.model)), ""), request.ring, request.stage)
     if not begun:
-        state.guard(request)
+        models.guard(state, request, lineage)
     if not 1 <= request.factor <= MAX_SLOWDOWN:
         raise RingserveError(f"a factor must be from 1 to {MAX_SLOWDOWN}")
-    found = [(ring, host) for ring in state.rings() if (host := slot_host(ring, *slot))]
+    found = [(ring, host) for ring in state.rings(lineage) if (host := slot_host(ring, *slot[1:]))]
     if not begun and not (request.factor == 1 and slot in state.slowdowns):
         if not found:
-            raise RingserveError(f"no live load has a ring {slot[0]} with a stage {slot[1]}")
+            raise RingserveError(f"no live load has a ring {slot[1]} with a stage {slot[2]}")
         pins = [state.live[ring.id.generation].load.pin for ring, _ in found]
         if not any(pin.can_slow for pin in pins):
             raise RingserveError(f"the {pins[-1].backend} back end cannot be slowed")
@@ -192,12 +190,14 @@ def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> Host
     notes: tuple[str, ...] = ()
     refusal = trials.nobody_to_try(review)
     try:
-        plan, notes = placements.reconcile(review, plan)
-        check_save(review.state, plan, request.pin)
+        save = operator.Save(0, plan, request.pin, beside=request.beside, replaces=request.replaces)
+        _, plan, notes, _ = loads.examine(review, save)
     except RingserveError as error:
         refusal = str(error)
     resting = review.state.rests
-    planned = [LiveRing(RingId(0, 0, ring.name), ring, ring.hosts) for ring in plan.rings]
+    planned = [
+        LiveRing(RingId(0, 0, ring.name), ring, ring.hosts, plan.name, 0) for ring in plan.rings
+    ]
     if all(map(resting, planned)) and not all(map(resting, review.state.rings())):
         refusal = "every ring of the plan is drained for maintenance; `ringserve undrain` first"
     findings = preflight.ask(review, link, plan, request.pin, weights=True, speeds=True)

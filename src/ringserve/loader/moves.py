@@ -10,7 +10,7 @@ comes between the two, and lets the running answers finish where they are.
 - It is made only once the standby and its new neighbours hear each other.
 - If rows still get through, it is a live move, like an operator's.
 - An operator's move waits until all the new links have been dialled, and while one is down, so that
-  it cannot break a ring that works. It is called off if a standby is needed for another host.
+  it cannot break a ring that works. It is called off if a standby must take over.
 """
 
 from collections.abc import Iterator
@@ -20,10 +20,10 @@ from msgspec.structs import replace
 from ringserve.health.links import links
 from ringserve.loader import drains, preflight, records, recovered, suspects
 from ringserve.loader.fleet import Fleet, StandbyFailure
+from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.review import Review, cannot_start, listed, placement_s
 from ringserve.loader.standbys import Standbys, name_standbys
-from ringserve.loader.state import LiveLoad, LiveRing
-from ringserve.protocol.control import RingState
+from ringserve.protocol.control import BY_LOADER, RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.health import Neighbour
 from ringserve.protocol.operator import Event
@@ -35,8 +35,6 @@ TARGET_LOST_S = 5.0
 LOADED = ("ready", "suspended")
 BROKEN_S = 1.0
 """A previous placement that has been broken for this long has no answers left to finish."""
-LOADER = "loader"
-"""Who the history names for a move that no operator asked for."""
 
 
 def advance(review: Review) -> None:
@@ -55,7 +53,7 @@ def advance(review: Review) -> None:
                 _moves_on(review, live, ring) or _has_drained(review, ring.outgoing)
             ):
                 review.journal.retire_placements(ring.id, ring.ring.stage_hosts)
-        recovered.advance(review, live, LOADER)
+        recovered.advance(review, live, BY_LOADER)
 
 
 def described(substitutions: dict[str, str]) -> str:
@@ -74,7 +72,7 @@ def recovering(review: Review) -> tuple[RingId, ...]:
     for ring in review.state.rings():
         if ring.state < RingState.SERVING or review.fleet.healthy(ring):
             continue
-        if review.state.rests(ring) and not ring.move and review.fleet.silent(ring.hosts):
+        if review.state.is_off(ring) and not ring.move and review.fleet.silent(ring.hosts):
             continue  # It is switched off for maintenance.
         starting = any(
             not stage or stage.state == "starting" for stage in review.fleet.stages(ring)
@@ -123,7 +121,7 @@ def _fail_over(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standby
         hosts = tuple(chosen.get(host, host) for host in ring.ring.stage_hosts)
         why = "; ".join(f"{host}: {reason}" for host, reason in reasons.items())
         review.journal.write(
-            records.MoveBegan(live.generation, ring.id.ring, hosts, True, LOADER, why)
+            records.MoveBegan(live.generation, ring.id.ring, hosts, True, BY_LOADER, why)
         )
     else:
         why = "no standby is left" if reasons else "the host is no longer suspected"
@@ -132,7 +130,7 @@ def _fail_over(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standby
 
 def _takes_back(review: Review, ring: LiveRing, host: str, lost_s: float) -> bool:
     """Whether a host that is no longer suspected keeps its stages."""
-    if review.state.rests(ring):
+    if review.state.is_off(ring):
         return True
     if host in review.state.given_up:
         return False  # Another of its rings has left already, and took the evidence along.
@@ -207,9 +205,6 @@ def _follow_operator(
     if error:
         review.journal.write(records.MoveCalledOff(live.generation, ring.id.ring, error))
         _note(review, ring, move, "move failed", f"{described_move(ring, move)}: {error}")
-        spare = move.struck
-        if spare and spare not in ring.ring.standby and ring.id.ring in live.ring_names:
-            name_standbys(review, live, {ring.id.ring: (*ring.ring.standby, spare)})
     elif obstacle:
         review.move_progress[ring.id] = obstacle
     else:
@@ -217,26 +212,27 @@ def _follow_operator(
 
 
 def _holds_up_a_standby(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standbys) -> str:
-    """Why an operator's move must give way: it does not mend the ring, and a standby would."""
+    """Why an operator's move must give way: the ring is down, and a standby would mend it."""
     missed = list(missed_hosts(review, ring)) if ring.state >= RingState.SERVING else []
-    if not missed or not ring.substitutions().keys().isdisjoint(missed):
-        return ""
     lost_s = live.load.plan.limits.lost_s
     overdue = [review.waited("suspected", ring.id, host) >= lost_s for host in missed]
-    if not (all(overdue) and standbys.choose(ring, missed)):
+    chosen = standbys.choose(ring, missed)
+    # Safeguard: a takeover pre-empts a replace
+    if not (chosen and all(overdue)) or chosen.items() <= ring.substitutions().items():
         return ""
     return f"the ring has lost {listed('host', missed)}, and a standby must take over first"
 
 
 def described_move(ring: LiveRing, move: records.MoveBegan) -> str:
-    return f"ring {ring.id.ring} {described(ring.ring.substitutions(move.hosts))}"
+    return f"ring {ring.name} {described(ring.ring.substitutions(move.hosts))}"
 
 
 def _finish(
     review: Review, live: LiveLoad, ring: LiveRing, move: records.MoveBegan, *, gently: bool
 ) -> None:
     """With `gently`, running answers finish on the old placement, if that can still answer."""
-    given_up = ring.substitutions().keys() if move.automatic else set()
+    left = ring.substitutions().keys() - set(move.hosts)
+    given_up = left if move.automatic else set()
     what = f"{described_move(ring, move)}, as placement {ring.next_id.placement}"
     _note(review, ring, move, "move", what)
     review.fleet.times_given_up.update(given_up - review.state.given_up.keys())
@@ -245,10 +241,13 @@ def _finish(
         review.journal.write(records.HandedOver(live.generation, ring.id.ring))
     else:
         review.journal.retire_placements(ring.next_id, move.hosts)
-    if given_up & set(ring.ring.standby) and ring.id.ring in live.ring_names:
-        # A standby that was given up in its turn must prove itself like any other host.
-        standby = tuple(host for host in ring.ring.standby if host not in given_up)
-        name_standbys(review, live, {ring.id.ring: standby})
+    # A standby that was given up must prove itself like any other host. One that the operator has
+    # replaced may be about to be switched off, so it stays a standby only if the plan says so.
+    written = {each.name: each.standby for each in live.target.written.rings}.get(ring.name, ())
+    struck = given_up or left.difference(written)
+    if struck.intersection(ring.ring.standby) and ring in live.standing().values():
+        standby = tuple(host for host in ring.ring.standby if host not in struck)
+        name_standbys(review, live, {ring.name: standby})
 
 
 def _moves_on(review: Review, live: LiveLoad, ring: LiveRing) -> bool:

@@ -7,24 +7,26 @@ host never puts stages there in silence: the answer says so, or the plan is refu
 from msgspec.structs import replace
 
 from ringserve.errors import RingserveError
-from ringserve.loader import moves, records, recovered
+from ringserve.loader import models, moves, records, recovered
+from ringserve.loader.live import LiveRing
 from ringserve.loader.review import STOP_S, Review, listed, placement_s, trouble
-from ringserve.loader.standbys import name_standbys
-from ringserve.loader.state import LiveRing
 from ringserve.plan.schema import Plan
 from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Change, Done, Progress
 
 
-def reconcile(review: Review, plan: Plan) -> tuple[Plan, tuple[str, ...]]:
+def reconcile(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str, ...]]:
     """The plan as it would be placed, and what the operator must be told about its hosts."""
     replaced = review.state.replaced
     notes = {}
     rings = []
     for ring in plan.rings:
+        namesakes = [each for each in review.state.rings(lineage) if each.name == ring.name]
+        # A host that only an earlier generation has left is no lost one.
+        in_use = namesakes[-1].hosts if namesakes and namesakes[-1].served else ()
         substitutions: dict[str, str] = {}
-        for old in (host for host in ring.hosts if host in replaced):
+        for old in (host for host in ring.hosts if host in replaced and host not in in_use):
             new = replaced[old]
             # A host of the plan may have come back as the standby, and then taken these stages.
             named = ring.standby if new in ring.hosts else {new}.intersection(ring.standby)
@@ -44,7 +46,6 @@ def reconcile(review: Review, plan: Plan) -> tuple[Plan, tuple[str, ...]]:
                     "(if you did, the move has only just ended: run the command again)"
                 )
         placed = ring.placed_on([substitutions.get(host, host) for host in ring.stage_hosts])
-        namesakes = [each for each in review.state.rings() if each.id.ring == ring.name]
         # A list may name a host for other reasons than that it has recovered since it left.
         proven = dict.fromkeys(
             host
@@ -61,10 +62,10 @@ def reconcile(review: Review, plan: Plan) -> tuple[Plan, tuple[str, ...]]:
     return replace(plan, rings=tuple(rings)), tuple(notes.values())
 
 
-def stranded_answers(review: Review, plan: Plan) -> tuple[str, ...]:
+def stranded_answers(review: Review, lineage: int, plan: Plan) -> tuple[str, ...]:
     """A new generation cannot finish the answers of a ring that has lost a host. A move can."""
     planned = {host for ring in plan.rings for host in ring.hosts}
-    serving = [ring for ring in review.state.rings() if ring.state == RingState.SERVING]
+    serving = [ring for ring in review.state.rings(lineage) if ring.state == RingState.SERVING]
     broken = {ring.id.generation for ring in serving} - {
         ring.id.generation for ring in serving if ring.move or review.fleet.healthy(ring)
     }
@@ -82,9 +83,14 @@ def stranded_answers(review: Review, plan: Plan) -> tuple[str, ...]:
 
 
 def check_new_hosts(review: Review, ring: LiveRing, hosts: tuple[str, ...]) -> None:
-    for host in ring.ring.substitutions(hosts).values():
+    for old, host in ring.ring.substitutions(hosts).items():
         if host not in review.fleet.agents:
             raise RingserveError(f"{review.why_silent(host)}; nothing was changed")
+        if not review.fits_moved(ring, old, host):
+            raise RingserveError(
+                f"host {host} has no room for {ring.id} until its other stages of that model have "
+                "stopped; nothing was changed"
+            )
     if drained := moves.drained_target(review, ring, hosts):
         raise RingserveError(f"{drained}; nothing was changed")
     if ring.outgoing:
@@ -98,27 +104,11 @@ def check_no_other_move(ring: LiveRing, hosts: tuple[str, ...]) -> None:
         raise RingserveError(f"a move of {under_way} is under way; nothing was changed")
 
 
-def begin(
-    review: Review, change: Change, ring: LiveRing, hosts: tuple[str, ...], struck: str = ""
-) -> None:
+def begin(review: Review, change: Change, ring: LiveRing, hosts: tuple[str, ...]) -> None:
     if ring.move is None or ring.move.automatic:
-        generation = ring.id.generation
-        move = records.MoveBegan(generation, ring.id.ring, hosts, False, change.by, change.reason)
-        review.journal.write(replace(move, struck=struck))
-
-
-def _end_spare(review: Review, ring: LiveRing, host: str) -> str:
-    """Strike a spare, which may be about to be switched off, and return it.
-
-    A standby that only stood in is wanted as one again.
-    """
-    live = review.state.live[ring.id.generation]
-    is_spare = host in ring.ring.standby and host in live.returned
-    if is_spare and ring.id.ring in live.ring_names:
-        standby = tuple(each for each in ring.ring.standby if each != host)
-        name_standbys(review, live, {ring.id.ring: standby})
-        return host
-    return ""
+        at = ring.id
+        move = records.MoveBegan(at.generation, at.ring, hosts, False, change.by, change.reason)
+        review.journal.write(move)
 
 
 def follow(review: Review, unmoved: list[LiveRing]) -> Progress | None:
@@ -149,7 +139,7 @@ def replace_host(
     at_first = hosts_now | review.first(("replace", link), hosts_now)
     unmoved = [ring for ring in unmoved if at_first[ring.id.unplaced] == ring.ring.stage_hosts]
     if not begun:
-        state.guard(request)
+        models.guard(state, request)
         if old == new:
             raise RingserveError(f"host {old} cannot replace itself")
         if arriving:
@@ -165,7 +155,7 @@ def replace_host(
         for ring, hosts in targets:
             check_new_hosts(review, ring, hosts)
         for ring, hosts in targets:
-            begin(review, request, ring, hosts, _end_spare(review, ring, old))
+            begin(review, request, ring, hosts)
     if not request.wait:
         return Done()
     if progress := follow(review, unmoved):

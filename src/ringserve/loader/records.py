@@ -4,17 +4,19 @@ Add a field only with a default. A release that adds a kind of record must raise
 before it writes one, so that older loaders refuse the journal by name.
 """
 
-from typing import Literal
-
 from msgspec import Struct
 
-from ringserve.protocol.control import Completion, Load, RestOrder, RingState
+from ringserve.loader.intent import Intent, Target
+from ringserve.loader.live import MoveBegan as MoveBegan
+from ringserve.loader.live import NodeRole as NodeRole
+from ringserve.loader.live import PastLoad, Standing
+from ringserve.loader.live import Slowed as Slowed
+from ringserve.plan.schema import Ring
+from ringserve.protocol.control import Load, RingState
 from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.marks import Part
 from ringserve.protocol.operator import Event
 from ringserve.protocol.usage import Run
-
-NodeRole = Literal["agent", "gateway"]
 
 
 class TermBegan(Struct, frozen=True, tag=True):
@@ -49,11 +51,41 @@ class NumbersRaised(Struct, frozen=True, tag=True):
     next_generation: int
 
 
+class Imported(Struct, frozen=True, tag=True):
+    """What a journal in an earlier format held, but for its nodes, runs and numbers."""
+
+    standing: Standing
+    tombstones: Tombstones
+    past: dict[int, PastLoad] = {}
+    leftovers: dict[str, frozenset[int]] = {}
+    events: tuple[Event, ...] = ()
+
+
+class Adopted(Struct, frozen=True, tag=True):
+    """`recover` has taken this from a gateway, in place of what the journal had."""
+
+    standing: Standing
+
+
 class LoadSaved(Struct, frozen=True, tag=True):
-    """A new load, or a new revision of one."""
+    """A new generation. Nothing of it starts until an intent names it."""
 
     load: Load
-    ring_names: tuple[str, ...]
+    target: Target
+    lineage: int
+
+
+class Intended(Struct, frozen=True, tag=True):
+    """All that is now wanted of one model."""
+
+    lineage: int
+    intent: Intent
+
+
+class RingsAdded(Struct, frozen=True, tag=True):
+    generation: int
+    rings: tuple[Ring, ...]
+    """Under their internal names."""
 
 
 class RingsMoved(Struct, frozen=True, tag=True):
@@ -63,18 +95,10 @@ class RingsMoved(Struct, frozen=True, tag=True):
     """Never `RETIRED`, which only `Retired` brings about."""
 
 
-class MoveBegan(Struct, frozen=True, tag=True):
-    """Hosts are to load the stages that they would gain. It takes the place of any earlier move."""
+class RingsIdle(Struct, frozen=True, tag=True):
+    """These rings are drained for maintenance, and their answers have ended."""
 
-    generation: int
-    ring: str
-    hosts: tuple[str, ...]
-    """The host of each stage in the next placement."""
-    automatic: bool
-    by: str
-    reason: str
-    struck: str = ""
-    """A spare that left the ring's standbys for this move, and is one again if it is called off."""
+    rings: tuple[tuple[int, str], ...]
 
 
 class MoveCalledOff(Struct, frozen=True, tag=True):
@@ -95,26 +119,23 @@ class HandedOver(Struct, frozen=True, tag=True):
 
 class LoadCompleted(Struct, frozen=True, tag=True):
     generation: int
-    remembered: Completion | None = None
-    """What a node knew to be complete. Without this, it is the newest revision."""
-
-
-class TookOver(Struct, frozen=True, tag=True):
-    """As a node remembered it. A journal that saw it happen has it from the rings' states."""
-
-    generation: int
-    rollback: bool = False
-    """It is a rollback, which the journal may not know otherwise."""
 
 
 class LoadStopped(Struct, frozen=True, tag=True):
-    """No more of the load's rings will be placed."""
+    """Why the generation is no longer wanted. This is for people: no decision rests on it."""
 
     generation: int
     outcome: str
     failed: bool = False
     restores: int = 0
-    """The generation to load again, because this one has left nothing to serve."""
+
+
+class AmendmentUndone(Struct, frozen=True, tag=True):
+    """For the command that waits. An empty `why` says that another command has come since."""
+
+    generation: int
+    why: str
+    restores: int = 0
 
 
 class Retired(Struct, frozen=True, tag=True):
@@ -159,27 +180,20 @@ class RunsNoted(Struct, frozen=True, tag=True):
     """Ended runs that the ledger no longer needs by name."""
 
 
-class Slowed(Struct, frozen=True, tag=True):
-    ring: str
-    stage: int
-    factor: float
-    hosts: tuple[str, ...] = ()
-    """Whose devices are slow, so that a stage which moves leaves that behind. Empty means any."""
-
-
 class RestingSet(Struct, frozen=True, tag=True):
     """All that is now drained for maintenance."""
 
     hosts: frozenset[str]
-    rings: frozenset[str]
-    orders: tuple[RestOrder, ...] = ()
-    """Those that brought it about."""
+    rings: frozenset[tuple[str, str]]
+    """Each model's name and ring's name."""
 
 
 class ChangeBegan(Struct, frozen=True, tag=True):
     """An operator's request is made. If it comes again, as after a restart, it only waits."""
 
     change_id: int
+    generation: int = 0
+    """The one that it amends."""
 
 
 class Noted(Struct, frozen=True, tag=True):
@@ -187,10 +201,11 @@ class Noted(Struct, frozen=True, tag=True):
 
 
 Record = (
-    TermBegan | Counted | NumbersRaised | LoadSaved | RingsMoved | LoadCompleted | LoadStopped
-    | Retired | Silenced | StagesGone | NodeJoined | NodeLeft | Slowed | RestingSet | Noted
-    | MoveBegan | MoveCalledOff | HandedOver | RunsNoted
-    | TookOver | ChangeBegan | Halted | Recovery
+    TermBegan | Counted | Halted | Recovery | NumbersRaised | Imported | Adopted
+    | LoadSaved | Intended | LoadCompleted | LoadStopped | AmendmentUndone
+    | RingsAdded | RingsMoved | RingsIdle | MoveBegan | MoveCalledOff | HandedOver
+    | Retired | Silenced | StagesGone
+    | NodeJoined | NodeLeft | RunsNoted | Slowed | RestingSet | ChangeBegan | Noted
 )  # fmt: skip
 
 

@@ -15,9 +15,9 @@ from ringserve.health.judge import SLOW_LINK
 from ringserve.health.links import links
 from ringserve.loader import preflight, records
 from ringserve.loader.fleet import Node
+from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.review import Review
 from ringserve.loader.standbys import name_standbys
-from ringserve.loader.state import LiveLoad, LiveRing
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Event
 
@@ -27,7 +27,8 @@ MOST_DOUBLINGS = 6
 def advance(review: Review, live: LiveLoad, by: str) -> None:
     state = review.state
     after_s = live.load.plan.limits.spare_after_s
-    for host in state.given_up if after_s else ():
+    is_named = any(target.generation == live.generation for target in state.intent(live).targets())
+    for host in state.given_up if after_s and is_named else ():
         agent = review.fleet.agents.get(host)
         rings = [
             ring
@@ -49,7 +50,7 @@ def advance(review: Review, live: LiveLoad, by: str) -> None:
             agent.failed_proofs += 1
             agent.unproven = fault
         elif fault is not None:
-            name_standbys(review, live, {r.id.ring: (*r.ring.standby, host) for r in rings})
+            name_standbys(review, live, {r.name: (*r.ring.standby, host) for r in rings})
             what = f"host {host} has recovered, and is a standby"
             event = Event(review.journal.unix_time, "spare", live.generation, what, by, "")
             review.journal.write(records.Noted(event))

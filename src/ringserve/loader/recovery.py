@@ -7,7 +7,7 @@ and moves every number past the Unix time, where no lost commit can have used it
 from msgspec.structs import replace
 
 from ringserve.errors import RingserveError
-from ringserve.loader import adoption, loads, marks, records
+from ringserve.loader import adoption, generations, loads, marks, models, records
 from ringserve.loader.fleet import Node
 from ringserve.loader.records import NodeRole
 from ringserve.loader.review import Review, listed
@@ -41,13 +41,13 @@ def unload(review: Review, request: operator.Unload) -> operator.Unloaded | oper
 def forget(review: Review, request: operator.Forget) -> operator.Done:
     """Even a host that a ring uses, since no ring can move until the loader stops waiting."""
     role, name = request.role, request.name
-    review.state.guard(request)
+    models.guard(review.state, request)
     if name in review.fleet.nodes[role]:
         raise RingserveError(f"{role} {name} is connected; stop it first")
     if name not in review.state.roster(role):
         return operator.Done(f"no {role} named {name} is known")
     review.journal.write(records.NodeLeft(role, name))
-    loads.note(review, request, "forget", None, f"{role} {name}")
+    generations.note(review, request, "forget", None, f"{role} {name}")
     return operator.Done()
 
 
@@ -104,7 +104,7 @@ def offer(review: Review, request: operator.GetOffer | operator.Recover) -> oper
 
 def recover(review: Review, request: operator.Recover, loader: str, term: int) -> None:
     journal, state = review.journal, review.state
-    state.guard(request)
+    models.guard(state, request)
     offered = offer(review, request)
     if not request.start_empty:
         # Safeguard: recovery takes only what the operator was shown
@@ -135,16 +135,14 @@ def recover(review: Review, request: operator.Recover, loader: str, term: int) -
     for low, high in zip([0, *kept], [*kept, first_free], strict=True):
         journal.retire_generations(low + 1, high - 1)
     journal.write(records.NumbersRaised(highest, first_free))
-    for ring in [ring for ring in state.rings() if ring.move]:  # Its end may be among what is lost.
-        why = "the store was recovered"
-        journal.write(records.MoveCalledOff(ring.id.generation, ring.id.ring, why))
     if newest:
         adoption.adopt(journal, newest[1])
+    adoption.drop_doubts(journal, start_empty=request.start_empty)
     _enrol(review, "gateway", offered.gateways)
     _enrol(review, "agent", offered.agents)
     source = f"gateway {offered.source}" if offered.source else "the journal"
     what = f"kept {listed('generation', list(map(str, kept)))} from {source}" if kept else ""
-    loads.note(review, request, "recover", None, what or "kept no generation")
+    generations.note(review, request, "recover", None, what or "kept no generation")
 
 
 def _enrol(review: Review, role: NodeRole, names: tuple[str, ...]) -> None:

@@ -5,8 +5,8 @@ the lease that the others may still hold has run out.
 """
 
 from ringserve.loader import drains, moves, records
+from ringserve.loader.live import LiveRing
 from ringserve.loader.review import Review, cannot_start
-from ringserve.loader.state import LiveRing
 from ringserve.protocol.control import RingState
 
 LEASE_SLACK = 2
@@ -20,17 +20,13 @@ def end_drains(review: Review) -> None:
     state = review.state
     ended = []
     for live in state.live.values():
-        if live.generation < state.rollback:
-            journal.move(live.within(RingState.SERVING), RingState.DRAINING)
-        if state.stopped(live):
-            ended += live.within(RingState.WAITING, RingState.PLACING)
         for ring in live.within(RingState.DRAINING):
             overdue = drains.is_overdue(review, ring)
             if overdue or review.idle(ring, ring.sequence) or _cannot_come_back(review, ring):
                 ended.append(ring)
     journal.move(ended, RingState.RETIRED)
     for generation, live in list(state.live.items()):
-        if not live.within(RingState.WAITING, RingState.DRAINING):
+        if not (live.within(RingState.WAITING, RingState.DRAINING) or state.is_wanted(live)):
             journal.retire_generations(generation, generation)
 
 
@@ -43,7 +39,9 @@ def _cannot_come_back(review: Review, ring: LiveRing) -> bool:
     missed = set() if ring.move else moves.missed_hosts(review, ring).keys()
     if not missed:
         return False
-    staying = [other for other in review.state.rings() if other.state <= RingState.SERVING]
+    staying = [
+        other for other in review.state.rings(ring.lineage) if other.state <= RingState.SERVING
+    ]
     # Safeguard: a pause does not end a drain
     given_up = missed - {host for other in staying for host in other.hosts}
     stages = zip(ring.ring.stage_hosts, review.fleet.stages(ring), strict=True)

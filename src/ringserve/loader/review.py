@@ -11,7 +11,8 @@ from ringserve.health.judge import Judge, Suspicion
 from ringserve.health.judge import cannot_start as cannot_start
 from ringserve.loader.fleet import Fleet, Node, Question
 from ringserve.loader.journal import Journal
-from ringserve.loader.state import LiveRing
+from ringserve.loader.live import LiveRing
+from ringserve.loader.room import Room, Seen
 from ringserve.plan.schema import Plan
 from ringserve.protocol.control import Unreachable, Verified, Verify
 from ringserve.protocol.fence import RingId
@@ -19,6 +20,8 @@ from ringserve.protocol.operator import Progress
 from ringserve.protocol.sessions import RETURN_S
 
 NAMES_SHOWN = 5
+DEAD_S = 5.0
+"""A ring counts as dead once one of its hosts has been silent for this long."""
 VERIFY_AGAIN_S = 10.0
 """A node that lacked the weights or a link is asked again after this long."""
 STOP_S = 10.0
@@ -102,6 +105,24 @@ class Review:
         self.messages.append((node.link, replace(make(), question=question.number)))
         return question.answer
 
+    def see(self, ring: LiveRing) -> Seen:
+        fleet = self.fleet
+        heard_well = fleet.healthy(ring)
+        silent = not heard_well and bool(fleet.silent(ring.hosts))
+        return Seen(
+            ring.id, frozenset(ring.all_hosts), ring.state,
+            held=self.state.live[ring.id.generation].held,
+            drained=self.state.rests(ring),
+            # It may be the loader that is cut off from the head, so a gateway's word counts too.
+            healthy=heard_well or any(ring.id in node.healthy for node in fleet.gateways.values()),
+            dead=silent and self.waited("silent", ring.id) >= DEAD_S,
+        )  # fmt: skip
+
+    def fits_moved(self, ring: LiveRing, old: str, new: str) -> bool:
+        """Whether the new host has room for the ring's stages on the old one."""
+        room = Room(self.state.intent(ring), map(self.see, self.state.rings(ring.lineage)))
+        return room.fits_moved(self.see(ring), old, new)
+
     def why_silent(self, host: str) -> str:
         if host in self.state.agents:
             return f"no contact with host {host}"
@@ -142,7 +163,8 @@ class Review:
         That gateway waits for `stall_s`. No ring is kept for it while others would wait too.
         """
         stall_s = self.state.live[ring.id.generation].load.plan.limits.stall_s
-        if self.fleet.gateways and not any(map(self.fleet.healthy, self.state.answering())):
+        others = self.state.answering(ring.lineage)
+        if self.fleet.gateways and not any(map(self.fleet.healthy, others)):
             return False
         # Only the loader before this one knew whether these had requests.
         unknown = self.state.gateways.keys() - self.state.gateways_away

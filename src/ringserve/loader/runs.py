@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from ringserve.loader import records
 from ringserve.loader.fleet import Fleet
 from ringserve.loader.journal import Journal
-from ringserve.loader.state import LiveRing, State
+from ringserve.loader.live import LiveRing
+from ringserve.loader.state import State
 from ringserve.protocol.usage import NEVER, Run
 
 DIGEST_KEEPERS = 8

@@ -289,7 +289,7 @@ def _source(link: Link) -> str:
 def _log(record: records.Record) -> None:
     match record:
         case records.LoadSaved(load):
-            log.info("saved revision %d", load.revision, extra={"generation": load.generation})
+            log.info("the load is saved", extra={"generation": load.generation})
         case records.RingsMoved(generation, rings, state):
             what = f"{listed('ring', rings)} now {state.name.lower()}"
             log.info("%s", what, extra={"generation": generation})
@@ -298,6 +298,8 @@ def _log(record: records.Record) -> None:
         case records.LoadStopped(generation, outcome, failed):
             level = logging.ERROR if failed else logging.INFO
             log.log(level, "the load ended: %s", outcome, extra={"generation": generation})
+        case records.AmendmentUndone(generation, why) if why:
+            log.error("the amendment is undone: %s", why, extra={"generation": generation})
         case records.MoveBegan(generation, ring, hosts):
             text = f"ring {ring} is to move to {', '.join(dict.fromkeys(hosts))}: {record.reason}"
             log.info("%s", text.rstrip(": "), extra={"generation": generation})

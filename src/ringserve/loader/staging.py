@@ -8,24 +8,22 @@
 
 from msgspec.structs import replace
 
-from ringserve.loader.state import LiveLoad, LiveRing, State
+from ringserve.loader.live import LiveLoad, LiveRing
+from ringserve.loader.state import State
 from ringserve.plan.schema import Stage
 from ringserve.protocol.control import RingState, Staging
 
 
-def swaps_in(live: LiveLoad, ring: LiveRing) -> bool:
+def swaps_in(state: State, ring: LiveRing) -> bool:
     """Whether the ring is to start from staged weights."""
-    load = live.load
-    replaces = load.follows or load.revision
-    return (
-        bool(replaces) and load.plan.reload.strategy == "swap" and ring.state == RingState.WAITING
-    )
+    strategy = state.live[ring.id.generation].load.plan.reload.strategy
+    return strategy == "swap" and ring.state == RingState.WAITING
 
 
 def by_host(state: State) -> dict[str, Staging]:
     found: dict[str, Staging] = {}
     # A host's later entry takes the place of its earlier one.
-    for live in sorted(state.live.values(), key=_claim):
+    for live in sorted(state.live.values(), key=lambda live: _claim(state, live)):
         rings = live.within(RingState.WAITING, RingState.DRAINING)
         busy = state.resting_hosts.union(*(ring.hosts for ring in rings))
         named: dict[str, list[LiveRing]] = {}
@@ -38,7 +36,7 @@ def by_host(state: State) -> dict[str, Staging]:
     for live in state.live.values():
         used: dict[str, list[LiveRing]] = {}
         for ring in live.planned():
-            for host in ring.hosts if swaps_in(live, ring) else ():
+            for host in ring.hosts if swaps_in(state, ring) else ():
                 used.setdefault(host, []).append(ring)
         for host, own in used.items():
             stages = [stage for ring in own for stage in ring.ring.stages if stage.host == host]
@@ -46,10 +44,10 @@ def by_host(state: State) -> dict[str, Staging]:
     return found
 
 
-def _claim(live: LiveLoad) -> tuple[bool, bool, int]:
+def _claim(state: State, live: LiveLoad) -> tuple[bool, bool, int]:
     """The generation with the highest claim gets a standby that several name."""
     serves = bool(live.within(RingState.SERVING))
-    return serves and not live.held, not live.outcome, live.generation
+    return serves and not live.held, state.is_wanted(live), live.generation
 
 
 def _staging(live: LiveLoad, rings: list[LiveRing], stages: list[Stage]) -> Staging:

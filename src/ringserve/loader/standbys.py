@@ -4,16 +4,17 @@
 - A standby's weights and links are checked as soon as a load names it. A spare with the wrong
   files or address is then found on a quiet day, and not when it is needed.
 - A standby stands in for one host at a time, since it has one host's memory.
-- Under `swap`, a device has room for one generation, so a host that runs a newer one is no
-  standby. One that runs an older one is, since a drain can be long, and nothing else may answer.
+- A standby must have room for the ring: see `room`.
 """
 
 from msgspec.structs import replace
 
+from ringserve.loader import intent as intents
 from ringserve.loader import preflight
 from ringserve.loader.fleet import Node
+from ringserve.loader.intent import Target
+from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.review import Review, StandbyChecks
-from ringserve.loader.state import LiveLoad, LiveRing
 from ringserve.protocol.control import RingState
 
 RETRY_FAILED_S = 60.0
@@ -21,11 +22,15 @@ RETRY_FAILED_S = 60.0
 
 
 def name_standbys(review: Review, live: LiveLoad, standbys: dict[str, tuple[str, ...]]) -> None:
-    """Revise the load, so that each of these rings has that list."""
-    plan = live.load.plan
-    rings = (replace(ring, standby=standbys.get(ring.name, ring.standby)) for ring in plan.rings)
-    load = replace(live.load, plan=replace(plan, rings=tuple(rings)))
-    review.journal.revise(load, live.ring_names)
+    """Give each of these rings that list, in every target of the load."""
+
+    def named(target: Target) -> Target:
+        if target.generation != live.generation:
+            return target
+        rings = (replace(r, standby=standbys.get(r.name, r.standby)) for r in target.plan.rings)
+        return replace(target, plan=replace(target.plan, rings=tuple(rings)))
+
+    review.journal.intend(live.lineage, intents.edit(review.state.intent(live), named))
 
 
 class Standbys:
@@ -59,27 +64,22 @@ class Standbys:
         for old in lost:
             if state.replaced.get(old) in in_use:
                 stands_in_for[state.replaced[old]] = old
-        full = {host for other in rings if self._excludes(ring, other) for host in other.all_hosts}
         chosen: dict[str, str] = {}
         for old in lost:
             begun = [host for host in ring.ring.standby if stands_in_for.get(host) == old]
             unclaimed = self._checks.idle - stands_in_for.keys()
             free = [host for host in ring.ring.standby if host in unclaimed]
-            usable = [host for host in begun + free if self._is_fit(host) and host not in full]
+            usable = [host for host in begun + free if self._can_take(ring, old, host)]
             if not usable:
                 return {}
             chosen[old] = usable[0]
             stands_in_for[usable[0]] = old
         return chosen
 
-    def _excludes(self, ring: LiveRing, other: LiveRing) -> bool:
-        """Whether a swap keeps the ring off the hosts of the other, newer one."""
-        newer = ring.id.generation < other.id.generation
-        swap = self._review.state.live[other.id.generation].load.plan.reload.strategy == "swap"
-        running = ring.state.has_stages and other.state.has_stages
-        # Rings that were placed under `overlap` may share the lost host, and must both leave it.
-        apart = set(ring.hosts).isdisjoint(other.all_hosts + other.first_hosts)
-        return newer and swap and running and apart
+    def _can_take(self, ring: LiveRing, old: str, standby: str) -> bool:
+        has_begun = ring.substitutions().get(old) == standby
+        # Safeguard: a takeover needs room
+        return self._is_fit(standby) and (has_begun or self._review.fits_moved(ring, old, standby))
 
     def _is_fit(self, host: str) -> bool:
         available = (

@@ -25,7 +25,7 @@ from ringserve.loader.state import State
 from ringserve.protocol.marks import next_term
 from ringserve.sql import Database, StoreError
 
-FORMAT = 5
+FORMAT = 6
 """Each format adds kinds of record. A loader reads all, and raises the format when it leads."""
 SNAPSHOT_FORMAT = 13
 """Raise this with any change to `State`. A snapshot in another format is ignored."""

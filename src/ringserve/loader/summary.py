@@ -6,12 +6,14 @@ from typing import Any
 from msgspec.structs import replace
 
 from ringserve import __version__
-from ringserve.loader import moves, symptoms, troubles
+from ringserve.loader import models, moves, symptoms, troubles
 from ringserve.loader.fleet import UNSIGNED, Fleet
+from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.review import Review, listed, place, trouble
 from ringserve.loader.rollout import Outlook
-from ringserve.loader.state import LiveLoad, LiveRing, State
+from ringserve.loader.state import State
 from ringserve.protocol.control import SILENT_S, RingState
+from ringserve.protocol.fence import written_name
 from ringserve.protocol.operator import (
     Activity,
     History,
@@ -40,7 +42,7 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
     rings = list(state.rings())
     stages = [row for ring in rings if ring.state.has_stages for row in _stages(fleet, ring)]
     problems = [
-        *_load_problems(review),
+        *_load_problems(review, outlooks),
         *_node_problems(review),
         *troubles.problems(review),
         *_ring_problems(state, fleet),
@@ -68,12 +70,13 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
 
 def _progress(state: State, outlooks: dict[int, Outlook]) -> str:
     """A ring that breaks after its rollout is a problem, and no progress."""
-    moving = any(ring.state != RingState.SERVING for ring in state.rings())
-    for generation, outlook in outlooks.items():
-        live = state.live.get(generation)
-        if live and outlook.progress and (moving or not (live.complete or live.held)):
-            return f"generation {generation}: {outlook.progress}"
-    return ""
+    texts = []
+    for generation, outlook in reversed(outlooks.items()):
+        if live := state.live.get(generation):
+            moving = any(ring.state != RingState.SERVING for ring in state.rings(live.lineage))
+            if outlook.progress and (moving or not (live.complete or live.held)):
+                texts.append(f"generation {generation}: {outlook.progress}")
+    return "; ".join(texts)
 
 
 def _loads(state: State, past: list[int]) -> tuple[LoadRow, ...]:
@@ -90,7 +93,7 @@ def _ring(review: Review, ring: LiveRing) -> RingRow:
     staged = ((agent.name, agent.staged.get(ring.id.generation)) for agent in agents)
     row = RingRow(
         ring.id.generation,
-        ring.id.ring,
+        ring.name,
         name,
         review.fleet.healthy(ring),
         review.state.rests(ring),
@@ -148,7 +151,7 @@ def _before_the_move(review: Review, ring: LiveRing, reason: str) -> Activity:
 
 
 def _latest_move(review: Review, ring: LiveRing) -> str:
-    prefix = f"ring {ring.id.ring} "
+    prefix = f"ring {ring.name} "
     for event in reversed(review.state.events if ring.id.placement else ()):
         if review.journal.unix_time - event.at > AFTERMATH_S and not ring.outgoing:
             break
@@ -166,7 +169,7 @@ def _stages(fleet: Fleet, ring: LiveRing) -> Iterator[StageRow]:
     report = fleet.report(ring)
     slow = report.slow_stages if report else ()
     for index, (stage, seen) in enumerate(zip(ring.ring.stages, fleet.stages(ring), strict=True)):
-        where = ring.id.generation, ring.id.ring, index, stage.host, stage.layers_text
+        where = ring.id.generation, ring.name, index, stage.host, stage.layers_text
         if seen:
             work = seen.queued_rows, seen.busy
             yield StageRow(*where, seen.state, seen.pid, index in slow, *work, seen.error)
@@ -184,7 +187,7 @@ def _moving_stages(fleet: Fleet, ring: LiveRing) -> Iterator[StageRow]:
         for index, (stage, host) in enumerate(zip(ring.ring.stages, hosts, strict=True)):
             agent = fleet.agents.get(host) if host != stage.host else None
             if agent and (seen := agent.stages.get((ring_id, index))):
-                where = ring_id.generation, ring_id.ring, index, host, stage.layers_text
+                where = ring_id.generation, ring.name, index, host, stage.layers_text
                 yield StageRow(*where, state, seen.pid, error=seen.error)
 
 
@@ -198,7 +201,13 @@ def _lingering(state: State, fleet: Fleet) -> Iterator[StageRow]:
                 stages = kept.ring.stages[index : index + 1] if kept else ()
                 layers = "".join(stage.layers_text for stage in stages)
                 yield StageRow(
-                    ring.generation, ring.ring, index, host, layers, "stopping", seen.pid
+                    ring.generation,
+                    written_name(ring.ring),
+                    index,
+                    host,
+                    layers,
+                    "stopping",
+                    seen.pid,
                 )
 
 
@@ -213,33 +222,51 @@ def _nodes(state: State, fleet: Fleet) -> Iterator[NodeRow]:
             yield NodeRow(role, name, address, False, drained=drained)
 
 
-def _load_problems(review: Review) -> Iterator[Problem]:
+def _load_problems(review: Review, outlooks: dict[int, Outlook]) -> Iterator[Problem]:
     state = review.state
-    serving = [live for live in state.live.values() if live.within(RingState.SERVING)]
-    rings = [ring for live in serving for ring in live.within(RingState.SERVING)]
-    if state.live and not any(review.fleet.healthy(r) and not state.rests(r) for r in rings):
-        why = "every serving ring is broken or drained"
-        if not rings:
-            starting = any(ring.state < RingState.SERVING for ring in state.rings())
-            why = "the new ones do not serve yet" if starting else "the last ones are draining"
-        elif all(map(state.rests, rings)):
-            why = "every ring is drained; `ringserve undrain` puts one back"
-        yield Problem("no_ring", f"no ring can answer: {why}")
-    elif serving and all(live.held for live in serving):
-        yield Problem("no_ring", "only a held load serves, and only its share; promote it")
+    names = {lineage: name for name, lineage in models.live(state).items()}
+    for lineage, name in names.items():
+        if why := _why_none_answers(review, lineage):
+            yield Problem("no_ring", f"model {name}: {why}" if len(names) > 1 else why)
     yield from (_failure(live) for live in state.live.values() if live.failed)
+    for generation, outlook in outlooks.items():
+        live = state.live.get(generation)
+        if live and outlook.error and live.within(RingState.WAITING, RingState.PLACING):
+            text = f"generation {generation} is not whole, and the loader keeps trying"
+            yield Problem("load_failed", f"{text}: {outlook.error}")
+
+
+def _why_none_answers(review: Review, lineage: int) -> str:
+    rings = list(map(review.see, review.state.rings(lineage)))
+    serving = [ring for ring in rings if ring.state == RingState.SERVING]
+    healthy = {r.id for r in review.state.rings(lineage) if review.fleet.healthy(r)}
+    if any(ring.id in healthy and not ring.drained for ring in serving):
+        only_held = all(ring.held for ring in serving)
+        return "only a held load serves, and only its share; promote it" if only_held else ""
+    why = "every serving ring is broken or drained"
+    if not serving:
+        starting = any(ring.state < RingState.SERVING for ring in rings)
+        why = "the new ones do not serve yet" if starting else "the last ones are draining"
+    elif all(ring.drained for ring in serving):
+        why = "every ring is drained; `ringserve undrain` puts one back"
+    return f"no ring can answer: {why}"
 
 
 def _notes(review: Review) -> Iterator[Problem]:
-    """A load that was rejected, and left nothing behind, harms no client."""
-    latest = review.state.recent.get(review.state.highest_generation)
+    """A change that was undone, and left nothing behind, harms no client."""
+    state = review.state
+    latest = state.recent.get(state.highest_generation)
     fresh = latest and review.journal.unix_time - latest.load.saved_at < FAILURE_SHOWN_S
     if latest and fresh and latest.failed:
         yield _failure(latest)
+    for live in state.live.values():
+        if live.undone and state.is_wanted(live):
+            text = f"the last amendment of generation {live.generation} was undone: {live.undone}"
+            yield Problem("load_failed", text)
 
 
 def _failure(live: LiveLoad) -> Problem:
-    names = [ring.id.ring for ring in live.within(RingState.SERVING)]
+    names = [ring.name for ring in live.within(RingState.SERVING)]
     left = f"; still serving: {listed('ring', names)}" if names else ""
     return Problem("load_failed", f"generation {live.generation} failed: {live.outcome}{left}")
 
@@ -285,7 +312,7 @@ def _node_problems(review: Review) -> Iterator[Problem]:
 
 def _ring_problems(state: State, fleet: Fleet) -> Iterator[Problem]:
     for ring in state.rings():
-        if not ring.state.has_stages or state.rests(ring):
+        if not ring.state.has_stages or state.is_off(ring):
             continue
         if ring.state >= RingState.SERVING and not fleet.healthy(ring):
             lost = "".join(fleet.silent(ring.hosts)[:1])

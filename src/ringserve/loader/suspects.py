@@ -21,8 +21,8 @@ from ringserve.health.judge import Evidence, Judge, Suspicion
 from ringserve.health.links import Link, links
 from ringserve.loader import preflight
 from ringserve.loader.fleet import Fleet
+from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.review import Review, cannot_start, listed
-from ringserve.loader.state import LiveLoad, LiveRing
 from ringserve.protocol.control import STATUS_S, RingState
 from ringserve.protocol.health import RESTART_S
 
@@ -33,7 +33,8 @@ TIMING_S = 3.0
 
 def find(review: Review) -> None:
     """Fill `review.suspicions`."""
-    rings = [ring for ring in review.state.rings() if not review.state.rests(ring)]
+    # Safeguard: a drained ring fails over until it is idle
+    rings = [ring for ring in review.state.rings() if not review.state.is_off(ring)]
     before = review.judges
     review.judges = {}
     for ring in rings:
@@ -99,10 +100,11 @@ def _evidence(review: Review, ring: LiveRing) -> Evidence:
 
 def _ends_the_way_back(review: Review, ring: LiveRing) -> list[Suspicion]:
     """The one host where weights that have served cannot start, while nothing else serves."""
-    goes_back = review.state.live[ring.id.generation].load.rolls_back
+    good = review.state.intent(ring).good
+    goes_back = good and good.generation == ring.id.generation and ring.name in good.ring_names
     if not goes_back or ring.state != RingState.PLACING:
         return []
-    if any(map(review.fleet.healthy, review.state.answering())):
+    if any(map(review.fleet.healthy, review.state.answering(ring.lineage))):
         return []
     failed = {
         host: f"stage {stage.index} cannot start: {stage.error}"

@@ -9,8 +9,8 @@ from collections.abc import Iterator
 from statistics import median
 
 from ringserve.loader.fleet import Fleet, Node
+from ringserve.loader.live import LiveRing
 from ringserve.loader.review import Review
-from ringserve.loader.state import LiveRing
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Problem, TrafficRow
 from ringserve.protocol.sessions import RingReport
@@ -97,7 +97,7 @@ def _fullest(reports: list[tuple[LiveRing, RingReport]]) -> str:
         return ""
     ring, report = fullest
     share = f"{report.capacity_used:.0%} of its capacity"
-    return f"; ring {ring.id.ring} is at {share}, limited by {bottleneck(ring, report)}"
+    return f"; ring {ring.name} is at {share}, limited by {bottleneck(ring, report)}"
 
 
 def _bad_answers(generation: int, window: Window, why: str) -> Iterator[Problem]:

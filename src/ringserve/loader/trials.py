@@ -12,8 +12,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from ringserve.loader.fleet import Fleet
+from ringserve.loader.live import LiveRing
 from ringserve.loader.review import Review, cannot_reach, listed
-from ringserve.loader.state import LiveRing
 
 
 @dataclass(frozen=True)
@@ -53,7 +53,7 @@ def disagreement(fleet: Fleet, rings: Iterable[LiveRing]) -> str:
         for name, gateway in fleet.gateways.items():
             trial = gateway.trials.get(ring.id)
             if trial and trial.answer and trial.answer not in answers:
-                answers[trial.answer] = f"ring {ring.id.ring} through gateway {name}"
+                answers[trial.answer] = f"ring {ring.name} through gateway {name}"
     if len(answers) < 2:
         return ""
     first, second, *_ = answers.values()

@@ -5,7 +5,7 @@ import zlib
 import msgspec
 from msgspec import Struct
 
-from ringserve.protocol.control import AssignedLoad, Assignment, RestOrder, Seal
+from ringserve.protocol.control import AssignedLoad, Assignment, Seal
 from ringserve.protocol.fence import Notice, Tombstones
 
 
@@ -21,7 +21,6 @@ class _Assignment(Struct, frozen=True):
 
 class _Sealed(_Assignment, frozen=True):
     loads: tuple[AssignedLoad, ...] = ()
-    rest_orders: tuple[RestOrder, ...] = ()
     rollback: int = 0
 
 
@@ -38,7 +37,7 @@ def unsealed(body: bytes) -> Assignment:
     old: _Sealed | bytes = msgspec.msgpack.Decoder(_Sealed | bytes).decode(body)
     if isinstance(old, bytes):
         old = msgspec.msgpack.decode(zlib.decompress(old), type=_Sealed)
-    return msgspec.structs.replace(_today(old), loads=old.loads, rest_orders=old.rest_orders)
+    return msgspec.structs.replace(_today(old), loads=old.loads)
 
 
 def _today(old: _Assignment) -> Assignment:

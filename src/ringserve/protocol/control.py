@@ -48,8 +48,6 @@ class Load(Struct, frozen=True):
     load_id: int
     plan: Plan
     pin: Pin
-    revision: int = 0
-    """Raised by each amendment: a change of rings, standbys, limits or the share of traffic."""
     share: float | None = None
     """While the load is held as a canary, the share of new conversations that it takes."""
     saved_at: float = 0
@@ -67,14 +65,6 @@ class Load(Struct, frozen=True):
         return RingId(self.generation, self.load_id, ring, self.placements.get(ring, 0))
 
 
-class Completion(Struct, frozen=True):
-    """The last revision of a load that was complete, which is what a rollback loads."""
-
-    revision: int
-    plan: Plan
-    ring_names: tuple[str, ...]
-
-
 class AssignedLoad(Struct, frozen=True):
     load: Load
     """For an agent, `load.plan.rings` has only the rings that use its host."""
@@ -84,8 +74,6 @@ class AssignedLoad(Struct, frozen=True):
     """Every ring of the whole plan, in order."""
     resting: frozenset[str] = frozenset()
     """The rings that are drained for maintenance, and take no new request."""
-    completion: Completion | None = None
-    """For a gateway, which keeps it for `recover`."""
     incoming: dict[str, Ring] = {}
     """For an agent: the next placement of each ring that is about to move. A host loads the stages
     that it would gain, and reports them under the next placement number. They run nothing yet."""
@@ -98,8 +86,6 @@ class AssignedLoad(Struct, frozen=True):
     """For an agent: the standby that holds a mirror of each ring's KV cache."""
     rolled_back: bool = False
     """A rollback of its model has served since, so it takes no new request."""
-    took_over: bool = False
-    """It has had all new requests. A gateway keeps that for `recover`."""
 
 
 class Staging(Struct, frozen=True):
@@ -111,16 +97,6 @@ class Staging(Struct, frozen=True):
     """The rings that the host stands by for or is about to run, in the placement in force."""
     slices: tuple[tuple[int, int], ...]
     """The first and the last layer of each."""
-
-
-class RestOrder(Struct, frozen=True):
-    """An operator's last drain or undrain of one name. Of two for a name, the later one holds."""
-
-    kind: Literal["host", "ring"]
-    name: str
-    drained: bool
-    at: float
-    """Unix time."""
 
 
 class Seal(Struct, frozen=True):
@@ -141,8 +117,6 @@ class Assignment(Struct, frozen=True, tag=True):
     """Where the agents listen: those of the node's rings, or for a gateway, the heads."""
     slowdowns: tuple[tuple[str, int, float], ...] = ()
     """Ring name, stage index and factor, for an agent's device slots."""
-    rest_orders: tuple[RestOrder, ...] = ()
-    """A gateway keeps them for `recover`."""
     signers: tuple[bytes, ...] = ()
     """The loader's public keys."""
     notices: tuple[Notice, ...] = ()
@@ -156,6 +130,8 @@ class Assignment(Struct, frozen=True, tag=True):
     gateways: tuple[str, ...] = ()
     agents: tuple[str, ...] = ()
     """The enrolled nodes. A gateway keeps them for `recover`."""
+    standing: bytes = b""
+    """Likewise, all that is to run: see `loader.adoption`. It travels under the seal alone."""
 
 
 class Join(Struct, frozen=True, tag=True):

@@ -38,7 +38,7 @@ class RingId(Struct, frozen=True, order=True, array_like=True, cache_hash=True, 
 
     def __str__(self) -> str:
         moved = f" placement {self.placement}" if self.placement else ""
-        return f"generation {self.generation} ring {self.ring}{moved}"
+        return f"generation {self.generation} ring {written_name(self.ring)}{moved}"
 
 
 def admits(held: RingId, offered: RingId) -> bool:

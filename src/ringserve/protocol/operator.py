@@ -26,7 +26,8 @@ class Change(Struct, frozen=True, tag=True, kw_only=True):
     by: str = ""
     reason: str = ""
     if_generation: int | None = None
-    """Refuse unless this is the newest live generation. 0 means that none is live."""
+    """Refuse unless this is the newest live generation, of the model if the change is to one. 0
+    means that none is live."""
     change_id: int = 0
     """Random, and the same when the request is sent again, so that it is not made twice."""
 
@@ -43,8 +44,21 @@ class Save(Change, frozen=True):
     """Hold the load as a canary, with this share of new conversations (0 to 1)."""
     at_least: int = 0
     """The lowest number that a new generation may get, in case the journal is an old copy."""
-    rolls_back: int = 0
-    """The generation that this loads again. A second such request joins the first one's load."""
+    beside: bool = False
+    """It may share hosts with another model."""
+    replaces: bool = False
+    """A new name takes the place of another model."""
+
+
+class Rollback(Change, frozen=True):
+    """Load earlier weights again, or join the rollback that has done so: `Saved`."""
+
+    load_id: int
+    generation: int = 0
+    """Whose weights. 0 is the default, which the model's intent names."""
+    model: str = ""
+    old_hosts: bool = False
+    at_least: int = 0
 
 
 class Amend(Change, frozen=True):
@@ -54,6 +68,7 @@ class Amend(Change, frozen=True):
     pin: Pin
     wait: bool = True
     """Answer only once the stages that change their host have moved."""
+    beside: bool = False
 
 
 class Replace(Change, frozen=True):
@@ -72,12 +87,18 @@ class Saved(Struct, frozen=True, tag=True):
     """How the load differs from what its plan suggests."""
     warnings: tuple[str, ...] = ()
     """What the operator could still prevent while the load is being placed."""
+    rolls_back: int = 0
+    """For a rollback, the generation whose weights it has."""
+    on_other_hosts: bool = False
+    """It has today's rings, which differ from that generation's."""
 
 
 class Wait(Struct, frozen=True, tag=True):
     """Wait until the load is complete, or serves as a canary: `Settled`."""
 
     generation: int
+    goes_back: bool = False
+    """Wait for it as the way back from a failure, which may be that of its own amendment."""
 
 
 class Settled(Struct, frozen=True, tag=True):
@@ -104,6 +125,8 @@ class Promote(Change, frozen=True):
     """Let a held load replace the older ones: `Saved`. Follow it with `Wait`."""
 
     generation: int
+    force: bool = False
+    """Go ahead even if it has fewer rings than serve now."""
 
 
 class Abort(Change, frozen=True):
@@ -130,6 +153,8 @@ class Drain(Change, frozen=True):
     rings: tuple[str, ...] = ()
     force: bool = False
     """Go ahead even if no other ring can serve."""
+    model: str = ""
+    """Whose rings. It may be empty while there is only one."""
 
 
 class Undrain(Change, frozen=True):
@@ -137,6 +162,7 @@ class Undrain(Change, frozen=True):
 
     hosts: tuple[str, ...] = ()
     rings: tuple[str, ...] = ()
+    model: str = ""
 
 
 class Forget(Change, frozen=True):
@@ -159,6 +185,7 @@ class Slow(Change, frozen=True):
     ring: str
     stage: int
     factor: float
+    model: str = ""
 
 
 class Done(Struct, frozen=True, tag=True):
@@ -171,6 +198,8 @@ class CheckHosts(Struct, frozen=True, tag=True):
 
     plan: Plan
     pin: Pin
+    beside: bool = False
+    replaces: bool = False
 
 
 class HostMemory(Struct, frozen=True):
@@ -205,13 +234,16 @@ class GetLoad(Struct, frozen=True, tag=True):
     """Fetch a load's plan and pin: `Fetched`."""
 
     which: int | Literal["newest", "previous", "today"]
-    """A generation, the newest live load, what a rollback loads by default, or the rings that are
-    in service, whichever generations they are of."""
+    """A generation, the newest load that is wanted, what a rollback loads by default, or the load
+    whose rings settled last."""
+    model: str = ""
 
 
 class Fetched(Struct, frozen=True, tag=True):
     load: Load | None
     """None if there is no such load."""
+    models: tuple[str, ...] = ()
+    """The live ones, oldest first."""
 
 
 class GetOffer(Struct, frozen=True, tag=True):
@@ -409,11 +441,14 @@ class Progress(Struct, frozen=True, tag=True):
 
 class Failure(Struct, frozen=True, tag=True):
     message: str
+    restores: int = 0
+    """For a change that had disturbed service, the generation that is being put back."""
 
 
 OperatorToLoader = (
-    Save | Amend | Wait | Share | Promote | Abort | Unload | Drain | Undrain | Forget | Slow
-    | Replace | AcceptGap | CheckHosts | GetLoad | GetStatus | GetHistory | GetOffer | Recover
+    Save | Rollback | Amend | Wait | Share | Promote | Abort | Unload
+    | Drain | Undrain | Forget | Slow | Replace | AcceptGap
+    | CheckHosts | GetLoad | GetStatus | GetHistory | GetOffer | Recover
 )  # fmt: skip
 Answer = (
     Offer | Saved | Settled | Unloaded | Done | HostsChecked | Fetched | Status | History | Failure

@@ -55,7 +55,8 @@ class Signer:
         for move in sorted(tombstones.moves):
             notices.append(_notice(self, move.generation, move.generation, move.ring, move))
         seal = Seal(body, self.key.sign(SEAL + body))
-        return replace(assignment, signers=self.signers, notices=tuple(notices), seal=seal)
+        signed = replace(assignment, signers=self.signers, notices=tuple(notices), seal=seal)
+        return replace(signed, standing=b"")
 
     def notices(self, generations: tuple[tuple[int, int], ...]) -> tuple[Notice, ...]:
         return tuple(_notice(self, first, last, None) for first, last in generations)

@@ -101,11 +101,8 @@ async def load_or_resume(
     client: Client, memory: Memory, given: tuple[Plan, Pin] | None, nodes: list[Node]
 ) -> None:
     """The journal wins over the plan that `up` loaded last time, since later loads replaced it."""
-    live = (await client.ask(GetLoad("newest"), Fetched)).load
+    live, models = await _newest(client, given[0].name if given else "")
     memory.write(client.cluster.folder)  # Only now, so that a mistyped --store is not remembered.
-    if given and not live:  # A journal that is old or lost learns its loads from the nodes.
-        await _wait_for_nodes(client, nodes)
-        live = (await client.ask(GetLoad("newest"), Fetched)).load
     if given and live and await _has_other_pin(client, memory, *given):
         memory.plan = next(_digests(*given))
         memory.write(client.cluster.folder)
@@ -119,11 +116,21 @@ async def load_or_resume(
     memory.plan = ""  # If this load is interrupted, the last plan is no longer the one to resume.
     memory.write(client.cluster.folder)
     save = new_save(client, *given, {"by": whoami(), "reason": REASON})
+    # The plan is this folder's only one, unless the operator has loaded other models beside it.
+    save = msgspec.structs.replace(save, replaces=len(models) == 1, beside=True)
     generation = (await client.ask(save, Saved)).generation
     say(f"generation {generation} is saved")
     await client.ask(Wait(generation), Settled)
     memory.plan = next(_digests(*given))
     memory.write(client.cluster.folder)
+
+
+async def _newest(client: Client, name: str) -> tuple[Load | None, tuple[str, ...]]:
+    """The newest load of that model, or else of the oldest model, and all the live models."""
+    fetched = await client.ask(GetLoad("newest", name), Fetched)
+    if fetched.load is None and fetched.models:
+        fetched = await client.ask(GetLoad("newest", fetched.models[0]), Fetched)
+    return fetched.load, fetched.models
 
 
 async def _wait_for_nodes(client: Client, nodes: list[Node]) -> None:

@@ -58,7 +58,6 @@ class Cluster:
         memories = [agent.disk.known for agent in self.agents.values()]
         memories += [gateway.core.rings.known for gateway in self.gateways.values()]
         memories += [agent.core.known for agent in self.agents.values() if agent.alive]
-        self.site.limits.keep_undrains(self.store.records(), filter(None, memories))
         copies = [known.tombstones for known in memories if known]
         copies += [each.tombstones for each in self.store.records() if isinstance(each, Retired)]
         self.site.limits.keep_fences(self._copies_in_reach())

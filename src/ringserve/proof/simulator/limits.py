@@ -8,9 +8,9 @@ import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from ringserve.loader.records import Halted, NodeJoined, Record, RestingSet
+from ringserve.loader.records import Halted, NodeJoined, Record
 from ringserve.proof.simulator.world import World
-from ringserve.protocol.control import Assignment, RestOrder
+from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId, Tombstones
 
 
@@ -27,15 +27,12 @@ class Limits:
         self._world = world
         self.machines: list[Machine] = []
         """One for each start of an agent."""
-        self._lost_orders: set[RestOrder] = set()
         self.journal_forgot = False
         self.loss_known_at = math.inf
         """Since when the present journal has said that it was lost."""
         self._joined: dict[str, tuple[str, float]] = {}
         """The hosts in the present journal: the address of each, and since when."""
         self._first_joined: dict[str, float] = {}
-        self._rest_orders: dict[str, RestOrder] = {}
-        """Each host's latest, in any journal."""
         self._described: set[tuple[int, str]] = set()
         """The rings that nodes have told the present journal of."""
         self._closed_by: dict[RingId, set[str]] = {}
@@ -47,9 +44,6 @@ class Limits:
         if isinstance(record, NodeJoined):
             self._joined[record.name] = record.address, self._world.now
             self._first_joined.setdefault(record.name, self._world.now)
-        for order in record.orders if isinstance(record, RestingSet) else ():
-            if order.at >= self._rest_orders.get(order.name, order).at:
-                self._rest_orders[order.name] = order
 
     def node_joined(self, known: Assignment | None) -> None:
         for assigned in known.loads if known else ():
@@ -63,16 +57,6 @@ class Limits:
         self._first_joined = {}
         for record in records:
             self.journaled(record)
-
-    def keep_undrains(self, records: Iterable[Record], memories: Iterable[Assignment]) -> None:
-        kept = {order for known in memories for order in known.rest_orders}
-        kept.update(*(record.orders for record in records if isinstance(record, RestingSet)))
-        self._lost_orders.update(set(self._rest_orders.values()) - kept)
-
-    def undrain_lost(self, host: str) -> bool:
-        """Whether the host's latest order was an undrain, and its last copy has gone."""
-        order = self._rest_orders.get(host)
-        return bool(order and not order.drained and order in self._lost_orders)
 
     def was_unknown(self, host: str, at: float) -> bool:
         """Whether the present journal had no record of the host at that time."""

@@ -125,7 +125,10 @@ class Operator(Process):
         pin = _pin(Path(plan.model))
         share = 0.5 if hold else None
         at_least = max(self.generations, default=0) + 1
-        self.ask(say.Save(load_id, plan, pin, True, share, at_least, rolls_back), saved)
+        if rolls_back:
+            self.ask(say.Rollback(load_id, rolls_back, at_least=at_least), saved)
+        else:
+            self.ask(say.Save(load_id, plan, pin, True, share, at_least), saved)
 
     def _with_freed_hosts(self, ring: Ring) -> Ring:
         """Today's ring names the standby in use, but not the host that it freed, its next spare."""

@@ -166,7 +166,7 @@ def _repeat_lost_undrains(cluster: Cluster) -> bool:
     if not drained or cluster.operator.open:
         return False
     for host in drained:
-        cluster.world.require(cluster.site.limits.undrain_lost(host), f"{host} is drained again")
+        cluster.world.require(cluster.site.limits.journal_forgot, f"{host} is drained again")
         cluster.world.reached["limit: undrain lost with the journal"] += 1
         cluster.operator.undrain((host,))
     return True

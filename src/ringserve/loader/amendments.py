@@ -1,0 +1,138 @@
+"""`load --amend`: changes the newest target's plan, within its generation."""
+
+from msgspec.structs import replace
+
+from ringserve.backends.interface import Pin
+from ringserve.errors import RingserveError
+from ringserve.loader import generations, loads, models, placements, preflight
+from ringserve.loader import intent as intents
+from ringserve.loader.live import LiveLoad
+from ringserve.loader.review import Review, listed, placement_s
+from ringserve.loader.state import State
+from ringserve.plan.diff import same_model
+from ringserve.plan.schema import Plan
+from ringserve.protocol import operator
+from ringserve.protocol.operator import Progress, Saved
+
+
+def amended(state: State, plan: Plan) -> LiveLoad:
+    """The load that an amendment with this plan changes."""
+    names = models.live(state)
+    if names and plan.name not in names:
+        raise RingserveError(
+            f"no model {plan.name!r} is live, and an amendment cannot change the model name"
+        )
+    newest = state.intents[names[plan.name]].newest if names else None
+    if newest is None:
+        raise RingserveError("no whole load is live to amend; load the plan instead")
+    return state.live[newest.generation]
+
+
+def verify_folder(review: Review, request: operator.Amend, link: int) -> Progress | None:
+    """Running stages read a model's new folder only when they next start, which is too late."""
+    live = amended(review.state, request.plan)
+    pin = request.pin
+    if live.load.plan.model == request.plan.model:
+        return None
+    plan, _ = _checked(review, request, live)
+    findings = preflight.ask(review, link, plan, pin, weights=True)
+    for host in sorted({host for ring in plan.rings for host in ring.standby}):
+        if agent := review.fleet.agents.get(host):
+            findings.add(agent, preflight.ask_standby(review, (link, "standby"), plan, pin, agent))
+    overdue = review.waited("request", link) >= placement_s(plan, pin)
+    if findings.error or (findings.obstacle and overdue):
+        why = findings.error or findings.obstacle
+        raise RingserveError(f"the model cannot move to {plan.model}: {why}; nothing was changed")
+    return Progress(findings.obstacle) if findings.obstacle else None
+
+
+def amend(
+    review: Review, request: operator.Amend, generation: int, begun: bool
+) -> Saved | Progress:
+    live = loads.wanted(review.state, generation)
+    if begun:
+        plan, notes = placements.reconcile(review, live.lineage, request.plan)
+    else:
+        plan, notes = _checked(review, request, live)
+    running = live.standing()
+    kept = [(running[ring.name], ring.stage_hosts) for ring in plan.rings if ring.name in running]
+    moving = [(ring, hosts) for ring, hosts in kept if ring.ring.stage_hosts != hosts]
+    changed = bool(moving)
+    if not begun:
+        for ring, hosts in moving:
+            placements.check_new_hosts(review, ring, hosts)
+        for ring, hosts in kept:
+            placements.check_no_other_move(ring, hosts)
+        changed |= _change_all_but_hosts(review, request, live, plan)
+        for ring, hosts in moving:
+            placements.begin(review, request, ring, hosts)
+        loads.try_again(review, live)
+    follows_moves = request.wait and (moving or begun)
+    if follows_moves and (progress := placements.follow(review, [ring for ring, _ in moving])):
+        return progress
+    return Saved(live.generation, joined=not (changed or begun), notes=notes)
+
+
+def _checked(
+    review: Review, request: operator.Amend, live: LiveLoad
+) -> tuple[Plan, tuple[str, ...]]:
+    """The plan as it would be placed, and notes on that."""
+    state = review.state
+    models.guard(state, request, live.lineage)
+    loads.check_store(review)
+    loads.check_rings(request.plan)
+    plan, notes = placements.reconcile(review, live.lineage, request.plan)
+    _check_settings(live, plan, request.pin)
+    # A ring of the way back counts too, since a failure would start it under the same name.
+    shapes = {ring.name: ring for ring in (*live.target.plan.rings, *live.load.plan.rings)}
+    for ring in plan.rings:
+        # Safeguard: an amendment keeps a ring's slices
+        if not shapes.get(ring.name, ring).same_slices(ring):
+            raise RingserveError(
+                f"an amendment cannot change the stages of ring {ring.name}, but for their hosts; "
+                "give the changed ring a new name, or make a new load"
+            )
+    if not request.beside:
+        models.check_hosts(state, plan, live.lineage, "pass --beside to serve both there")
+    return plan, notes
+
+
+def _check_settings(live: LiveLoad, plan: Plan, pin: Pin) -> None:
+    old = live.load
+    kept = (
+        ("model name", plan.name == old.plan.name),
+        ("back end's settings", plan.settings == old.plan.settings),
+        # Safeguard: an amendment keeps the weights
+        ("weights", same_model(pin, old.pin)),
+        # An answer may run to the end of the context, and a resend must end at the same place.
+        # Safeguard: an amendment keeps the context
+        ("context_tokens", plan.limits.context_tokens == old.plan.limits.context_tokens),
+        ("cache_rows of running stages", plan.limits.cache_rows == old.plan.limits.cache_rows),
+    )
+    for what, unchanged in kept:
+        if not unchanged:
+            raise RingserveError(f"an amendment cannot change the {what}; that takes a new load")
+    if live.held and plan.reload.strategy == "swap":
+        raise RingserveError(loads.NO_SWAP_FOR_CANARIES)
+
+
+def _change_all_but_hosts(
+    review: Review, request: operator.Amend, live: LiveLoad, plan: Plan
+) -> bool:
+    """A running ring's hosts follow once its move is made. Return whether anything changed."""
+    running = {name: ring.ring.stage_hosts for name, ring in live.standing().items()}
+    unmoved = (ring.placed_on(running.get(ring.name, ring.stage_hosts)) for ring in plan.rings)
+    plan, before = replace(plan, rings=tuple(unmoved)), live.load.plan
+    intent = intents.amend(review.state.intent(live), plan, request.plan)
+    review.journal.intend(live.lineage, intent)
+    if plan == before:
+        return False
+    old, new = ([ring.name for ring in each.rings] for each in (before, plan))
+    changes = []
+    if added := [name for name in new if name not in old]:
+        changes.append(f"added {listed('ring', added)}")
+    if removed := [name for name in old if name not in new]:
+        changes.append(f"removed {listed('ring', removed)}")
+    what = ", ".join(changes) or "changed settings"
+    generations.note(review, request, "amend", live.generation, what)
+    return True

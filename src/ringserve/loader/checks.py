@@ -1,0 +1,241 @@
+"""Answers the reconciler's questions from what the nodes report, and keeps the deadlines.
+
+- A ring is proven once its head is healthy, a chat has passed through it from every gateway (see
+  `trials`), and its standbys have the weights. So a load that cannot answer takes no traffic.
+- A swap cannot try a ring before it stops the old one. So every host stages the new weights first,
+  and all else is verified. A bad checkpoint then costs clients nothing.
+- Nothing comes after a rollback or a way back. Those need no standby, and go on after an error.
+"""
+
+import math
+from collections.abc import Hashable
+from functools import cached_property
+
+from msgspec.structs import replace
+
+from ringserve.loader import preflight, staging, trials
+from ringserve.loader.intent import Intent
+from ringserve.loader.live import LiveLoad, LiveRing
+from ringserve.loader.review import Review, cannot_start, listed, place, placement_s, trouble
+from ringserve.loader.room import Seen
+from ringserve.protocol.control import RingState
+from ringserve.protocol.fence import RingId
+
+LAST_TRIALS_S = 5.0
+"""When nothing else answers, a ring that has passed some of its trials waits this long."""
+RETRIED_S = 15.0
+"""Within this long, nodes try a stage, a tokenizer or a check of weights again after a failure."""
+
+
+class Checks:
+    """For one call of `reconcile`."""
+
+    def __init__(self, review: Review, intent: Intent) -> None:
+        loads = (review.state.live[target.generation] for target in intent.wanted())
+        self.loads = {live.generation: LoadChecks(review, intent, live) for live in loads}
+
+    def verified(self, ring: Seen) -> bool:
+        load = self.loads[ring.generation]
+        return load.verified(load.ring(ring))
+
+    def cleared(self, ring: Seen) -> bool:
+        load = self.loads[ring.generation]
+        return load.cleared(load.ring(ring))
+
+    def proven(self, ring: Seen) -> bool:
+        load = self.loads[ring.generation]
+        return load.proven(load.ring(ring))
+
+    def stuck(self, ring: Seen, why: str) -> None:
+        load = self.loads[ring.generation]
+        if ring.state == RingState.SERVING and not ring.healthy:
+            why += f": {trouble(load.fleet, load.ring(ring))}"
+        load.wait(why, "stuck", ring.id)
+
+    def failed(self, generation: int, ring: Seen | None = None) -> bool:
+        errors = self.loads[generation].errors
+        return ring.id in errors if ring else bool(errors)
+
+
+class LoadChecks:
+    def __init__(self, review: Review, intent: Intent, live: LiveLoad) -> None:
+        self.review = review
+        self.state = review.state
+        self.fleet = review.fleet
+        self.live = live
+        self.limit_s = placement_s(live.load.plan, live.load.pin)
+        self.can_fail = not live.within(RingState.SERVING) if live.held else intent.pending
+        """Otherwise an error fails the command that waits, and the loader keeps trying."""
+        tried_at = -math.inf if self.can_fail else review.tried_at.get(live.generation, -math.inf)
+        self._tried_s = review.now - tried_at
+        self.waits: list[str] = []
+        self.errors: dict[RingId | None, str] = {}
+        """By the ring at fault, if it is one ring."""
+
+    @property
+    def error(self) -> str:
+        return next(iter(self.errors.values()), "")
+
+    def ring(self, seen: Seen) -> LiveRing:
+        return self.live.rings[seen.id.ring]
+
+    def wait(self, why: str, step: str, ring: RingId | None = None) -> None:
+        """Note what holds the load up, which becomes an error at the placement deadline."""
+        self.waits.append(why := f"{ring}: {why}" if ring else why)
+        if min(self.review.waited(self.live.generation, step, ring), self._tried_s) >= self.limit_s:
+            limit = f"{self.limit_s:g} s (reload.place_s plus twice the load time)"
+            self.errors.setdefault(ring, f"gave up after {limit}: {why}")
+
+    def _fail(self, error: str, ring: RingId | None, *source: Hashable) -> None:
+        """Note a node's failure. One from before the command counts once it has been retried."""
+        failing_s = self.review.waited(self.live.generation, "failing", ring, *source)
+        if failing_s < self._tried_s or self._tried_s >= min(RETRIED_S, self.limit_s):
+            self.errors.setdefault(ring, error)
+        else:
+            self.waits.append(error)
+
+    def cleared(self, ring: LiveRing) -> bool:
+        swaps = self.live.load.plan.reload.strategy == "swap"
+        if absent := [host for host in ring.hosts if host not in self.state.agents]:
+            self.wait(f"no agent has joined as {listed('host', absent)}", "join", ring.id)
+        elif swaps and (crowded := [host for host in ring.hosts if host in self.state.leftovers]):
+            why = f"waiting for {listed('host', crowded)} to stop the old stages"
+            self.wait(why, "room", ring.id)
+        else:
+            return True
+        return False
+
+    def verified(self, ring: LiveRing) -> bool:
+        load = self.live.load
+        plan = replace(load.plan, rings=(ring.ring,))
+        findings = preflight.ask(self.review, ring.id, plan, load.pin, weights=True)
+        obstacle = findings.obstacle or self._nobody_to_try()
+        if findings.error:
+            self._fail(f"{ring.id} on {findings.error}", ring.id, "verify")
+        elif obstacle:
+            self.wait(obstacle, "verify", ring.id)
+        unstaged = self._unstaged
+        if not self.can_fail:  # The others need not wait for a ring that may never start.
+            unstaged = unstaged - (self.errors.keys() - {ring.id})
+        ready = [self._gateways_ready, self._standbys_ready(ring), not unstaged]
+        if findings.error or obstacle or not all(ready):
+            return False
+        # The first dials may be minutes old by the time that the weights have been read.
+        links = preflight.ask(self.review, (ring.id, "links"), plan, load.pin, weights=False)
+        if links.obstacle:
+            self.wait(links.obstacle, "links", ring.id)
+        return not links.obstacle
+
+    def proven(self, ring: LiveRing) -> bool:
+        if ring.state == RingState.SERVING:
+            if not self.fleet.healthy(ring):
+                self.unhealthy(ring)
+                return False
+            return not self.state.on_trial(ring) or self._passes_trials(ring)
+        if self.fleet.healthy(ring):
+            # Its time runs on, or rings that are healthy only by turns would hold a load for ever.
+            self.review.waited(self.live.generation, "start", ring.id)
+            # Safeguard: a ring serves only after its trials
+            passes = self._passes_trials(ring)
+            return all([passes, self._gateways_ready, self._standbys_ready(ring), self._agree])
+        # A standby may still save a ring that has nothing to come after it.
+        relieved = {} if self.can_fail else ring.substitutions()
+        for index, stage in enumerate(self.fleet.stages(ring)):
+            if stage and cannot_start(stage) and ring.ring.stage_hosts[index] not in relieved:
+                self._fail(f"{place(ring, index)} failed: {stage.error}", ring.id, index)
+        self.wait(trouble(self.fleet, ring), "start", ring.id)
+        return False
+
+    def unhealthy(self, ring: LiveRing) -> None:
+        """All serving rings share one deadline, since they may break by turns."""
+        self.wait(f"{ring.id}: {trouble(self.fleet, ring)}", "health")
+
+    @cached_property
+    def _others(self) -> list[LiveRing]:
+        """The model's rings in service that this load is to replace."""
+        own = {ring.id for ring in self.live.planned()}
+        return [ring for ring in self.state.answering(self.live.lineage) if ring.id not in own]
+
+    def _nobody_to_try(self) -> str:
+        return trials.nobody_to_try(self.review) if self._others else ""
+
+    @cached_property
+    def _unstaged(self) -> set[RingId | None]:
+        """The rings with a host in contact that does not yet hold their weights."""
+        due = [ring for ring in self.live.planned() if staging.swaps_in(self.state, ring)]
+        unstaged: set[RingId | None] = set()
+        for ring, host in ((r, host) for r in due for host in r.hosts if host in self.fleet.agents):
+            agent = self.fleet.agents[host]
+            staged = agent.staged.get(self.live.generation)
+            if staged and staged.ready == staged.total:
+                continue
+            unstaged.add(ring.id)
+            why = f"reading the weights on host {host}"
+            # Until it has heard of an amendment, a host tells of its reads for the earlier plan.
+            if staged and staged.bad_model and agent.has(self.live.sequence):
+                self._fail(f"{ring.id} on host {host}: {staged.error}", ring.id, host)
+            elif staged:
+                why += f", {staged.error or f'{staged.ready} of {staged.total} slices done'}"
+            # Each slice has a deadline of its own, since a host reads only a few at a time.
+            self.wait(why, f"stage {host} {staged.ready if staged else 0}", ring.id)
+        return unstaged
+
+    @cached_property
+    def _gateways_ready(self) -> bool:
+        unready = self.fleet.gateways_behind(self.live.sequence)
+        for name, gateway in self.fleet.gateways.items():
+            error = gateway.unready.get(self.live.generation)
+            if error:
+                self._fail(f"gateway {name} cannot load the tokenizer: {error}", None, name)
+            if error is not None and name not in unready:
+                unready.append(name)
+        if unready:
+            self.wait(f"waiting for the tokenizer on {listed('gateway', unready)}", "tokenizer")
+        return not unready or self._settles_for_less(len(self.fleet.gateways) - len(unready))
+
+    @cached_property
+    def _agree(self) -> bool:
+        # Safeguard: all trials have one answer
+        if disagreement := trials.disagreement(self.fleet, self.live.planned()):
+            self._fail(disagreement, None, "answers")
+        return not disagreement
+
+    def _passes_trials(self, ring: LiveRing) -> bool:
+        verdict = trials.judge(self.fleet, ring)
+        if absence := self._nobody_to_try():
+            verdict = trials.Verdict(0, absence)
+        if verdict.final:
+            self._fail(f"{ring.id}: {verdict.problem}", ring.id, "trial")
+        if verdict.problem and not self._settles_for_less(verdict.passed, ring.id):
+            self.wait(verdict.problem, "trial", ring.id)
+            return False
+        return True
+
+    def _settles_for_less(self, gateways: int, ring: RingId | None = None) -> bool:
+        """With nothing else to answer, a ring that some gateways can use is better than none."""
+        swaps = self.live.load.plan.reload.strategy == "swap"
+        if (
+            not gateways
+            or (self.can_fail and not swaps)
+            or any(map(self.fleet.healthy, self._others))
+        ):
+            return False
+        return self.review.waited(self.live.generation, "last", ring) >= LAST_TRIALS_S
+
+    def _standbys_ready(self, ring: LiveRing) -> bool:
+        """A standby that is silent, or slow to read the whole model, does not hold a load up."""
+        checks = self.review.standby_checks.get(self.live.generation)
+        load = self.live.load
+        checked_before = load.plan.reload.strategy == "swap" and load.follows
+        if not self.can_fail or (checked_before and ring.state.has_stages):
+            return True
+        if checks is None:  # The load is newer than this review's look at the standbys.
+            return not ring.ring.standby
+        faulty = [host for host in ring.ring.standby if host in checks.faults]
+        for host in faulty:
+            self._fail(f"{ring.id} on standby {host}: {checks.faults[host]}", ring.id, host)
+        verifying = [host for host in ring.ring.standby if host in checks.verifying]
+        if verifying and self.review.waited("standby", ring.id) < self.limit_s / 2:
+            self.waits.append(f"verifying the weights on {listed('standby', verifying)}")
+            return False
+        return not faulty

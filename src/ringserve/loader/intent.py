@@ -1,0 +1,217 @@
+"""What the operator wants of one model, and each command as a pure function of that.
+
+Weights can start only if a pointer here names them. A rollback overwrites `good`, so no later
+failure can bring back what it rejected. The journal stores these structs: add fields only with
+defaults.
+"""
+
+from collections.abc import Callable, Iterator, Mapping
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from ringserve.plan.diff import on_todays_rings
+from ringserve.plan.schema import Plan, Ring
+
+
+class Target(Struct, frozen=True):
+    """One set of weights, and where it is to run."""
+
+    generation: int
+    release: int
+    """The generation as which an operator first loaded these weights. A rollback keeps it."""
+    plan: Plan
+    """With the hosts and standbys that are in force, after any moves."""
+    written: Plan
+    """As the operator wrote it, which is what a repeated `load` is compared with."""
+
+    @property
+    def swaps(self) -> bool:
+        return self.plan.reload.strategy == "swap"
+
+    @property
+    def ring_names(self) -> list[str]:
+        return [ring.name for ring in self.plan.rings]
+
+
+class Intent(Struct, frozen=True):
+    want: Target | None = None
+    good: Target | None = None
+    """Where a failure of `want` leads. While the two are equal, the loader keeps trying."""
+    canary: Target | None = None
+    share: float = 0
+    """Of new conversations, for the canary."""
+    previous: int = 0
+    """The generation that a rollback loads by default."""
+    layout: Target | None = None
+    """The last that settled. A rollback uses its rings, and never its weights."""
+    rollback: int = 0
+    """The newest rollback. It becomes `floor` once it, or a later load, takes requests."""
+    floor: int = 0
+    """No older generation of this model takes a new request."""
+
+    @property
+    def pending(self) -> bool:
+        """Whether a load or an amendment is under way that can still fail."""
+        return self.want is not None and self.want != self.good
+
+    @property
+    def newest(self) -> Target | None:
+        return self.canary or self.want
+
+    def targets(self) -> Iterator[Target]:
+        return filter(None, (self.good, self.want, self.canary))
+
+    def wanted(self) -> Iterator[Target]:
+        """Those that are to have stages."""
+        return filter(None, (self.want, self.canary))
+
+
+def load(intent: Intent, target: Target) -> Intent:
+    return replace(intent, want=target, canary=None)
+
+
+def hold(intent: Intent, target: Target, share: float) -> Intent:
+    return replace(intent, canary=target, share=share)
+
+
+def promote(intent: Intent) -> Intent:
+    assert intent.canary
+    return load(intent, intent.canary)
+
+
+def abort(intent: Intent) -> Intent:
+    return replace(intent, canary=None)
+
+
+def amend(intent: Intent, plan: Plan, written: Plan) -> Intent:
+    """Change the newest target's plan. Only its set of rings can fail. The rest holds at once."""
+    assert intent.newest
+    amended = replace(intent.newest, plan=plan, written=written)
+    if intent.canary:
+        return replace(intent, canary=amended)
+    good = intent.good
+    if good is None or good.generation != amended.generation:
+        return replace(intent, want=amended)
+    if set(good.ring_names) == set(amended.ring_names):
+        return _with_good(replace(intent, want=amended), amended)
+    new = {ring.name: ring for ring in plan.rings}
+    rings = (new.get(ring.name, ring) for ring in good.plan.rings)
+    kept = replace(good, plan=replace(plan, rings=tuple(rings)))
+    return _with_good(replace(intent, want=amended), kept)
+
+
+def way_back(intent: Intent) -> int:
+    """The generation that `rollback` loads by default, or 0."""
+    good = intent.good
+    if good and any(target.release != good.release for target in intent.wanted()):
+        return good.generation
+    return intent.previous
+
+
+def restored(intent: Intent, earlier: Target, generation: int, *, old_hosts: bool) -> Target:
+    """Earlier weights under a new number, on the rings that last settled."""
+    target = replace(earlier, generation=generation)
+    if old_hosts or intent.layout is None:
+        return target
+    plan = on_todays_rings(earlier.plan, intent.layout.plan)
+    written = on_todays_rings(earlier.written, intent.layout.written)
+    return _within_room(replace(target, plan=plan, written=written), intent.want)
+
+
+def roll_back(intent: Intent, target: Target) -> Intent:
+    number = target.generation
+    # Safeguard: a rollback overwrites the way back
+    return replace(intent, want=target, good=target, canary=None, previous=number, rollback=number)
+
+
+def unload(intent: Intent, generation: int) -> Intent:
+    """Clear every pointer to the generation. If that empties `want`, follow with `fall_back`."""
+
+    def kept(target: Target | None) -> Target | None:
+        return None if target and target.generation == generation else target
+
+    return replace(
+        intent,
+        want=kept(intent.want),
+        # Safeguard: unloaded weights are no way back
+        good=kept(intent.good),
+        canary=kept(intent.canary),
+        previous=0 if intent.previous == generation else intent.previous,
+        rollback=intent.floor if intent.rollback == generation else intent.rollback,
+    )
+
+
+def fall_back(intent: Intent, generation: int, *, disturbed: bool) -> Intent:
+    """Give `want` up for `good`, under this number.
+
+    If the failed load had `disturbed` service, this is a rollback by the loader, which an
+    operator's `rollback` then joins. Otherwise the load leaves no trace.
+    """
+    if intent.good is None:
+        return replace(intent, want=None)
+    good = replace(intent.good, generation=generation)
+    previous = generation if intent.previous == intent.good.generation else intent.previous
+    if disturbed and not (intent.want and intent.want.release == good.release):
+        good, previous = _within_room(good, intent.want), generation
+    return _with_good(replace(intent, want=good, previous=previous), good)
+
+
+def settle(intent: Intent) -> Intent:
+    """`want` is whole, so it is where later failures lead."""
+    want, good = intent.want, intent.good
+    assert want
+    previous = intent.previous
+    if good is None or good.release != want.release:
+        previous = good.generation if good else 0
+    return replace(intent, good=want, layout=want, previous=previous)
+
+
+def renumber(intent: Intent, old: int, new: int) -> Intent:
+    """The same wishes, with generation `new` in the place of `old`."""
+    moved = edit(intent, lambda t: replace(t, generation=new) if t.generation == old else t)
+    return replace(moved, previous=new if intent.previous == old else intent.previous)
+
+
+def edit(intent: Intent, change: Callable[[Target], Target]) -> Intent:
+    """Make one change in every target, as a move does."""
+    want, good, canary, layout = (
+        target and change(target)
+        for target in (intent.want, intent.good, intent.canary, intent.layout)
+    )
+    return replace(intent, want=want, good=good, canary=canary, layout=layout)
+
+
+def moved(
+    target: Target, running: Mapping[str, tuple[str, ...]], left: Mapping[str, str]
+) -> Target:
+    """The target after a move, in which hosts have `left` their stages to others.
+
+    A ring that is `running` has the hosts that it runs on. Any other follows the move, so that a
+    way back does not lead to a lost host, unless the target uses the new host already.
+    """
+    used = {host for r in target.plan.rings if r.name not in running for host in r.hosts}
+    heirs = {old: new for old, new in left.items() if new not in used}
+
+    def placed(ring: Ring) -> Ring:
+        hosts = running.get(ring.name, ())
+        if len(hosts) != len(ring.stages):
+            hosts = tuple(heirs.get(host, host) for host in ring.stage_hosts)
+        return ring.placed_on(hosts)
+
+    return replace(target, plan=replace(target.plan, rings=tuple(map(placed, target.plan.rings))))
+
+
+def _with_good(intent: Intent, good: Target) -> Intent:
+    """`layout` follows, if it is what `good` was."""
+    return replace(
+        intent, good=good, layout=good if intent.layout == intent.good else intent.layout
+    )
+
+
+def _within_room(target: Target, latest: Target | None) -> Target:
+    """If the operator's latest plan says that a device holds one generation, that still holds."""
+    if latest is None or not latest.swaps:
+        return target
+    reload = replace(target.plan.reload, strategy="swap")
+    return replace(target, plan=replace(target.plan, reload=reload))

@@ -1,0 +1,284 @@
+"""Finds the next step from one model's rings to its intent. It does all rollouts, rollbacks,
+canaries and amendments, and looks only at the present, so any loader can carry on at any point.
+
+The one safety rule is `_may_displace`. Nothing else takes a ring that answers out of service,
+unless its successor answers, or the operator has rolled it back.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from ringserve.loader.intent import Intent, Target, settle
+from ringserve.loader.room import Room, Seen
+from ringserve.plan.schema import Ring
+from ringserve.protocol.control import RingState
+
+
+class Checks(Protocol):
+    """Questions for the nodes about a wanted ring. A "no" starts or continues a deadline."""
+
+    def verified(self, ring: Seen) -> bool:
+        """Its hosts are in contact, and have all that can be checked before a stage starts."""
+
+    def cleared(self, ring: Seen) -> bool:
+        """Its hosts can be told to start its stages."""
+
+    def proven(self, ring: Seen) -> bool:
+        """It is healthy, and has passed its trials."""
+
+    def stuck(self, ring: Seen, why: str) -> None:
+        """It waits for something that only an operator or a repair can change."""
+
+    def failed(self, generation: int, ring: Seen | None = None) -> bool:
+        """A question about it has met an error or its deadline."""
+
+
+@dataclass(frozen=True)
+class Add:
+    """New rings wait."""
+
+    generation: int
+    rings: tuple[Ring, ...]
+
+
+@dataclass(frozen=True)
+class Advance:
+    """One that never served is retired in place of draining."""
+
+    rings: Sequence[Seen]
+    state: RingState
+
+
+@dataclass(frozen=True)
+class FallBack:
+    """`want` has failed, or is gone."""
+
+    renumber: bool
+    """No ring of `good` serves, so it needs a new generation."""
+    disturbed: bool
+    """Clients have had the new weights, or have lost a ring for them."""
+
+
+@dataclass(frozen=True)
+class DropCanary:
+    """It has failed."""
+
+
+Step = Add | Advance | FallBack | DropCanary | Intent
+
+
+def reconcile(intent: Intent, rings: Sequence[Seen], checks: Checks) -> Step | None:
+    """Apply the step and ask again, until there is none. Only then may nodes hear of it."""
+    if intent.good and not intent.want:
+        return _fall_back(intent, rings)
+    room = Room(intent, rings)
+    for target in intent.wanted():
+        present = {r.name for r in rings if r.generation == target.generation and room.is_wanted(r)}
+        if missing := tuple(ring for ring in target.plan.rings if ring.name not in present):
+            return Add(target.generation, missing)
+    unwanted = [r for r in rings if r.state <= RingState.SERVING and not room.is_wanted(r)]
+    if going := [
+        ring
+        for ring in unwanted
+        # Safeguard: rings that were rolled back drain
+        if ring.state < RingState.SERVING or ring.held or ring.generation < intent.floor
+    ]:
+        return Advance(going, RingState.DRAINING)
+    # Safeguard: a rollback that serves raises the floor
+    if any(ring.in_service and ring.generation >= intent.rollback > intent.floor for ring in rings):
+        return replace(intent, floor=intent.rollback)
+    for target in intent.wanted():
+        rollout = _Rollout(intent, target, rings, room, checks)
+        step = rollout.step()
+        if checks.failed(target.generation):
+            # Safeguard: a load that fails returns to the last good one
+            if target is intent.want and intent.pending:
+                return _fall_back(intent, rings)
+            if target is intent.canary and not rollout.within(RingState.SERVING):
+                return DropCanary()
+        if step:
+            return step
+    return None
+
+
+def _fall_back(intent: Intent, rings: Sequence[Seen]) -> FallBack:
+    good = intent.good
+    if good is None:
+        return FallBack(renumber=False, disturbed=False)
+    serving = [ring for ring in rings if ring.state == RingState.SERVING]
+    own = {ring.name for ring in serving if ring.generation == good.generation}
+    others = any(ring.generation != good.generation and not ring.held for ring in serving)
+    stopped = any(r.generation == good.generation and r.state == RingState.DRAINING for r in rings)
+    lacking = [ring for ring in rings if ring.name in set(good.ring_names) - own and not ring.dead]
+    return FallBack(renumber=not own, disturbed=not own or others or stopped or bool(lacking))
+
+
+class _Rollout:
+    """One target's next step."""
+
+    def __init__(
+        self, intent: Intent, target: Target, rings: Sequence[Seen], room: Room, checks: Checks
+    ) -> None:
+        self.intent = intent
+        self.target = target
+        self.rings = rings
+        self.room = room
+        self.checks = checks
+        self.held = target is intent.canary
+        self.pending = intent.pending and not self.held
+        own = [r for r in rings if r.generation == target.generation and room.is_wanted(r)]
+        self.old = [r for r in rings if r.state == RingState.SERVING and not room.is_wanted(r)]
+        good = intent.good
+        amends = self.pending and good and good.generation == target.generation
+        self.kept = set(good.ring_names) if good and amends else set()
+        """The rings that an amendment leaves alone. Their faults are not its own."""
+        reload = target.plan.reload
+        dead = [ring for ring in own if ring.dead and not ring.drained]
+        dead.sort(key=lambda ring: ring.state == RingState.SERVING)
+        excused = {ring.id for ring in dead[: reload.dead_rings]}
+        excused |= {ring.id for ring in own if ring.dead and ring.drained}
+        self.own = [ring for ring in own if ring.id not in excused] or own
+        """Its rings, but for those that it may go on without."""
+        self.width = reload.rings_at_a_time or (1 if target.swaps else len(own))
+        # Safeguard: a rollback moves all rings
+        if not (self.pending or self.held or target.swaps):
+            self.width = len(own)  # The first ring of a rollback gets all requests.
+        self.at_once = not target.swaps and self.width >= len(own)
+
+    def within(self, state: RingState) -> list[Seen]:
+        return [ring for ring in self.own if ring.state == state]
+
+    def step(self) -> Step | None:
+        # Safeguard: only a healthy ring serves
+        ready = [ring for ring in self.within(RingState.PLACING) if self.checks.proven(ring)]
+        if not self.held and (self.pending or self.old) and self._is_whole():
+            if self.old:
+                return Advance(self.old, RingState.DRAINING)
+            return settle(self.intent)
+        if not self.held and self.intent.layout != self.target and self._has_settled_again():
+            return replace(self.intent, layout=self.target)
+        if starting := self._starting():
+            return Advance(starting, RingState.PLACING)
+        if ready and not self._must_wait_for_the_rest(ready):
+            return Advance(ready, RingState.SERVING)
+        going = self._succeeded() or (not self.held and self._displaced())
+        return Advance(going, RingState.DRAINING) if going else None
+
+    def _is_whole(self) -> bool:
+        required = [ring for ring in self.own if not (ring.drained or ring.name in self.kept)]
+        serving = [ring for ring in required if ring.state == RingState.SERVING]
+        # Safeguard: an old ring stays until every gateway can use the new one
+        if sum(map(self.checks.proven, serving)) < len(required):
+            return False
+        if any(ring.answers for ring in self.own):
+            return True
+        if not any(ring.in_service for ring in self.old):
+            return any(ring.healthy for ring in self.within(RingState.SERVING)) or bool(self.kept)
+        for ring in self.own:
+            if not ring.drained:
+                self.checks.stuck(ring, "it is all that would be left, and does not answer")
+        return False
+
+    def _has_settled_again(self) -> bool:
+        """A rollback to other hosts is `good` from the start, but the layout only once it works."""
+        return not self.pending and self._is_whole()
+
+    def _starting(self) -> list[Seen]:
+        waiting = self.within(RingState.WAITING)
+        if self.held and not all(ring.drained for ring in self.own):
+            waiting = [ring for ring in waiting if not ring.drained]
+        # Safeguard: a ring starts only where there is room
+        waiting = [ring for ring in waiting if self.room.fits(ring)]
+        if self.held or (self.old and not self.target.swaps):
+            turns = max(0, self.width - sum(map(self._has_a_turn, self.own)))
+            free = [ring for ring in waiting if ring.drained and not self.held]
+            waiting = free + [ring for ring in waiting if ring not in free][:turns]
+        return [ring for ring in waiting if self.checks.cleared(ring)]
+
+    def _has_a_turn(self, ring: Seen) -> bool:
+        """Under overlap a turn lasts until the ring's predecessors have gone."""
+        if ring.state == RingState.WAITING or ring.drained:
+            return False
+        if self.held or ring.state == RingState.PLACING:
+            return True
+        return ring.name not in self.kept and (not ring.healthy or bool(self._predecessors(ring)))
+
+    def _must_wait_for_the_rest(self, ready: list[Seen]) -> bool:
+        """Rings that all move at once serve at once, so a load that fails has answered nothing."""
+        placing = self.within(RingState.PLACING)
+        if self.held:
+            return len(ready) < len(placing) and not self.within(RingState.SERVING)
+        others = [ring for ring in self.old if ring.generation != self.target.generation]
+        if not self.pending:  # Nothing comes after a rollback, so it takes what it can get.
+            failed = self.checks.failed(self.target.generation)
+            others = [ring for ring in others if ring.answers and not failed]
+        waiting = [ring for ring in self.within(RingState.WAITING) if not ring.drained]
+        return self.at_once and bool(others) and len(ready) < len(placing) + len(waiting)
+
+    def _predecessors(self, ring: Seen) -> list[Seen]:
+        """The other generations' rings of its name, or else on its hosts."""
+        names = set(self.target.ring_names)
+        namesakes = [each for each in self.rings if each.name == ring.name]
+        sharing = [each for each in self.room.sharing(ring) if each.name not in names]
+        for found in namesakes, sharing:
+            if found := [each for each in found if each.generation != ring.generation]:
+                return [each for each in found if not self.room.is_wanted(each)]
+        return []
+
+    def _succeeded(self) -> list[Seen]:
+        """The old rings whose successors answer."""
+        if self.held or not self.old or (self.at_once and self.pending):
+            return []
+        return [
+            old
+            for ring in self.within(RingState.SERVING)
+            for old in self._predecessors(ring)
+            if old.state == RingState.SERVING and (old.drained or not ring.drained)
+            if self.checks.proven(ring)
+        ]
+
+    def _displaced(self) -> list[Seen]:
+        """The rings that must go for the first waiting one that may have its room."""
+        waiting = self.within(RingState.WAITING) if self.old else []
+        blockers = {ring.id: self.room.blockers(ring) for ring in waiting}
+        out = [
+            ring
+            for ring in self.own
+            if not (ring.answers or ring.drained)
+            and not any(each.answers for each in blockers.get(ring.id, ()))
+        ]
+        turns = self.width - len(out)
+        for ring in waiting:
+            if not (going := blockers[ring.id]):
+                continue
+            if self._may_displace(ring, going, turns):
+                return going
+            # A ring that is being verified keeps its turn, so that hosts read for few at a time.
+            costs_a_turn = not ring.drained and any(each.answers for each in going)
+            turns -= costs_a_turn and not self.checks.failed(ring.generation, ring)
+        if any(blockers.values()):
+            for ring in out:
+                if ring.state == RingState.SERVING:
+                    self.checks.stuck(ring, "no other ring gives way while this one is out")
+        return []
+
+    def _may_displace(self, ring: Seen, going: list[Seen], turns: int) -> bool:
+        """A ring that answers gives way only to one that is undrained and verified, and only while
+        fewer than `rings_at_a_time` wanted rings are out. Only a swap may stop the last one."""
+        # Safeguard: a drained ring displaces none in service
+        if ring.drained and any(each.in_service for each in going):
+            return False
+        if any(each.answers for each in going):
+            # Safeguard: only so many rings are out
+            if turns <= 0:
+                return False
+            is_last = all(each in going for each in self.rings if each.answers)
+            # Safeguard: only a swap stops the last ring
+            if is_last and not self.target.swaps:
+                self.checks.stuck(ring, f"it has no room, and {going[0].id} is the last to answer")
+                return False
+        # Safeguard: a swap verifies weights first
+        return self.checks.verified(ring)

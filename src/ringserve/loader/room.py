@@ -1,0 +1,108 @@
+"""How much of one model a host can hold, for rollouts and moves alike.
+
+The plan's strategy says it: one generation under `swap`, and two under `overlap`. The rings of one
+plan count once, since the operator has put them together. A ring that an amendment has removed
+counts apart from its generation. Other models are not counted: `--beside` says that they fit.
+"""
+
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+from functools import partial
+
+from ringserve.loader.intent import Intent
+from ringserve.protocol.control import RingState
+from ringserve.protocol.fence import RingId, written_name
+
+
+@dataclass(frozen=True, slots=True)
+class Seen:
+    """A ring that is not retired, as the reconciler sees it."""
+
+    id: RingId
+    hosts: frozenset[str]
+    """With those that it is moving to or from."""
+    state: RingState
+    held: bool = False
+    """It is of a canary, or of one that was withdrawn."""
+    drained: bool = False
+    """For maintenance."""
+    healthy: bool = False
+    dead: bool = False
+    """One of its hosts has been silent for some time."""
+
+    @property
+    def generation(self) -> int:
+        return self.id.generation
+
+    @property
+    def name(self) -> str:
+        return written_name(self.id.ring)
+
+    @property
+    def in_service(self) -> bool:
+        return self.state == RingState.SERVING and not (self.held or self.drained)
+
+    @property
+    def answers(self) -> bool:
+        return self.in_service and self.healthy
+
+
+class Room:
+    def __init__(self, intent: Intent, rings: Iterable[Seen]) -> None:
+        self._intent = intent
+        slots = {(t.generation, name) for t in intent.wanted() for name in t.ring_names}
+        self._wanted = set()
+        self._by_host: dict[str, list[Seen]] = {}
+        for ring in rings:
+            if ring.state <= RingState.SERVING and (ring.generation, ring.name) in slots:
+                self._wanted.add(ring.id)
+            for host in ring.hosts if ring.state.has_stages else ():
+                self._by_host.setdefault(host, []).append(ring)
+
+    def is_wanted(self, ring: Seen) -> bool:
+        return ring.id in self._wanted
+
+    def sharing(self, ring: Seen) -> list[Seen]:
+        """The other rings that have stages on its hosts."""
+        found = {each.id: each for host in sorted(ring.hosts) for each in self._on(host)}
+        return [each for each in found.values() if each.id != ring.id]
+
+    def fits(self, ring: Seen) -> bool:
+        return all(self._fits(ring, self._on(host)) for host in ring.hosts)
+
+    def fits_moved(self, ring: Seen, old: str, new: str) -> bool:
+        """Rings that share the old host fitted there together, so they fit on the new one too."""
+        others = [each for each in self._on(new) if old not in each.hosts]
+        return not ring.state.has_stages or self._fits(ring, others)
+
+    def blockers(self, ring: Seen) -> list[Seen]:
+        """The fewest rings that must go before it fits. Those that matter least go first."""
+        going: dict[RingId, Seen] = {}
+        for host in sorted(ring.hosts):
+            staying = [each for each in self._on(host) if each.state != RingState.DRAINING]
+            unwanted = [each for each in staying if not self.is_wanted(each)]
+            generations = {each.generation for each in unwanted}
+            for generation in sorted(generations, key=partial(self._worth, unwanted)):
+                if not self._fits(ring, [each for each in staying if each.id not in going]):
+                    going |= {each.id: each for each in unwanted if each.generation == generation}
+        return list(going.values())
+
+    def _worth(self, rings: list[Seen], generation: int) -> tuple[bool, bool, int]:
+        answers = any(ring.answers and ring.generation == generation for ring in rings)
+        good = self._intent.good
+        return answers, bool(good and good.generation == generation), generation
+
+    def _on(self, host: str) -> Collection[Seen]:
+        return self._by_host.get(host, ())
+
+    def _fits(self, ring: Seen, others: Iterable[Seen]) -> bool:
+        tenants = {(each.generation, self.is_wanted(each)) for each in (ring, *others)}
+        return len(tenants) <= self._limit(ring)
+
+    def _limit(self, ring: Seen) -> int:
+        intent = self._intent
+        # Safeguard: a swap has room for one generation
+        if intent.newest and intent.newest.swaps:
+            return 1
+        # A rollback cannot wait for a drain to end, so it may be the third.
+        return 3 if intent.rollback == ring.generation > intent.floor else 2
