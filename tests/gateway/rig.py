@@ -150,7 +150,9 @@ class Rig:
         )
         self.call("from_loader", Current(self.now))
         numbers = 1, next(self._sequence), highest
-        loads = tuple(replace(each, rolled_back=each.load.generation < rollback) for each in loads)
+        loads = tuple(
+            replace(e, rolled_back=True) if e.load.generation < rollback else e for e in loads
+        )
         assignment = Assignment(*numbers, loads, tombstones, addresses or hosts, models=models)
         self.call("from_loader", SIGNER.sign(assignment))
         self.reports = {at: v for at, v in self.reports.items() if at.generation not in retired}
