@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from ringserve.agent.written import RECENT_ANSWERS
 from ringserve.answer import Finish
 from ringserve.gateway.conversation import answer_key
+from ringserve.gateway.core import TICK_S
 from ringserve.protocol.sessions import Wrote
 from tests.gateway.rig import SERVING, Rig, load, ring_id
 from tests.safeguards.rig import GATEWAY, RING, Leader
@@ -28,7 +29,10 @@ def end(rig, opened, turns, answer, tenant="t"):
 
 def turn(rig, *turns, answer="answer", tenant="t", **options):
     """Return the generation that answers."""
+    before = len(rig.opens)
     rig.ask(*turns, tenant=tenant, **options)
+    if len(rig.opens) == before:
+        rig.wait(TICK_S)
     opened = rig.opens[-1]
     end(rig, opened, turns, answer, tenant)
     return opened.ring.generation
@@ -173,6 +177,36 @@ def test_a_conversation_keeps_its_side_at_another_gateway():
     assert turn(other, "a topic", "answer", "more") == 2
 
 
+def test_a_turn_that_overtakes_the_news_of_its_last_answer_waits_for_it():
+    one, other = Rig(*beside(TINY)), Rig(*beside(TINY))
+    turn(one, "a topic", generation=2)
+    other.ask("a topic", "answer", "more")
+    assert not other.opens
+    other.hear(one.sent[Wrote][0])
+    assert [each.ring.generation for each in other.opens] == [2]
+
+
+def test_an_unknown_answer_is_waited_for_once_and_only_where_it_could_decide():
+    rig = Rig(*beside(0.5))
+    for options in ({"session_id": "s"}, {"generation": 1}, {}):
+        rig.ask("an example", "its answer", "one", **options)
+    assert len(rig.opens) == 2
+    rig.wait(TICK_S)
+    rig.ask("an example", "its answer", "another")
+    rig.assign(*beside(0.0))
+    rig.ask("another example", "its answer", "one")
+    assert len(rig.opens) == 5
+
+
+def test_a_request_that_waits_for_news_may_hang_up_and_is_told_of_a_stop():
+    rig = Rig(*beside(0.5))
+    gone, left = (rig.ask(topic, "answer", "more") for topic in "ab")
+    rig.call("hung_up", gone.number)
+    rig.core.leave()
+    rig.wait(TICK_S)
+    assert (gone.code, left.code, rig.opens) == (None, "gateway_stopping", [])
+
+
 def test_a_head_passes_answers_on_at_once_under_a_canary_and_otherwise_with_its_tick():
     leader = Leader()
     leader.call("from_gateway", GATEWAY, Wrote(RING, (1,)))
@@ -223,6 +257,7 @@ def test_an_answer_with_calls_is_known_by_the_first_one_s_id():
         rig.report(1, "a", healthy=False)
         rig.report(2, "b", healthy=False)
         client = rig.ask(messages=messages)
+        rig.wait(TICK_S)
         request = rig.core.answers.requests[client.number]
         canaries = rig.core.router.canaries
         assert canaries.takes(canaries.of("m"), request) == (generation == 2)

@@ -4,14 +4,23 @@
   The gateway that gave an answer tells the others through a head: see `Wrote`.
 - Any other request draws: on its `session_id` if it has one, and otherwise at random. So does one
   whose last answer both sides have written.
+- The next turn can reach another gateway before that news does. So a request whose last answer is
+  unknown waits `NEWS_S` first. It is not waited for again, so shared examples cost one wait.
 - A canary with no share gets nothing, not even the conversations that it began.
 """
 
 from random import Random
 
+from msgspec.structs import replace
+
+from ringserve.gateway.conversation import recognise
 from ringserve.gateway.recent import Recent
-from ringserve.gateway.requests import Request
+from ringserve.gateway.requests import Arrival, Request
 from ringserve.gateway.rings import Generation, Rings
+
+NEWS_S = 0.1
+NOBODY = 0
+"""The author of an answer that was waited for in vain."""
 
 
 class Canaries:
@@ -21,6 +30,10 @@ class Canaries:
         self._random = random
         self._authors: Recent[tuple[int, ...]] = Recent(answers)
         """The newest two generations that wrote each answer, which suffice to show both sides."""
+        self._early: dict[int, tuple[Arrival, int, float]] = {}
+        """By client: each request that waits for news, its last answer, and when it came."""
+        self.awaited: set[int] = set()
+        """Those answers."""
 
     def note(self, answer: int, generation: int) -> None:
         authors = {generation, *(self._authors.find(answer) or ())}
@@ -31,9 +44,36 @@ class Canaries:
         takers = (each for each in self._rings.of(model) if each.load.share and not each.closed)
         return next(takers, None)
 
+    def holds(self, now: float, arrival: Arrival) -> bool:
+        """Whether the request must wait for news. If so, `release` gives it back."""
+        ask = arrival.ask
+        is_free = arrival.generation is None and not ask.session
+        if not (is_free and self.of(self._rings.model_for(ask.model))):
+            return False
+        answer = recognise(arrival.tenant, ask).last_answer
+        if not answer or self._authors.find(answer):
+            return False
+        self._early[arrival.client] = arrival, answer, now
+        self.awaited.add(answer)
+        return True
+
+    def release(self, now: float, after_s: float = NEWS_S) -> list[Arrival]:
+        """Return the requests whose answer has become known, or that have waited so long."""
+        released = []
+        for client, (arrival, answer, since) in list(self._early.items()):
+            if self._authors.find(answer) or now - since >= after_s:
+                self.note(answer, NOBODY)
+                del self._early[client]
+                released.append(replace(arrival, waited_s=arrival.waited_s + now - since))
+        self.awaited = {answer for _, answer, _ in self._early.values()}
+        return released
+
+    def hung_up(self, client: int) -> None:
+        self._early.pop(client, None)
+
     def takes(self, canary: Generation, request: Request) -> bool:
         authors = self._authors.find(request.conversation.last_answer) or ()
-        sides = {author == canary.number for author in authors}
+        sides = {author == canary.number for author in authors if author != NOBODY}
         if len(sides) == 1:
             return sides.pop()
         # A request that waits is placed many times, and must not get a new chance with each.

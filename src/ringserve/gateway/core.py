@@ -10,6 +10,7 @@
   own pause breaks no ring.
 """
 
+import math
 from random import Random
 
 from msgspec.structs import replace
@@ -19,7 +20,7 @@ from ringserve.api.prompt import Prompt
 from ringserve.backends.interface import Tokenizer
 from ringserve.gateway.answers import Answers
 from ringserve.gateway.balance import CONVERSATIONS
-from ringserve.gateway.instructions import Dial, Instruction, LoadTokenizer, ToHead, ToLoader
+from ringserve.gateway.instructions import Dial, Fail, Instruction, LoadTokenizer, ToHead, ToLoader
 from ringserve.gateway.requests import Arrival
 from ringserve.gateway.rings import Rings, RingView
 from ringserve.gateway.routing import Router
@@ -115,12 +116,21 @@ class Gateway:
     # Clients.
 
     def arrived(self, now: float, arrival: Arrival) -> None:
+        if not self.router.canaries.holds(now, arrival):
+            self._admit(now, arrival)
+
+    def _admit_early(self, now: float) -> None:
+        for arrival in self.router.canaries.release(now):
+            self._admit(now, arrival)
+
+    def _admit(self, now: float, arrival: Arrival) -> None:
         self.answers.arrive(now, arrival)
         request = self.answers.requests.get(arrival.client)
         if request and not request.conversation.earlier_rows:
             self.warming.count(self.router.model_of(request), arrival.tenant, arrival.ask)
 
     def hung_up(self, now: float, client: int) -> None:
+        self.router.canaries.hung_up(client)
         self.answers.hang_up(now, client)
         self._note_drains(now)
 
@@ -182,6 +192,8 @@ class Gateway:
         elif isinstance(message, Wrote):
             for answer in message.answers:
                 self.router.canaries.note(answer, view.id.generation)
+            if not self.router.canaries.awaited.isdisjoint(message.answers):
+                self._admit_early(now)
         else:
             # Safeguard: a head's news of retirement is kept
             for broken in self.rings.retire(message) or [view]:
@@ -250,6 +262,7 @@ class Gateway:
             # Safeguard: a silent ring is left
             if view.healthy and self._is_silent(now, view):
                 self._break(now, view, lost=False)
+        self._admit_early(now)
         self.answers.place_waiting(now)
         if now - self._swept_at >= SWEEP_S:
             self._swept_at = now
@@ -264,6 +277,8 @@ class Gateway:
 
     def leave(self) -> None:
         """End whatever still runs with an error, and tell the loader."""
+        for arrival in self.router.canaries.release(self._ticked_at, after_s=-math.inf):
+            self.out.append(Fail(arrival.client, stopping()))
         for request in list(self.answers.requests.values()):
             self.answers.fail(request, stopping())
         self.left = True
