@@ -107,10 +107,10 @@ def test_open_links_of_old_credentials_end_and_the_journal_can_still_be_rebuilt(
         with pytest.raises(LinkError, match="closed"):
             uvloop.run(outstay())
         running.wipe("loader")
-        running.run("recover", "--state-dir", running.node("loader").state_dir)
+        running.make_journal()
         running.run("credentials", "rotate", "--all")
         running.restart("loader")
-        assert running.json("status")["loads"][-1]["generation"] == generation
+        assert running.recover()["generations"] == [generation]
     assert running.stages() == stages
 
 

@@ -1,35 +1,124 @@
-"""A journal that was lost knows of no load until the nodes have joined."""
+"""`up` on a folder whose store is halted or lost says what to run, and `recover` as a command."""
 
-import asyncio
-from types import SimpleNamespace
+import json
+import os
+import pty
+import re
+import shlex
+import shutil
+import subprocess
 
 import pytest
 
-from ringserve.cli.local.start import _digests, load_or_resume
-from ringserve.plan.schema import Plan
+from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
-from ringserve.protocol import operator as op
-from tests.loader.world import PIN
+from ringserve.proof.watch import settle
+from tests.postgres import postgres  # noqa: F401
+
+EAST = ring("east", "h1 h2", 12)
 
 
-@pytest.mark.parametrize("example", [False, True])
-def test_up_resumes_the_load_that_late_nodes_remember(tmp_path, capsys, monkeypatch, example):
-    plan = Plan("m", str(tmp_path), (ring("r", "h1", PIN.layers),))
-    remembered = SimpleNamespace(generation=2, plan=plan, pin=PIN)
-    host = SimpleNamespace(role="agent", name="h1", connected=False)
-    asked = []
+def stop(cluster):
+    cluster.launcher.terminate()
+    cluster.launcher.wait(HANG_S)
 
-    async def ask(request, _):
-        asked.append(request)
-        if isinstance(request, op.GetLoad):
-            return op.Fetched(remembered if host.connected else None)
-        assert isinstance(request, op.GetStatus), "the old plan is loaded again"
-        host.connected = asked.count(request) > 1
-        return SimpleNamespace(nodes=[host])
 
-    monkeypatch.setattr("ringserve.cli.local.start.new_save", lambda *_: "a save")
-    digest = next(_digests(plan, PIN))
-    memory = SimpleNamespace(example=example, plan=digest, write=lambda folder: None)
-    client = SimpleNamespace(ask=ask, cluster=SimpleNamespace(folder=None))
-    asyncio.run(load_or_resume(client, memory, (plan, PIN), [host]))
-    assert "resuming generation 2" in capsys.readouterr().err
+def advice(text):
+    """The words of the command that the text ends in, after `ringserve`."""
+    found = re.findall(r": ringserve (.*)$", text, re.MULTILINE)
+    return found and shlex.split(found[-1])
+
+
+def start_up(cluster, plan, *options):
+    """Start `up`, and return the command for which it waits."""
+    log = cluster.root / "again.log"
+    with log.open("wb") as file:
+        cluster.launcher = cluster.spawn(cluster.argv("up", plan, "--port", 0, *options), file)
+    return wait_for(lambda: advice(log.read_text()), "`up` to say what to run")
+
+
+def served(cluster):
+    wait_for((cluster.folder / "nodes.json").exists, "`up` to go on")
+    cluster.adopt()
+    return {(row["generation"], row["healthy"]) for row in cluster.json("status")["rings"]}
+
+
+@pytest.mark.parametrize("loss", ["backup", "lost", "lost database"])
+def test_up_says_what_to_run_and_then_resumes_the_load_that_the_gateway_has(cluster, request, loss):
+    server = request.getfixturevalue("postgres") if loss == "lost database" else None
+    url = server and server.database()
+    cluster.up(plan := cluster.plan(EAST), *(["--store", url] if url else []))
+    state_dir = cluster.node("loader").state_dir
+    if loss == "backup":
+        cluster.run("backup", cluster.root / "backup")
+    cluster.load(cluster.plan(EAST, model=cluster.model(2)))
+    stop(cluster)
+    for path in state_dir.glob("*.sqlite*"):
+        path.unlink()
+    if server:
+        for verb in "DROP", "CREATE":
+            server.execute(f"{verb} DATABASE {url.rpartition('/')[2]}")
+    if loss == "backup":
+        shutil.copytree(cluster.root / "backup", state_dir, dirs_exist_ok=True)
+    else:
+        refusal = cluster.run("up", plan, "--port", 0, check=False)
+        assert refusal.returncode == 1
+        assert cluster.json(*advice(refusal.stderr))["recovered"] is False
+    words = start_up(cluster, plan)
+    assert cluster.stages() == []
+    result = cluster.json(*words, "--yes")
+    assert (result["source"], result["generations"], result["absent"]) == ("gw1", [2], [])
+    assert served(cluster) == {(2, True)}
+
+
+def test_up_with_most_of_its_nodes_left_out_says_to_forget_them(cluster):
+    cluster.up(plan := cluster.plan(ring("east", "h1", 12)), "--gateways", 3)
+    for gateway in "gw2", "gw3":  # One that is stopped in good order leaves by itself.
+        cluster.kill(gateway)
+    stop(cluster)
+    verb, _, _, *options = start_up(cluster, plan, "--gateways", 1)
+    cluster.run(verb, "gateway", "gw3", *options)
+    assert served(cluster) == {(1, True)}
+
+
+def answered(cluster, answer):
+    """Run `recover` at a terminal."""
+    keyboard, terminal = pty.openpty()
+    try:
+        os.write(keyboard, answer)
+        argv = [str(word) for word in cluster.argv("recover")]
+        return subprocess.run(argv, stdin=terminal, capture_output=True, text=True, timeout=HANG_S)
+    finally:
+        os.close(keyboard)
+        os.close(terminal)
+
+
+def test_recover_changes_nothing_until_the_operator_confirms_or_names_a_plan(cluster):
+    cluster.up(cluster.plan(EAST))
+    assert "not halted" in cluster.run("recover", "--yes", check=False).stderr
+    assert "stop every loader" in cluster.run("recover", "--restored", check=False).stderr
+
+    def restore():
+        cluster.kill("loader")
+        cluster.run("recover", "--restored")
+        cluster.restart("loader")
+        wait_for(lambda: cluster.problems() == ["halted"], "the loader to halt")
+
+    restore()
+    unasked = cluster.run("recover", "--json", check=False)
+    assert unasked.returncode == 2 and "pass --yes" in unasked.stderr
+    assert json.loads(unasked.stdout)["generations"] == [1]
+    declined = answered(cluster, b"n\n")
+    assert declined.returncode == 1 and "ring east on h1, h2" in declined.stderr
+    assert cluster.run("recover", "--plan", "missing.toml", check=False).returncode
+    assert cluster.problems() == ["halted"]
+    stages = cluster.stages()
+    assert answered(cluster, b"y\n").returncode == 0
+    settle(cluster)
+    assert cluster.stages() == stages
+    restore()
+    [generation] = cluster.recover("--plan", cluster.plan(EAST, model=cluster.model(2)))[
+        "generations"
+    ]
+    settle(cluster)
+    assert generation > 1 and {stage.generation for stage in cluster.stages()} == {generation}

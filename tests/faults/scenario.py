@@ -1,12 +1,10 @@
 """What the fault tests share. The models are slow but light, so the tests mostly sleep."""
 
 import socket
-import sqlite3
 import urllib.error
 import urllib.request
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
 from dataclasses import replace
 from itertools import pairwise
 from random import Random
@@ -164,11 +162,3 @@ class Scenario(Trial):
     def close(self):
         super().close()
         history.save(self.cluster.events(), self.cluster.root / "history.jsonl")
-
-
-def as_block_snapshot(loader):
-    """Make an old disk stand for a snapshot of its block device, which is not noticed."""
-    with closing(sqlite3.connect(loader.state_dir / "journal.sqlite")) as journal, journal:
-        changed_at = (loader.state_dir / "journal.anchor").stat().st_ctime_ns
-        journal.execute("DELETE FROM anchor")
-        journal.execute("INSERT INTO anchor VALUES (?)", (changed_at,))

@@ -1,5 +1,6 @@
 """Promises 3 and 5 when a node comes back with an old disk, or with none."""
 
+import json
 import time
 
 import pytest
@@ -15,7 +16,6 @@ from tests.faults.scenario import (
     EAST,
     KEYLESS,
     WEST,
-    as_block_snapshot,
     completion,
 )
 
@@ -68,8 +68,11 @@ def test_a_journal_that_forgot_reuses_and_revives_nothing(cluster, start, journa
         refusal = cluster.run(*cluster.node("loader").argv[4:], check=False)
         assert refusal.returncode and "recover" in refusal.stderr
         cluster.kill("loader")
-        cluster.run("recover", "--state-dir", cluster.node("loader").state_dir)
+        cluster.make_journal()
         cluster.restart("loader")
+    wait_for(lambda: cluster.problems() == ["halted"], "the loader to halt")
+    run.answers(generation=3)
+    assert cluster.recover()["generations"] == [3]
     settle(cluster)
     assert cluster.stages() == stages
     run.answers(generation=3)
@@ -89,7 +92,6 @@ def test_an_old_journal_does_not_revive_what_a_paused_host_still_holds(cluster, 
     time.sleep(4)
     reload(cluster, 2, ring("east", "h1 h9 h3", 12), reload={"drain_s": 1})
     cluster.wipe("loader", old_disk)
-    as_block_snapshot(cluster.node("loader"))
     for node in ("h1", "h3", "h9", "gw1"):
         cluster.pause(node)
     cluster.resume("h2")
@@ -97,6 +99,7 @@ def test_an_old_journal_does_not_revive_what_a_paused_host_still_holds(cluster, 
     time.sleep(8)
     for node in ("h1", "h3", "h9", "gw1"):
         cluster.resume(node)
+    cluster.recover()
     run.answers(generation=2)
     run.judge(may_fail=["generation_retired"])
     assert {stage.generation for stage in cluster.stages()} == {2}
@@ -111,12 +114,12 @@ def test_a_restarted_gateway_remembers_what_an_old_journal_and_its_host_forgot(c
     cluster.pause("h2")
     cluster.kill("gw1")
     cluster.wipe("loader", old_disk)
-    as_block_snapshot(cluster.node("loader"))
     for node in ("loader", "h1", "gw1"):
         cluster.restart(node)
     time.sleep(10)
     assert run.ask(completion()).generation is None
     cluster.resume("h2")
+    cluster.recover()
     run.load_up(5, KEYLESS)
     run.answers(generation=2)
     run.judge(may_fail=["broken", "no_ring", "generation_retired"])
@@ -129,9 +132,9 @@ def test_a_key_that_the_store_lost_comes_back_from_its_gateway(cluster, start):
     reload(cluster, 2)
     cluster.kill("gw1")
     cluster.wipe("loader", old_disk)
-    as_block_snapshot(cluster.node("loader"))
     for node in "gw1", "loader":
         cluster.restart(node)
+    cluster.recover()
     settle(cluster)
     assert (first.generation, run.ask(first.body, key="k", gateway=1).status) == (1, 410)
     assert run.ask(first.body, key="new", gateway=1).generation == 2
@@ -144,8 +147,8 @@ def test_an_unload_survives_an_old_journal(cluster, start):
     old_disk = cluster.copy_disk("loader")
     unloaded_at = cluster.unload(1).ended_at
     cluster.wipe("loader", old_disk)
-    as_block_snapshot(cluster.node("loader"))
     cluster.restart("loader")
+    assert cluster.recover()["generations"] == []
     run.judge()
     assert generations_since(run, unloaded_at) == set()
     assert reload(cluster, 1) > 1
@@ -307,7 +310,7 @@ def test_a_key_has_one_answer_when_the_store_is_lost_with_the_only_gateway(clust
     reload(cluster, 2)
     for node in "gw1", "loader":
         cluster.wipe(node)
-    cluster.run("recover", "--state-dir", cluster.node("loader").state_dir)
+    cluster.make_journal()
     for node in "gw1", "loader":
         cluster.restart(node)
     wait_for(lambda: run.ask(completion(seed=1), key="other").generation, "an answer")
@@ -319,10 +322,59 @@ def test_usage_is_not_complete_after_the_ledger_and_all_its_witnesses_forgot(clu
     assert run.ask(completion()).generation == 1 and usage(cluster).complete
     for node in "loader", "h1", "gw1":
         cluster.wipe(node)
-    cluster.run("recover", "--state-dir", cluster.node("loader").state_dir)
+    cluster.make_journal()
     for node in "loader", "h1", "gw1":
         cluster.restart(node)
     settle(cluster)
     assert not usage(cluster).complete
     newest = reload(cluster, 2, ring("east", "h1", 12))
     assert cluster.json("usage", "--generation", newest)["complete"]
+
+
+def test_a_halted_loader_admits_no_restarted_agent_and_its_stages_keep_their_memory(cluster, start):
+    run = start(cluster.plan(EAST, WEST, stand_in=BRISK))
+    cluster.wipe("loader")
+    cluster.make_journal()
+    cluster.restart("loader")
+    pids = {stage.pid for stage in run.stages(host="h2")}
+    cluster.restart("h2")
+    wait_for(lambda: len(cluster.json("status")["nodes"]) == 6, "every node to join")
+    assert run.ask(completion()).outcome == "complete" and not run.stages(host="h2")
+    cluster.recover()
+    run.judge()
+    assert {stage.pid for stage in run.stages(host="h2")} == pids
+
+
+def test_unload_stops_a_generation_that_a_halted_loader_never_knew(cluster, start):
+    run = start(cluster.plan(EAST, stand_in=BRISK))
+    assert run.ask(completion()).outcome == "complete"
+    cluster.wipe("loader")
+    cluster.make_journal()
+    cluster.restart("loader")
+    unloaded = cluster.unload(1)
+    assert (unloaded.error, unloaded.unconfirmed_hosts, cluster.stages()) == ("", (), [])
+    assert run.health() == 503
+    assert cluster.recover()["generations"] == []
+
+
+@pytest.mark.parametrize("part", ["keys", "ledger"])
+def test_a_part_that_is_deleted_while_every_node_is_off_halts_the_loader(cluster, start, part):
+    """Only the marks on the nodes' disks know of it."""
+    run = start(cluster.plan(ring("east", "h1", 12), stand_in=BRISK))
+    stored = cluster.node("h1").state_dir / "mark.json"
+
+    def count():
+        return json.loads(stored.read_bytes())[part] if stored.exists() else 0
+
+    before = count()
+    assert run.ask(completion(), key="k").outcome == "complete" and usage(cluster).complete
+    wait_for(lambda: count() > before, "the host to store a later mark")
+    for node in cluster.nodes:
+        cluster.kill(node, whole_host=True)
+    for path in cluster.node("loader").state_dir.glob(f"{part}.sqlite*"):
+        path.unlink()
+    for node in cluster.nodes:
+        cluster.restart(node)
+    assert cluster.recover()["generations"] == [1]
+    settle(cluster)
+    assert run.ask(completion(seed=1), key="other").generation == 1

@@ -7,7 +7,7 @@ from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.watch import settle
 from ringserve.rows import BLOCK_ROWS
-from tests.faults.scenario import BRISK, EAST, as_block_snapshot, completion
+from tests.faults.scenario import BRISK, EAST, completion
 
 
 def test_a_reset_of_the_gateway_s_link_loses_no_cache(cluster, start, record_property):
@@ -92,7 +92,6 @@ def test_an_id_gets_no_second_answer_when_every_disk_is_put_back(cluster):
     for node, copy in copies:
         cluster.wipe(node, copy)
     (cluster.folder / "highest-generation").write_text("1\n")
-    as_block_snapshot(cluster.node("loader"))
     for node in cluster.nodes:
         cluster.restart(node)
     settle(cluster)

@@ -64,33 +64,29 @@ def test_an_orphan_that_differs_in_anything_is_killed():
     ):
         killed = []
         holdings = Holdings(killed.append)
-        holdings.inherit(StageNote(other, LAYOUT, pid=5), "orphan", expires_at=60)
+        holdings.inherit(StageNote(other, LAYOUT, pid=5), "orphan")
         assert holdings.claim(STAGE) is None
         holdings.assign(ASSIGNED)
         assert killed == ["orphan"] and not holdings.kept
 
 
-def test_an_orphan_expires_unless_it_was_claimed():
+def test_an_orphan_is_kept_until_an_assignment_does_not_claim_it():
     killed = []
     holdings = Holdings(killed.append)
-    holdings.inherit(StageNote(STAGE, LAYOUT, pid=5), "claimed", expires_at=60)
-    holdings.inherit(StageNote(replace(STAGE, index=2), LAYOUT, pid=6), "left", expires_at=60)
+    holdings.inherit(StageNote(STAGE, LAYOUT, pid=5), "claimed")
+    holdings.inherit(StageNote(replace(STAGE, index=2), LAYOUT, pid=6), "left")
     holdings.claim(STAGE)
-    holdings.expire(59)
     assert killed == []
-    holdings.expire(60)
+    holdings.assign(ASSIGNED)
     assert killed == ["left"] and list(holdings.kept) == [STAGE]
 
 
-def test_inherited_weights_expire_unless_they_are_assigned():
+def test_inherited_weights_are_kept_until_an_assignment_does_not_want_them():
     for staging, host_bytes in ([], 0), ([STAGING], 1000):
         shelf = Shelf()
-        shelf.inherit(WeightsNote(WeightsId.of(PIN, (0, 2)), LAYOUT), "memory", expires_at=60)
-        shelf.expire(59)
+        shelf.inherit(WeightsNote(WeightsId.of(PIN, (0, 2)), LAYOUT), "memory")
         assert shelf.host_bytes == 1000
-        if staging:
-            shelf.assign(staging)
-        shelf.expire(60)
+        shelf.assign(staging)
         assert shelf.host_bytes == host_bytes
 
 

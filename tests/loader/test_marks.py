@@ -60,7 +60,7 @@ def test_an_old_journal_is_halted_and_commands_nothing(world, evidence, terms_lo
     for _ in range(2):
         world.run(30)
         assert list(world.problems()) == ["halted"] and not world.core.sure
-        assert "ringserve recover" in world.problems()["halted"]
+        assert "ringserve recover" in world.problems().get("halted", "")
         assert commanded(world) == before
         world.restart()
     assert [event.action for event in world.ask(op.GetHistory()).events] == ["load", "halt"]
@@ -84,7 +84,7 @@ def test_a_store_that_has_grown_past_a_mark_still_lacks_it(world, same_term):
     assert world.core.state.sequence > world["h4"].mark.journal
     assert "halted" not in world.problems()
     world["h4"].up = True
-    assert "host h4 has seen" in world.problems()["halted"]
+    assert "host h4 has seen" in world.problems().get("halted", "")
 
 
 def test_two_stores_that_went_on_from_one_copy_share_no_later_mark(world):
@@ -118,7 +118,7 @@ def test_a_part_that_is_put_back_alone_halts_the_loader(world, part, opens):
         world.restart()
         world.run(1)
     world.core.counted(part, 6)
-    assert {"keys": "key store", "ledger": "ledger"}[part] in world.problems()["halted"]
+    assert {"keys": "key store", "ledger": "ledger"}[part] in world.problems().get("halted", "")
 
 
 @pytest.mark.parametrize("part", PARTS)
@@ -171,8 +171,8 @@ def test_a_new_leader_starts_nothing_until_most_nodes_have_presented_marks(world
     world.restart()
     saving = world.begin(op.Save(99, plan("b", {"east": "h1"}), PIN))
     assert world.answer(saving, 60) is None
-    assert "agent h2, agent h3, agent h4" in world.problems()["awaiting_marks"]
-    assert world.progress[-1] == world.problems()["awaiting_marks"]
+    assert "agent h2, agent h3, agent h4" in world.problems().get("awaiting_marks", "")
+    assert world.progress[-1] == world.problems().get("awaiting_marks", "")
     assert commanded(world) == before and not (world.core.sure or world.core.runs_known_at)
     world["h2"].up = True
     assert world.answer(saving).generation == 2

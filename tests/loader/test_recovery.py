@@ -289,6 +289,34 @@ def test_a_rollback_has_no_default_after_a_recovery(lose):
     assert getattr(world.ask(op.GetLoad("previous")), "load", None) is None
 
 
+def test_a_swap_that_fails_after_a_recovery_restores_the_weights_that_served_before_it(lose):
+    world, copy = loaded(ON_H1)
+    world.load(plan("b", {"east": "h1"}))
+    world.load(plan("x", {"east": "h1"}), share=0.1)
+    world.ask(op.Abort(3))
+    lose(world, copy)
+    world.recover()
+    world["h1"].crashing_models.add("z")
+    why(world.load(plan("z", {"east": "h1"}, strategy="swap")))
+    world.run(3)
+    assert list(world["h1"].running().values()) == ["b"]
+
+
+def test_weights_that_a_lost_load_had_replaced_do_not_return_when_a_swap_fails(lose):
+    world, copy = loaded(ON_H1)
+    world.load(plan("b", {"east": "h1"}))
+    world["h1"].slow_starts.add("c")
+    world.save(plan("c", {"east": "h1"}, strategy="swap"))
+    world.run(1)
+    lose(world, copy)
+    world.recover()
+    world["h1"].crashing_models.add("c")
+    seen = set()
+    world.observers.append(lambda: seen.update(world["h1"].running().values()))
+    world.run(10)
+    assert "c" in seen and "a" not in seen
+
+
 def test_drains_undrains_and_amendments_are_as_the_gateway_had_them(lose):
     world, _ = loaded(plan("a", standby="old"), "h1 h2 h3 h4 old new")
     world.ask(op.Drain(("h1",)))

@@ -5,7 +5,8 @@ import asyncio
 import uvloop
 
 from ringserve import state_file
-from ringserve.proof.local import HANG_S
+from ringserve.proof.local import HANG_S, wait_for
+from ringserve.protocol.marks import Mark
 from ringserve.state_file import StateFile
 from tests.safeguards.rig import RETIRED, RING, assignment
 
@@ -29,3 +30,18 @@ def test_the_newest_assignment_is_stored_whole_once_the_disk_takes_it(tmp_path, 
 
     uvloop.run(asyncio.wait_for(main(), HANG_S))
     assert state.read() == newest
+
+
+def test_a_mark_outlives_its_node(tmp_path):
+    state, mark = StateFile(tmp_path, "c"), Mark(5, 6, 7, 8, b"signed")
+
+    async def main():
+        state.keep_mark(mark)
+        storing = asyncio.create_task(state.store_marks())
+        await asyncio.to_thread(wait_for, (tmp_path / "mark.json").exists, "the file")
+        storing.cancel()
+
+    uvloop.run(main())
+    assert StateFile(tmp_path, "c").mark == mark
+    (tmp_path / "mark.json").write_bytes(b"\xff{")
+    assert StateFile(tmp_path, "c").mark is None

@@ -7,7 +7,6 @@ import pytest
 
 from ringserve.plan.diff import on_todays_rings
 from ringserve.protocol import operator as op
-from ringserve.protocol.control import RingState
 from tests.loader.world import PIN, World, plan, why
 
 EAST = {"east": "h1"}
@@ -57,24 +56,12 @@ def rolled_back_and_draining():
     return world
 
 
-@pytest.mark.parametrize("journal", ["kept", "replayed", "lost"])
+@pytest.mark.parametrize("journal", ["kept", "replayed"])
 def test_a_rollback_that_still_drains_is_what_the_next_load_rolls_back_to(journal):
     world = rolled_back_and_draining()
     begin(world, plan("c", {"east": "h2"}))
-    {"kept": tuple, "replayed": world.restart, "lost": world.lose_journal}[journal]()
+    {"kept": tuple, "replayed": world.restart}[journal]()
     assert previous(world) == "a"
-
-
-def test_a_load_that_took_over_is_remembered_by_the_nodes_after_a_ring_of_it_has_gone():
-    world = loaded("a", {"east": "h1"})
-    world["g1"].busy = True
-    begin(world, plan("b", {"east": "h2", "west": "h3"}))
-    begin(world, plan("c", {"east": "h4"}))
-    journal = world.core._journal
-    journal.move([world.core.state.live[2].rings["west"]], RingState.RETIRED)
-    world.run(1)
-    world.lose_journal()
-    assert previous(world) == "b"
 
 
 def test_a_failed_swap_restores_the_rollback_and_not_what_it_rejected():
@@ -164,38 +151,11 @@ def test_a_load_that_took_over_outlives_a_later_one_that_fails():
     assert previous(world) == "b"
 
 
-@pytest.mark.parametrize("missed", ["b", "bc"])
-def test_an_old_journal_rolls_back_only_if_it_knows_the_load_before(missed):
-    world = loaded("a")
-    copy = world.term, list(world.disk)
-    for model in missed:
-        world.load(plan(model, EAST))
-    world.term, world.disk = copy
-    world.restart()
-    world.run(3)
-    if missed == "b":
-        assert previous(world) == "a"
-    else:
-        assert "may lack the load before generation 3" in why(world.ask(op.GetLoad("previous")))
-
-
-def test_an_old_journal_restores_nothing_in_place_of_a_load_that_it_missed():
-    world = loaded("a")
-    copy = world.term, list(world.disk)
-    world.load(plan("b", EAST))
-    world["h1"].slow_starts.add("c")
-    begin(world, plan("c", EAST, strategy="swap"))
-    world.term, world.disk = copy
-    world.restart()
-    world["h1"].crashing_models.add("c")
-    world.run(10)
-    assert world.states() == {1: "retired", 3: "failed"}
-
-
 def test_every_node_is_told_of_a_rollback_after_it_has_gone_and_through_a_lost_journal():
     world = rolled_back_and_draining()
     world.ask(op.Unload(3))
     world.lose_journal()
+    world.recover()
     world.run(3)
     assert world["g1"].known.term > 1
     told = [each for node in world.nodes.values() for each in node.known.loads]
@@ -245,14 +205,3 @@ def test_an_earlier_releases_journal_says_what_took_over(release):
     world.restart()
     assert world.states() == {1: "retired", 2: "retired", 3: "retired", 4: "serving"}
     assert previous(world) == "a"
-
-
-def test_an_old_journal_does_not_choose_weights_whose_unload_it_missed():
-    world = loaded("ab")
-    copy = world.term, list(world.disk)
-    world.ask(op.Unload(2))
-    world.load(plan("c", EAST))
-    world.term, world.disk = copy
-    world.restart()
-    world.run(3)
-    assert "name a generation" in why(world.ask(op.GetLoad("previous")))

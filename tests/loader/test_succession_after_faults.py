@@ -1,28 +1,14 @@
-"""Rollbacks and restorations after loads that failed part way, unloads and restores."""
+"""Rollbacks and restorations after loads that failed part way, and unloads."""
 
-import msgspec
 import pytest
 
-from ringserve.loader.records import Entry, JournalLost, LoadStopped
+from ringserve.loader.records import LoadStopped
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import RingState
 from tests.loader.test_succession import EAST, begin, loaded, previous, roll_back, serving
-from tests.loader.world import PIN, UNIX_TIME, World, plan, why
+from tests.loader.world import PIN, World, plan, why
 
 BOTH = {"east": "h1", "west": "h2"}
-
-
-def backup(world):
-    return world.term, list(world.disk)
-
-
-def restore(world, copy, noticed=True):
-    world.term, world.disk = copy
-    if noticed:
-        entry = Entry(world.replayed().sequence + 1, UNIX_TIME + world.now, JournalLost())
-        world.disk.append(msgspec.msgpack.encode(entry))
-    world.restart()
-    world.run(3)
 
 
 def fail_a_swap(world, rings=EAST):
@@ -59,32 +45,6 @@ def test_weights_that_were_unloaded_after_a_swap_had_retired_them_are_not_restor
     world.run(5)
     assert world.states() == {1: "retired", 2: "failed"}
     assert "was unloaded" in why(world.ask(op.GetLoad("previous")))
-
-
-@pytest.mark.parametrize("backup_has_the_canary", [False, True])
-def test_a_swap_is_undone_if_the_old_weights_were_seen_to_outlast_a_restore(backup_has_the_canary):
-    world = loaded("a")
-    before = backup(world)
-    world.load(plan("x", EAST), share=0.1)
-    during = backup(world)
-    world.ask(op.Abort(2))
-    restore(world, during if backup_has_the_canary else before)
-    world.load(plan("y", EAST), share=0.1)
-    fail_a_swap(world)
-    assert serving(world) == {("a", "h1")}
-
-
-@pytest.mark.parametrize("noticed", [False, True])
-@pytest.mark.parametrize("share", [None, 0.1])
-def test_a_rollback_does_not_skip_a_load_whose_end_the_journal_missed(share, noticed):
-    world = loaded("a")
-    world.save(plan("b", EAST), share=share)
-    copy = backup(world)
-    world.ask(op.Promote(2))
-    assert world.ask(op.Wait(2)) == op.Settled(2)
-    world.load(plan("c", EAST))
-    restore(world, copy, noticed)
-    assert "name a generation" in why(world.ask(op.GetLoad("previous")))
 
 
 def test_a_restoration_needs_no_standby():
@@ -239,49 +199,6 @@ def test_a_failed_rollback_is_not_repeated_once_its_target_is_unloaded():
     roll_back(world)
     world.ask(op.Unload(1))
     assert "was unloaded" in why(world.ask(op.GetLoad("previous")))
-
-
-@pytest.mark.parametrize("noticed", [False, True])
-@pytest.mark.parametrize("next_fails", [False, True])
-def test_weights_whose_unload_the_journal_missed_are_no_default(next_fails, noticed):
-    world = loaded("ab")
-    copy = backup(world)
-    world.ask(op.Unload(2))
-    restore(world, copy, noticed)
-    if next_fails:
-        world["h1"].bad_models.add("c")
-    world.load(plan("c", EAST))
-    assert "name a generation" in why(world.ask(op.GetLoad("previous")))
-
-
-@pytest.mark.parametrize("noticed", [False, True])
-@pytest.mark.parametrize("backup_has_the_canary", [False, True])
-def test_weights_that_were_unloaded_beside_a_canary_are_no_default(backup_has_the_canary, noticed):
-    world = loaded("ab")
-    before = backup(world)
-    world.load(plan("x", EAST), share=0.1)
-    during = backup(world)
-    world.ask(op.Unload(2))
-    restore(world, during if backup_has_the_canary else before, noticed)
-    world.ask(op.Promote(3))
-    assert world.ask(op.Wait(3)) == op.Settled(3)
-    assert "was unloaded" in why(world.ask(op.GetLoad("previous")))
-
-
-def test_a_node_that_last_saw_a_brief_drain_does_not_make_a_failed_load_the_default():
-    world = loaded("a", BOTH)
-    world["h2"].bad_models.add("b")
-    why(world.load(plan("b", BOTH, rings_at_a_time=1)))
-    world.ask(op.Drain(hosts=("h2",)))
-    stale = world["h1"].known
-    assert stale.loads[-1].took_over
-    world.ask(op.Undrain(hosts=("h2",)))
-    world["h1"].known = stale
-    world.restart()
-    world.run(3)
-    assert not world.core.state.live[2].took_over
-    world.load(plan("c", BOTH))
-    assert previous(world) == "a"
 
 
 def test_a_load_that_failed_beside_a_drained_host_is_no_default_once_that_returns():

@@ -332,6 +332,7 @@ def journal():
                 if step == "all":
                     shutil.rmtree("state/g1")
         event("store", f"store: {step}")
+        wait_for("the recovery", lambda: run("recover", "--yes"))
         wait_for("the loader", lambda: run("usage"))
         if "journal" not in step:
             event("store", "lost ledger", kept=kept, down=went_down)

@@ -16,6 +16,7 @@ from tests.safeguards.rig import (
     OTHER_LOAD,
     RETIRED,
     RING,
+    SIGNER,
     Follower,
     Leader,
     assignment,
@@ -155,3 +156,9 @@ def test_a_retired_head_tells_its_gateways():
     agent.assign(sequence=2, tombstones=RETIRED)
     assert agent.take(Refused) == [retirement(RING)]
     assert agent.take(Ended) == [Ended(RING, 1, "lost")]
+
+
+def test_a_retirement_from_a_halted_loader_starts_no_stage_of_a_restarted_agent():
+    core = AgentCore("h2", 1, assignment("h1 h2 h3", RING))
+    core.held(SIGNER.notices(((99, 99),)), 0)
+    assert not core.rings and not core.out

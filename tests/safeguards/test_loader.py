@@ -4,7 +4,6 @@ from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
-from ringserve.loader.merge import LARGEST, MARGIN, merge
 
 from ringserve.loader import store
 from ringserve.loader.core import QUIET_S, Commit, Loader, Send
@@ -17,8 +16,9 @@ from ringserve.plan.schema import Limits
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.marks import TERM_STEP
 from ringserve.protocol.operator import Amend, Failure, Saved, Settled, Unload, Unloaded, Wait
-from tests.loader.world import PIN, SIGNER, UNIX_TIME, World, plan, signed
+from tests.loader.world import PIN, SIGNER, UNIX_TIME, World, plan
 
 
 @pytest.fixture
@@ -28,58 +28,29 @@ def world():
     return world
 
 
-def merged(world, known):
-    """The journal of the loader's next term, once a node has joined with this memory."""
-    journal = Journal(world.replayed(), world.term + 1, UNIX_TIME)
-    merge(journal, known, term_is_ours=False)
-    return journal
+def test_the_journal_takes_no_ring_back(world):
+    journal = Journal(world.replayed(), world.term, UNIX_TIME)
+    journal.move(journal.state.rings(), RingState.PLACING)
+    assert not journal.unsaved
 
 
-def with_load(known, states=None, **changes):
-    [assigned] = known.loads
-    changed = replace(assigned, load=replace(assigned.load, **changes))
-    return replace(known, loads=(replace(changed, states=states or assigned.states),))
+def test_a_recovery_passes_the_numbers_of_a_node_that_is_absent(world):
+    for _ in range(3):
+        world.restart()
+        world.load(plan("a"), force=True)
+    absent = world["h4"].known
+    world.set_up(False, *world.nodes)
+    world.lose_journal()
+    world.recover()
+    assert world.term > absent.term + 10 * TERM_STEP
+    assert world.core.state.sequence > absent.sequence
+    assert world.core.state.next_generation > absent.highest_generation
 
 
-AHEAD = {
-    "term": {"term": 50},
-    "same-term": {"term": 2},
-    "sequence": {"sequence": 5000},
-    "generation": {"highest_generation": 50},
-}
-
-
-@pytest.mark.parametrize("number", AHEAD)
-def test_a_node_that_is_ahead_makes_every_number_jump(world, number):
-    assert not merged(world, world["h1"].known).unsaved
-    known = replace(world["h1"].known, **AHEAD[number])
-    journal = merged(world, known)
-    assert journal.term >= known.term + MARGIN
-    assert journal.state.sequence >= known.sequence + MARGIN
-    assert journal.state.next_generation >= known.highest_generation + MARGIN
-
-
-def test_a_memory_of_a_retired_load_writes_nothing(world):
-    known = world["h1"].known
-    world.ask(Unload(1))
-    journal = Journal(world.replayed(), world.term + 1, UNIX_TIME)
-
-    def write(record):
-        raise AssertionError(f"the journal took {record}")
-
-    journal.write = write
-    merge(journal, known, term_is_ours=False)
-
-
-def test_a_memory_of_another_load_under_the_same_number_changes_nothing(world):
-    known = with_load(world["h1"].known, {"east": RingState.DRAINING}, load_id=999, revision=5)
-    assert not merged(world, known).unsaved
-
-
-def test_an_old_memory_takes_nothing_back(world):
-    known = with_load(world["h1"].known, {"east": RingState.PLACING})
-    world.ask(Amend(replace(plan("a"), limits=Limits(sessions=5)), PIN))
-    assert merged(world, known).state == world.replayed()
+def test_unload_names_a_host_that_this_leader_has_not_heard(world):
+    world["h4"].up = False
+    world.restart()
+    assert world.ask(Unload(2)) == Unloaded(2, ("h4",))
 
 
 def test_the_journal_forgets_no_tombstone(world):
@@ -98,22 +69,8 @@ def test_a_new_leader_commands_nothing_while_a_node_may_still_know_better(world)
     assert world["h1"].known.term > before.term
 
 
-def test_a_node_whose_memory_is_out_of_range_raises_no_number(world):
-    world["h1"].known = signed(world["h1"].known, highest_generation=LARGEST + 1)
-    world.restart()
-    world.run(5)
-    assert world.replayed().highest_generation == 1
-
-
 def test_a_second_process_is_refused_a_name_in_use(world):
     assert world.core.objection(world.now, replace(world.hello(world["h1"]), incarnation=2))
-
-
-def test_numbers_jump_if_no_node_remembers_anything(world):
-    for node in world.nodes.values():
-        node.known = None
-    world.restart()
-    assert world.save(plan("b")).generation > UNIX_TIME
 
 
 @pytest.mark.parametrize("what", ["weights", "context", "stages"])
@@ -178,11 +135,16 @@ def test_nothing_is_sent_until_its_commit_has_returned():
     assert core.out[1:] == [Send(1, Unloaded(5))]
 
 
-def test_a_complete_load_retires_even_the_generations_that_the_journal_never_knew():
+def test_a_recovery_retires_even_the_generations_that_the_journal_never_knew():
     world = World()
     world.lose_journal()
     world.recover()
-    generation = world.load(plan("a")).generation
+    assert world["g1"].known.tombstones.covers_generation(UNIX_TIME)
+
+
+def test_a_complete_load_retires_even_the_generations_that_the_journal_never_knew():
+    world = World()
+    generation = world.load(plan("a"), at_least=50).generation
     assert world["g1"].known.tombstones.generations == ((1, generation - 1),)
 
 

@@ -70,13 +70,12 @@ class Keeping:
 
     def _inherit(self, parcel: Parcel) -> None:
         note = _NOTE.decode(parcel.label.note)
-        expires_at = parcel.label.expires_at or 0
         if isinstance(note, WeightsNote):
-            self.shelf.inherit(note, parcel.descriptors[0], expires_at)
+            self.shelf.inherit(note, parcel.descriptors[0])
             return
         weights, cache, *process = parcel.descriptors
         orphan = Child(process[0], process[1], process[2], note.pid) if process else None
-        self.holdings.inherit(note, Memory(weights, cache, orphan), expires_at)
+        self.holdings.inherit(note, Memory(weights, cache, orphan))
 
     def take(self, stage: StageId) -> tuple[Source, Memory, Child]:
         """Return the memory and the process for a start, or raise `OSError`."""
@@ -130,22 +129,16 @@ class Keeping:
         self.assign((), (), ())
 
     def tick(self) -> None:
-        self.holdings.expire(clock.now())
-        self.shelf.expire(clock.now())
         self._read_more()
         self._park()
         self.deposit()
 
     def deposit(self) -> None:
-        parcels = [
-            _parcel(held.note, held.expires_at, held.memory) for held in self.shelf.kept.values()
-        ]
+        parcels = [_parcel(held.note, held.memory) for held in self.shelf.kept.values()]
         for kept in self.holdings.kept.values():
             memory = kept.memory
             process = memory.process.descriptors if memory.process else ()
-            parcels.append(
-                _parcel(kept.note, kept.expires_at, memory.weights, memory.cache, *process)
-            )
+            parcels.append(_parcel(kept.note, memory.weights, memory.cache, *process))
         self._children.deposit({parcel.label.key: parcel for parcel in parcels})
 
     def _park(self) -> None:
@@ -194,8 +187,6 @@ class Keeping:
         )
 
 
-def _parcel(
-    note: StageNote | WeightsNote, expires_at: float | None, *descriptors: Descriptor
-) -> Parcel:
+def _parcel(note: StageNote | WeightsNote, *descriptors: Descriptor) -> Parcel:
     key = xxh3_128_digest(msgspec.msgpack.encode(note.id))
-    return Parcel(Hold(key, msgspec.msgpack.encode(note), expires_at), descriptors)
+    return Parcel(Hold(key, msgspec.msgpack.encode(note)), descriptors)

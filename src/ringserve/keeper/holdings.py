@@ -5,8 +5,8 @@ Kept memory is only a shortcut, so any doubt drops it.
 - A stage's memory is kept from when the stage is ready until the assignment no longer has it.
 - It serves only a start of exactly the same ring, index, layers, pin, device and size.
 - It is dropped if its process failed by itself, or is the second to end within `SECOND_CRASH_S`.
-- What an earlier agent left is dropped unless the first assignment asks for it, and after
-  `ORPHAN_S` without one.
+- What an earlier agent left is kept for as long as this one waits for a loader, and is dropped
+  unless the first assignment asks for it.
 """
 
 import hashlib
@@ -90,8 +90,8 @@ class Kept(Generic[Note, Memory]):
 
     note: Note
     memory: Memory
-    expires_at: float | None = None
-    """Set while it is an earlier agent's."""
+    is_inherited: bool = False
+    """It is an earlier agent's, and no loader has asked for it."""
 
 
 class Inheritable(Generic[Id, Note, Memory]):
@@ -102,12 +102,12 @@ class Inheritable(Generic[Id, Note, Memory]):
         self.kept: dict[Id, Kept[Note, Memory]] = {}
         self._abandon = abandon
 
-    def inherit(self, note: Note, memory: Memory, expires_at: float) -> None:
-        self.kept[note.id] = Kept(note, memory, expires_at)
+    def inherit(self, note: Note, memory: Memory) -> None:
+        self.kept[note.id] = Kept(note, memory, is_inherited=True)
 
-    def expire(self, now: float) -> None:
+    def drop_inherited(self) -> None:
         for key, kept in list(self.kept.items()):
-            if kept.expires_at is not None and kept.expires_at <= now:
+            if kept.is_inherited:
                 self._abandon(self.kept.pop(key).memory)
 
 
@@ -121,7 +121,7 @@ class Holdings(Inheritable[StageId, StageNote, Memory]):
     def claim(self, stage: StageId) -> Kept[StageNote, Memory] | None:
         """Return what a start may use. If it has a pid, that process is to be adopted."""
         if kept := self.kept.get(stage):
-            kept.expires_at = None
+            kept.is_inherited = False
         for other, its in list(self.kept.items()):  # As after an amendment of the cache's size.
             if (other.ring, other.index) == (stage.ring, stage.index) and its is not kept:
                 self._abandon(self.kept.pop(other).memory)
@@ -143,7 +143,7 @@ class Holdings(Inheritable[StageId, StageNote, Memory]):
         """An assignment has these stages, and each that is new has made its `claim`."""
         self._assigned = stages
         # Safeguard: what the first assignment does not ask for is dropped
-        self.expire(math.inf)
+        self.drop_inherited()
         for stage in list(self.kept):
             if (stage.ring, stage.index) not in stages:
                 del self.kept[stage]

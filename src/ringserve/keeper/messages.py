@@ -25,8 +25,6 @@ class Hold(Struct, frozen=True, tag=True):
     key: bytes
     note: bytes = b""
     """For the next agent. The keeper does not read it."""
-    expires_at: float | None = None
-    """Set while it is an earlier agent's, and no loader has asked for it."""
 
 
 class Parcel(NamedTuple):

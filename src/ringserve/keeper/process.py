@@ -24,7 +24,6 @@ from dataclasses import dataclass
 from typing import NoReturn
 
 import msgspec
-from msgspec.structs import replace
 from setproctitle import setproctitle
 
 from ringserve import clock
@@ -130,22 +129,13 @@ def _serve(
         if channel in ready:
             if not _obey(agent, parcels):
                 poller.unregister(channel)
-                ends_at = _start_expiry(parcels)
+                ends_at = clock.now() + ORPHAN_S
         elif listener and listening in ready and (ends_at or not has_hung_up(channel)):
             with listener.accept()[0] as taker:
                 if ends_at and hand_over(taker, signature, parcels.values()):
                     listener.close()  # The taker binds the address as soon as this one hangs up.
                     break
     os._exit(0)
-
-
-def _start_expiry(parcels: dict[bytes, Parcel]) -> float:
-    """Return when to give up. Agents that die before they hear a loader do not put that off."""
-    limits = (parcel.label.expires_at for parcel in parcels.values())
-    ends_at = min(filter(None, limits), default=clock.now() + ORPHAN_S)
-    for key, (label, descriptors) in parcels.items():
-        parcels[key] = Parcel(replace(label, expires_at=ends_at), descriptors)
-    return ends_at
 
 
 def _obey(agent: socket.socket, parcels: dict[bytes, Parcel]) -> bool:

@@ -258,6 +258,20 @@ class LocalCluster:
         self.history.append(command)
         return command
 
+    def make_journal(self) -> None:
+        """Give the loader, which is down, a halted journal in place of a lost one."""
+        self.run("recover", "--state-dir", self.role("loader")[0].state_dir)
+
+    def recover(self, *options: object) -> Any:
+        """Wait for the loader to halt, and confirm what `recover` finds."""
+        wait_for(lambda: "halted" in self.problems(), "the loader to halt")
+        return self.json("recover", *options, *([] if "--plan" in options else ["--yes"]))
+
+    def problems(self) -> list[str]:
+        """Their kinds, or none while no loader answers."""
+        status = json.loads(self.run("status", "--json", check=False).stdout or "{}")
+        return [problem["kind"] for problem in status.get("problems", ())]
+
     def role(self, role: str) -> list[Node]:
         return [node for node in self.nodes if node.role == role]
 

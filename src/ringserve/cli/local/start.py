@@ -5,12 +5,14 @@ import fcntl
 import hashlib
 import http.client
 import os
+import shlex
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
+from ringserve import store_url
 from ringserve.backends.folder import has_arithmetic
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import renewed
@@ -23,6 +25,7 @@ from ringserve.cli.local.processes import Listing, Node, find_running
 from ringserve.cli.terminal import say
 from ringserve.cluster import SETTINGS_FILE, Cluster, Settings
 from ringserve.errors import RingserveError
+from ringserve.loader import store
 from ringserve.plan.diff import same_model
 from ringserve.plan.schema import Limits, Plan
 from ringserve.protocol.control import Load
@@ -37,12 +40,15 @@ from ringserve.protocol.operator import (
     Status,
     Wait,
 )
+from ringserve.sql import StoreError
 
 POLL_S = 0.1
 EXPLAIN_S = 15.0
 """How often a start that drags on says what it is waiting for."""
 STRAGGLER_S = 30.0
 """Once some ring serves, how long a resumed cluster's other rings are waited for."""
+HELD = {"halted": ["recover"], "awaiting_marks": ["forget", "ROLE", "NAME"]}
+"""The problems with which a loader starts nothing, and the command that ends each."""
 REASON = "ringserve up"
 DRAIN_S_OF_050 = 180
 LOST_S_OF_050 = 5
@@ -101,8 +107,10 @@ async def load_or_resume(
     client: Client, memory: Memory, given: tuple[Plan, Pin] | None, nodes: list[Node]
 ) -> None:
     """The journal wins over the plan that `up` loaded last time, since later loads replaced it."""
-    live, models = await _newest(client, given[0].name if given else "")
+    await client.ask(GetStatus(), Status)
     memory.write(client.cluster.folder)  # Only now, so that a mistyped --store is not remembered.
+    await _wait_for_nodes(client, nodes)
+    live, models = await _newest(client, given[0].name if given else "")
     if given and live and await _has_other_pin(client, memory, *given):
         memory.plan = next(_digests(*given))
         memory.write(client.cluster.folder)
@@ -112,7 +120,6 @@ async def load_or_resume(
         if live and _has_moved(live):
             say(f"its weights have gone from {live.plan.model}: put them back, or `ringserve load`")
         return
-    await _wait_for_nodes(client, nodes)  # The load then proves itself through every gateway.
     memory.plan = ""  # If this load is interrupted, the last plan is no longer the one to resume.
     memory.write(client.cluster.folder)
     save = new_save(client, *given, {"by": whoami(), "reason": REASON})
@@ -134,8 +141,34 @@ async def _newest(client: Client, name: str) -> tuple[Load | None, tuple[str, ..
 
 
 async def _wait_for_nodes(client: Client, nodes: list[Node]) -> None:
-    while not _all_joined(await client.ask(GetStatus(), Status), nodes):
+    """Any node's mark may halt the loader, and a load proves itself through every gateway."""
+    told = ""
+    while True:
+        status = await client.ask(GetStatus(), Status)
+        if _all_joined(status, nodes):
+            held = next((each for each in status.problems if each.kind in HELD), None)
+            if held is None:
+                return
+            if held.kind != told:
+                told = held.kind
+                command = shlex.join(
+                    ["ringserve", *HELD[told], "--cluster", str(client.cluster.folder)]
+                )
+                say(held.text)
+                say(f"`up` goes on once you have run this in another terminal: {command}")
         await asyncio.sleep(POLL_S)
+
+
+def refuse_missing_store(folder: Path, nodes: list[Node], memory: Memory) -> None:
+    loader = next(node for node in nodes if node.role == "loader")
+    with suppress(StoreError):  # The loader waits for a server that is down, and says so.
+        if store.is_missing(memory.store or Path(loader.state_dir)):
+            words = ["ringserve", "recover", "--cluster", str(folder)]
+            words += ["--store", store_url.in_file(memory.store, folder)] if memory.store else []
+            raise RingserveError(
+                f"there is no journal in {'the database' if memory.store else loader.state_dir}; "
+                f"if it was lost, run this and then `up` again: {shlex.join(words)}"
+            )
 
 
 def _stays(live: Load, memory: Memory, plan: Plan, pin: Pin) -> bool:

@@ -116,7 +116,6 @@ class Agent(Process):
         for stage, kept in self.keeper.holdings.kept.items():
             if (stage.ring, stage.index) in self.stages:
                 kept.note.remember(self.core.rings[stage.ring].stages[stage.index].cost)
-        self.keeper.expire()
         self._read_ahead()
 
     def _read_ahead(self) -> None:

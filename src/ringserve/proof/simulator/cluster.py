@@ -39,6 +39,12 @@ class Cluster:
         self.operator = Operator(site, list(self.agents))
         self.lost_rings: set[tuple[int, str]] = set()
         self.lost_unloads: set[UnloadCommand] = set()
+        self.operator.every(1, self._watch_for_halts)
+
+    def _watch_for_halts(self) -> None:
+        if any(loader.core and loader.core.state.halted for loader in self.loaders.values()):
+            self.world.require(self.site.limits.journal_forgot, "a sound store was halted")
+            self.operator.recover(len(self.agents) + len(self.gateways))
 
     def start_agent(self, name: str, machine: str, disk: Disk) -> None:
         self.agents[name] = Agent(self.site, name, machine, disk)
@@ -90,6 +96,8 @@ class Cluster:
         status = self.status()
         if status is None:
             return "no one loader leads"
+        if not any(loader.core and loader.core.sure for loader in self.loaders.values()):
+            return "the loader is halted, or waits for marks"
         if self.operator.open:
             return f"commands are unanswered: {list(self.operator.open.values())}"
         if any(gateway.calls for gateway in self.gateways.values()):

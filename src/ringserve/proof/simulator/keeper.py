@@ -43,17 +43,15 @@ class Keeper:
         self.holdings: Holdings[Memory] = Holdings(Memory.abandon)
         self.shelf: Shelf[bytearray] = Shelf()
         self._world = world
+        self._died_at = world.now
         if earlier:
-            earlier.expire()
-            expires_at = world.now + ORPHAN_S
             for kept in earlier.holdings.kept.values():
-                self.holdings.inherit(kept.note, kept.memory, kept.expires_at or expires_at)
+                self.holdings.inherit(kept.note, kept.memory)
             for held in earlier.shelf.kept.values():
-                self.shelf.inherit(held.note, held.memory, held.expires_at or expires_at)
-
-    def expire(self) -> None:
-        self.holdings.expire(self._world.now)
-        self.shelf.expire(self._world.now)
+                self.shelf.inherit(held.note, held.memory)
+            if world.now - earlier._died_at >= ORPHAN_S:
+                self.holdings.drop_inherited()
+                self.shelf.drop_inherited()
 
     def take(self, stage: StageId, size: int) -> tuple[Source, Memory]:
         if kept := self.holdings.claim(stage):
@@ -71,11 +69,10 @@ class Keeper:
             self._damage(stage, memory)
 
     def agent_died(self) -> None:
+        self._died_at = self._world.now
         for kept in self.holdings.kept.values():
-            kept.expires_at = kept.expires_at or self._world.now + ORPHAN_S
             self._damage(kept.note.id, kept.memory)
         for held in self.shelf.kept.values():
-            held.expires_at = held.expires_at or self._world.now + ORPHAN_S
             if self._world.chance(DAMAGE_SHARE / 10):
                 self._flip(held.memory)
 

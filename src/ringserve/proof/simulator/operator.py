@@ -65,6 +65,20 @@ class Operator(Process):
         )
         self.open[dialler] = request
 
+    def recover(self, everyone: int) -> None:
+        """As a careful operator does, who waits until that many nodes are in contact."""
+
+        def offered(offer: say.Answer) -> None:
+            if not isinstance(offer, say.Offer):
+                return
+            if len(offer.gateways) + len(offer.agents) - len(offer.absent) == everyone:
+                change_id = self.world.random.randrange(1, 2**63)
+                empty = bool(offer.later)  # Every gateway has lost what the hosts run.
+                self.ask(say.Recover(offer.version, start_empty=empty, change_id=change_id))
+
+        if not any(isinstance(each, say.GetOffer | say.Recover) for each in self.open.values()):
+            self.ask(say.GetOffer(), offered)
+
     def plan(self) -> Plan:
         random = self.world.random
         rings = tuple(map(self._ring, ["east", "west", "north"][: random.choice([1, 1, 2, 2, 3])]))
