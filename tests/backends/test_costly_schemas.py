@@ -178,9 +178,9 @@ def test_a_costly_grammar_waits_only_so_long_and_stops_once_nobody_waits_for_it(
     monkeypatch.setattr(grammar, "COSTLY_LANES", 1)
     monkeypatch.setattr(grammar, "CLAIM_S", 3600)
     grammars = grammar.Grammars([b"1", b"2"])
+    # A gateway refuses these steps, which llguidance takes very long over.
     first, second = (
-        answers.grammar(Constraint(schema={"type": "integer", "multipleOf": step}), None, False, 4)
-        for step in (1 << 30, 1 << 29)
+        f'start: %json {{"type": "integer", "multipleOf": {step}}}' for step in (1 << 30, 1 << 29)
     )
     for text in (first, second):
         grammars.start(text)
