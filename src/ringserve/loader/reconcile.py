@@ -142,6 +142,7 @@ class _Rollout:
         excused |= {ring.id for ring in own if ring.dead and ring.drained}
         self.own = [ring for ring in own if ring.id not in excused] or own
         """Its rings, but for those that it may go on without."""
+        self.undrained = [ring for ring in own if not ring.drained]
         self.width = reload.rings_at_a_time or (1 if target.swaps else len(own))
         # Safeguard: a rollback moves all rings
         if not (self.pending or self.held or target.swaps):
@@ -175,11 +176,11 @@ class _Rollout:
             return False
         if any(ring.answers for ring in self.own):
             return True
-        if not any(ring.in_service for ring in self.old):
-            return any(ring.healthy for ring in self.within(RingState.SERVING)) or bool(self.kept)
-        for ring in self.own:
-            if not ring.drained:
-                self.checks.stuck(ring, "it is all that would be left, and does not answer")
+        can_start = bool(self.kept) or any(r.healthy for r in self.within(RingState.SERVING))
+        if can_start and not any(ring.in_service for ring in self.old):
+            return True  # It takes nothing from clients, as when all rings are drained.
+        for ring in self.undrained:
+            self.checks.stuck(ring, "it is all that would be left, and does not answer")
         return False
 
     def _has_settled_again(self) -> bool:

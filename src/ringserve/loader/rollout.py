@@ -7,7 +7,7 @@ from typing import assert_never
 from msgspec.structs import replace
 
 from ringserve.backends.registry import renewed
-from ringserve.loader import generations, models, moves, records
+from ringserve.loader import generations, models, moves, records, trials
 from ringserve.loader import intent as intents
 from ringserve.loader.checks import Checks, LoadChecks
 from ringserve.loader.intent import Intent, Target
@@ -136,6 +136,10 @@ def _outlook(checks: LoadChecks) -> Outlook:
     for ring in alive:
         if ring.state == RingState.SERVING and not review.fleet.healthy(ring):
             checks.unhealthy(ring)
+        elif ring.state == RingState.SERVING and state.on_trial(ring) and not live.held:
+            # A gateway may have joined, or lost its link, since the ring began to serve.
+            if problem := trials.judge(review.fleet, ring).problem:
+                checks.wait(problem, "trial", ring.id)
     if draining := [str(ring.id) for ring in others if ring.state == RingState.DRAINING]:
         more = f" and {len(draining) - 1} more" if len(draining) > 1 else ""
         checks.waits.append(f"draining {draining[0]}{more}")

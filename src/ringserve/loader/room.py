@@ -96,8 +96,10 @@ class Room:
         return self._by_host.get(host, ())
 
     def _fits(self, ring: Seen, others: Iterable[Seen]) -> bool:
-        tenants = {(each.generation, self.is_wanted(each)) for each in (ring, *others)}
-        return len(tenants) <= self._limit(ring)
+        tenants = {(each.generation, self.is_wanted(each)) for each in others}
+        # No plan says that a ring which is on its way out fits beside any other.
+        has_a_place = self.is_wanted(ring) and (ring.generation, True) in tenants
+        return len(tenants) + (not has_a_place) <= self._limit(ring)
 
     def _limit(self, ring: Seen) -> int:
         intent = self._intent

@@ -119,11 +119,9 @@ class State(Struct):
         """Whether the gateways must show that the ring can answer them."""
         if ring.state != RingState.SERVING:
             return ring.state == RingState.PLACING
-        intent = self.intent(ring)
-        generation = ring.id.generation
-        if intent.good and intent.good.generation == generation:
-            return intent.pending and ring.name not in intent.good.ring_names
-        return any(target.generation == generation for target in intent.wanted())
+        live, good = self.live[ring.id.generation], self.intent(ring).good
+        has_settled = good and good.generation == live.generation and ring.name in good.ring_names
+        return self.is_wanted(live) and not (has_settled and live.complete)
 
     def standing(self) -> Standing:
         named = {target.generation for each in self.intents.values() for target in each.targets()}

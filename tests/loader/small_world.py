@@ -1,0 +1,420 @@
+"""Every state that the real reconciler and commands can reach on four hosts.
+
+The nodes are a few facts, and time is any order of events: a ring starts, a drain ends, a deadline
+passes, a host fails or returns, a standby takes over, an operator gives a command. After each
+event the reconciler runs until it has no step, as in one commit. So a loader's crash between any
+two commits is covered too.
+
+Run it for more than the tests do: python -m tests.loader.small_world STRATEGY COMMANDS FAULTS
+"""
+
+import sys
+from collections import Counter
+from functools import cache
+from graphlib import TopologicalSorter
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from ringserve.loader import intent as intents
+from ringserve.loader.intent import Intent, Target
+from ringserve.loader.reconcile import Add, Advance, DropCanary, FallBack, reconcile
+from ringserve.loader.room import Room, Seen
+from ringserve.plan import schema
+from ringserve.protocol.control import RingState
+from ringserve.protocol.fence import RingId
+
+WAITING, PLACING, SERVING, DRAINING, _ = RingState
+STANDBY = "4"
+LAYOUTS = [{"e": "1", "w": "2"}, {"n": "13", "w": "2"}, {"s": "12"}, {"e": "1", "x": "3"}]
+"""Each ring's hosts, one character to a host."""
+KINDS = "load", "amend", "hold", "promote", "abort", "rollback", "unload", "deadline", "leaves"
+
+
+class NoSettings(dict):
+    def __hash__(self):
+        return 0
+
+
+class Ring(NamedTuple):
+    generation: int
+    name: str
+    state: RingState
+    hosts: tuple[str, ...]
+    release: int
+    held: bool = False
+    started: bool = False
+
+
+class World(NamedTuple):
+    intent: Intent
+    rings: frozenset[Ring]
+    number: int
+    commands: int
+    faults: int
+    down: frozenset[str] = frozenset()
+    drained: frozenset[str] = frozenset()
+    crashing: frozenset[int] = frozenset()
+    """Releases that pass every check, and then do not start."""
+    unreadable: frozenset[int] = frozenset()
+    barred: frozenset[int] = frozenset()
+    """Releases that the operator has rolled back or unloaded."""
+
+    def is_up(self, ring):
+        return self.down.isdisjoint(ring.hosts)
+
+    def is_drained(self, ring):
+        return not self.drained.isdisjoint(ring.hosts)
+
+    def can_start(self, release):
+        return release not in self.crashing and release not in self.unreadable
+
+    def answers(self, ring):
+        in_use = ring.state == SERVING and not ring.held and ring.generation >= self.intent.floor
+        return in_use and self.is_up(ring) and not self.is_drained(ring)
+
+    def put(self, old, new=()):
+        return self._replace(rings=self.rings.difference(old).union(new))
+
+
+@cache
+def _seen(ring, up, drained):
+    # A ring that returns within its generation has another internal name.
+    name = ring.name + "~2" * (ring.state < DRAINING)
+    at = RingId(ring.generation, 0, name)
+    return Seen(
+        at, frozenset(ring.hosts), ring.state, ring.held, drained, up and ring.started, not up
+    )
+
+
+def see(world):
+    """Each ring by how the reconciler sees it."""
+    return {_seen(r, world.is_up(r), world.is_drained(r)): r for r in sorted(world.rings)}
+
+
+class Checks:
+    """With `late`, whatever is being waited for has met its deadline."""
+
+    def __init__(self, world, rings, late):
+        self.world, self.rings, self.late = world, rings, late
+        self.refused = set()
+
+    def _answer(self, seen, passes):
+        if not passes:
+            self.refused.add(seen)
+        return passes
+
+    def verified(self, seen):
+        return self._answer(
+            seen, not seen.dead and self.rings[seen].release not in self.world.unreadable
+        )
+
+    def cleared(self, seen):
+        return True
+
+    def proven(self, seen):
+        return self._answer(seen, seen.healthy)
+
+    def stuck(self, seen, why):
+        self.refused.add(seen)
+
+    def failed(self, generation, ring=None):
+        mine = (each for each in self.refused if each.generation == generation)
+        return generation == self.late and (ring in self.refused if ring else any(mine))
+
+
+def reconciled(world, late=0):
+    for _ in range(50):
+        rings = see(world)
+        step = reconcile(world.intent, list(rings), Checks(world, rings, late))
+        if step is None:
+            return world
+        after = take(world, step, rings)
+        check_step(world, after, step, rings)
+        world = after
+    raise AssertionError("the reconciler's steps undo each other")
+
+
+def take(world, step, rings):
+    intent = world.intent
+    match step:
+        case Add():
+            [target] = (t for t in intent.wanted() if t.generation == step.generation)
+            rest = target.release, target is intent.canary
+            added = [
+                Ring(step.generation, r.name, WAITING, r.stage_hosts, *rest) for r in step.rings
+            ]
+            return world.put((), added)
+        case Advance():
+            old = [rings[seen] for seen in step.rings]
+            kept = (r for r in old if step.state != DRAINING or r.state == SERVING)
+            return world.put(old, [ring._replace(state=step.state) for ring in kept])
+        case FallBack():
+            number = world.number if step.renumber else intent.good.generation if intent.good else 0
+            intent = intents.fall_back(intent, number, disturbed=step.disturbed)
+            return world._replace(intent=intent, number=world.number + step.renumber)
+        case DropCanary():
+            return world._replace(intent=intents.abort(intent))
+    return world._replace(intent=step)
+
+
+def check_step(before, after, step, rings):
+    if not isinstance(step, Advance):
+        return
+    moved = [rings[seen] for seen in step.rings]
+    if step.state == PLACING:
+        assert before.barred.isdisjoint(ring.release for ring in moved), "rejected weights start"
+    if step.state == SERVING:
+        assert all(ring.started and before.is_up(ring) for ring in moved), "an unproven ring serves"
+    in_service = [r for r in moved if r.state == SERVING and not (r.held or before.is_drained(r))]
+    stopped = [ring for ring in in_service if ring.generation >= before.intent.floor]
+    if step.state == DRAINING and stopped:
+        check_stop(before, after, stopped)
+
+
+def check_stop(before, after, stopped):
+    """Rings in service stop only for a successor that answers, or for one that has a fair chance."""
+    want = before.intent.want
+    assert want, "a ring stops with nothing to follow it"
+    own = [r for r in before.rings if r.generation == want.generation and r.state < DRAINING]
+    own = [ring for ring in own if ring.name in want.ring_names]
+    spared = want.plan.reload.dead_rings
+
+    def share(one, other):
+        return not set(one.hosts).isdisjoint(other.hosts)
+
+    def is_succeeded(old):
+        return any(before.answers(r) and (r.name == old.name or share(r, old)) for r in own)
+
+    out = [ring for ring in own if not (before.answers(ring) or before.is_drained(ring))]
+    dead = sum(not before.is_up(ring) for ring in out)
+    good = before.intent.good
+    kept = (
+        good.ring_names
+        if before.intent.pending and good and good.generation == want.generation
+        else ()
+    )
+    required = [ring for ring in out if ring.name not in kept]
+    is_whole = len(required) <= spared and not any(map(before.is_up, required))
+    if (is_whole and any(map(before.answers, own))) or all(map(is_succeeded, stopped)):
+        return
+    heirs = [r for r in own if r.state == WAITING and all(share(r, old) for old in stopped)]
+    heirs = [ring for ring in heirs if not before.is_drained(ring)]
+    assert heirs, "a ring in service stops for one that is drained, or for none"
+    assert any(map(before.is_up, heirs)), "a ring stops for one that cannot be reached"
+    assert want.release not in before.unreadable, "a ring stops for weights that cannot be read"
+    if any(map(before.answers, stopped)):
+        covers = [ring for ring in before.rings if before.answers(ring) and ring not in own]
+        empty = [r for r in out if r.state != WAITING or not any(share(r, c) for c in covers)]
+        width = want.plan.reload.rings_at_a_time if before.intent.pending or want.swaps else 0
+        assert not width or len(empty) - min(spared, dead) < width, "too many rings are out"
+        assert want.swaps or any(map(after.answers, after.rings)), "an overlap stops the last ring"
+
+
+def check_state(world):
+    intent = world.intent
+    wanted = {(t.generation, ring.name): ring for t in intent.wanted() for ring in t.plan.rings}
+    for ring in world.rings:
+        planned = wanted.get((ring.generation, ring.name))
+        assert not planned or ring.state == DRAINING or planned.stage_hosts == ring.hosts
+        assert ring.generation >= intent.floor or ring.state == DRAINING, "a rejected ring serves"
+        in_service = ring.state == SERVING and not (ring.held or world.is_drained(ring))
+        is_rollback = ring.generation >= intent.rollback and in_service
+        assert not is_rollback or intent.floor == intent.rollback, "a rollback shares its requests"
+
+
+def check_room(before, after, swaps):
+    """No start or move leaves a host with more generations than it can hold."""
+    running = {ring[:2] + ring.hosts for ring in before.rings if ring.state.has_stages}
+    for new in after.rings:
+        for host in (
+            new.hosts if new.state.has_stages and new[:2] + new.hosts not in running else ()
+        ):
+            there = [ring for ring in after.rings if ring.state.has_stages and host in ring.hosts]
+            count = len({ring.generation for ring in there})
+            is_rollback = any(ring.generation == after.intent.rollback for ring in there)
+            assert (len(there) == 1) if swaps else (count <= 2 + is_rollback), f"{host} is overfull"
+
+
+def check_rest(world):
+    """Nothing more happens unless a person or a machine does something."""
+    want, good = world.intent.want, world.intent.good
+    if good and world.can_start(good.release) and not any(map(world.answers, world.rings)):
+        could = [r for r in good.plan.rings if world.is_up(r) and not world.is_drained(r)]
+        assert not could, "nothing answers, though a good ring could"
+    if world.intent.pending:
+        assert all(map(world.is_drained, want.plan.rings)), "a change neither settles nor fails"
+    if want and not (world.down or world.drained) and world.can_start(want.release):
+        names = {(want.generation, name) for name in want.ring_names}
+        unheld = {ring for ring in world.rings if not ring.held}
+        assert {ring[:2] for ring in unheld} == names, "the rings are not the plan's"
+        assert all(ring.state == SERVING for ring in unheld), "a ring of the plan does not serve"
+
+
+def progress(world):
+    """What happens by itself, in any order."""
+    for ring in sorted(world.rings):
+        can_start = world.is_up(ring) and world.can_start(ring.release)
+        if ring.state == PLACING and can_start and not ring.started:
+            yield f"{ring} starts", reconciled(world.put([ring], [ring._replace(started=True)]))
+        if ring.state == DRAINING:
+            yield f"{ring} is empty", reconciled(world.put([ring]))
+    for target in world.intent.wanted():
+        if (late := reconciled(world, target.generation)) != world:
+            yield f"generation {target.generation} meets a deadline", late
+
+
+def takeovers(world):
+    """The standby stands in for one host at a time, and may be slow to."""
+    rings = see(world)
+    for seen, ring in rings.items():
+        lost = world.down.intersection(ring.hosts)
+        if len(lost) != 1 or STANDBY in ring.hosts or ring.held:
+            continue
+        [old] = lost
+        if Room(world.intent, rings).fits_moved(seen, old, STANDBY):
+            yield f"{ring} leaves {old}", move(world, ring, {old: STANDBY})
+
+
+def move(world, ring, left):
+    world = world.put([ring], [ring._replace(hosts=tuple(left.get(h, h) for h in ring.hosts))])
+
+    def moved(target):
+        own = (r for r in world.rings if r.generation == target.generation and r.state < DRAINING)
+        return intents.moved(target, {r.name: r.hosts for r in own}, left)
+
+    return world._replace(intent=intents.edit(world.intent, moved))
+
+
+@cache
+def plan(layout, reload):
+    rings = tuple(
+        schema.Ring(name, tuple(schema.Stage(host, at, at) for at, host in enumerate(hosts)))
+        for name, hosts in LAYOUTS[layout].items()
+    )
+    return schema.Plan("m", "", rings, reload, settings=NoSettings())
+
+
+def commands(world, reload, previous):
+    intent, number = world.intent, world.number
+    counted = world._replace(number=number + 1)
+    for layout in range(len(LAYOUTS)):
+        new = plan(layout, reload)
+        loaded = counted._replace(intent=intents.load(intent, Target(number, number, new, new)))
+        yield f"load {layout}", loaded
+        yield f"load {layout}, which crashes", loaded._replace(crashing=world.crashing | {number})
+        yield f"load {layout}, unreadable", loaded._replace(unreadable=world.unreadable | {number})
+        if intent.newest:
+            own = (r for r in world.rings if r.generation == intent.newest.generation)
+            running = {ring.name: ring.hosts for ring in own if ring.state < DRAINING}
+            rings = tuple(r.placed_on(running.get(r.name, r.stage_hosts)) for r in new.rings)
+            amended = intents.amend(intent, replace(new, rings=rings), new)
+            yield f"amend to {layout}", world._replace(intent=amended)
+        if reload.strategy == "overlap" and layout in (0, 2) and is_at_rest(world):
+            held = intents.hold(intent, Target(number, number, new, new), 0.1)
+            yield f"hold {layout}", counted._replace(intent=held)
+    if canary := intent.canary:
+        own = [ring for ring in world.rings if ring.generation == canary.generation]
+        promoted = world.put(own, [ring._replace(held=False) for ring in own])
+        yield "promote", promoted._replace(intent=intents.promote(intent))
+        yield "abort", world._replace(intent=intents.abort(intent))
+    yield from rollbacks(counted, previous)
+    for generation in {
+        *(r.generation for r in world.rings),
+        *(t.generation for t in intent.targets()),
+    }:
+        after = intents.unload(intent, generation)
+        gone = {t.release for t in intent.targets()} - {t.release for t in after.targets()}
+        unloaded = world.put(ring for ring in world.rings if ring.generation == generation)
+        yield f"unload {generation}", unloaded._replace(intent=after, barred=world.barred | gone)
+    yield "drain or undrain 1", world._replace(drained=world.drained ^ {"1"})
+
+
+def rollbacks(world, previous):
+    intent = world.intent
+    generation = intents.way_back(intent)
+    known = {1: previous, 2: replace(previous, generation=2, release=2)}
+    known |= {t.generation: t for t in (intent.layout, *intent.targets()) if t}
+    if earlier := known.get(generation):
+        assert earlier.release not in world.barred, "rejected weights are the default of rollback"
+        target = intents.restored(intent, earlier, world.number - 1, old_hosts=False)
+        after = intents.roll_back(intent, target)
+        assert intents.way_back(after) == target.generation, "a repeated rollback goes further"
+        rejected = {each.release for each in intent.targets()} - {target.release}
+        yield "rollback", world._replace(intent=after, barred=world.barred | rejected)
+
+
+def is_at_rest(world):
+    """As `load --hold` waits for."""
+    want = world.intent.want
+    if not want or world.intent.pending:
+        return False
+    late = (r for r in world.rings if r.state < SERVING and not r.held)
+    others = (r for r in world.rings if r.state == SERVING and not r.held)
+    others = (r for r in others if r.generation != want.generation or r.name not in want.ring_names)
+    return not any(world.is_up(r) and not world.is_drained(r) for r in late) and not any(
+        not world.is_drained(ring) for ring in others
+    )
+
+
+def events(world, reload, previous):
+    for name, after in commands(world, reload, previous) if world.commands else ():
+        yield name, after._replace(commands=world.commands - 1)
+    for host in sorted(world.down):
+        yield f"{host} returns", world._replace(down=world.down - {host})
+    yield from takeovers(world)
+    hurt = world._replace(faults=world.faults - 1)
+    for host in sorted(set("123") - world.down) if world.faults else ():
+        yield f"{host} fails", hurt._replace(down=world.down | {host})
+    if world.faults and (good := world.intent.good) and world.can_start(good.release):
+        yield "the good weights spoil", hurt._replace(crashing=world.crashing | {good.release})
+
+
+def explore(reload, commands, faults, first=""):
+    """Check every state. With `first`, the first command must have that in its name."""
+    layout = plan(0, reload)
+    previous, now = Target(1, 1, layout, layout), Target(2, 2, layout, layout)
+    rings = frozenset(Ring(2, r.name, SERVING, r.stage_hosts, 2, False, True) for r in layout.rings)
+    start = World(Intent(now, now, previous=1, layout=now), rings, 3, commands, faults)
+    numbers, worlds, parents = {start: 0}, [start], [None]
+    follows, reached = {}, Counter()
+    for index, world in enumerate(worlds):
+        name = ""
+        try:
+            check_state(world)
+            own = list(progress(world))
+            if not own:
+                check_rest(world)
+            others = []
+            for name, after in events(world, reload, previous):
+                if world.commands == commands > after.commands and first not in name:
+                    continue
+                others.append((name, reconciled(after)))
+            for name, after in own + others:
+                check_room(world, after, reload.strategy == "swap")
+                if numbers.setdefault(after, len(worlds)) == len(worlds):
+                    worlds.append(after)
+                    parents.append((index, name))
+                    reached.update(kind for kind in KINDS if kind in name)
+        except AssertionError as error:
+            raise AssertionError(
+                f"{error}, after:\n{story(parents, index)}\n{name}\n{world}"
+            ) from None
+        follows[index] = [numbers[after] for _, after in own]
+    TopologicalSorter(follows).prepare()  # With no cycle, the reconciler always comes to rest.
+    return len(worlds), reached
+
+
+def story(parents, index):
+    names = []
+    while parents[index]:
+        index, name = parents[index]
+        names.append(name)
+    return "\n".join(reversed(names))
+
+
+if __name__ == "__main__":
+    strategy, *numbers = sys.argv[1:]
+    most_commands, most_faults, dead_rings, at_a_time = [*map(int, numbers), 0, 1][:4]
+    settings = schema.Reload(strategy, rings_at_a_time=at_a_time, dead_rings=dead_rings)
+    print(*sys.argv[1:], explore(settings, most_commands, most_faults))
