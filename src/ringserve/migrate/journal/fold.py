@@ -80,10 +80,6 @@ class LiveLoad(Struct):
     """The latest rollback that was to undo it."""
     spared: bool = False
     """That rollback failed, and this load served on."""
-    served_last: frozenset[str] = frozenset()
-    """The rings that serve, and those that a swap has stopped for rings that have yet to."""
-    returned: frozenset[str] = frozenset()
-    """Hosts that were given up and have served again, since a plan last named them as standbys."""
 
     @property
     def generation(self) -> int:
@@ -102,9 +98,6 @@ class LiveLoad(Struct):
 
     def within(self, first: RingState, last: RingState | None = None) -> list[LiveRing]:
         return [ring for ring in self.rings.values() if first <= ring.state <= (last or first)]
-
-    def names_serving(self) -> frozenset[str]:
-        return frozenset(ring.id.ring for ring in self.within(RingState.SERVING))
 
     def describe(self, load: Load) -> None:
         plan = replace(load.plan, rings=tuple(kept.ring for kept in self.planned()))
@@ -224,15 +217,9 @@ class State(Struct):
                     self._doubt(self.live[record.load.generation])
                 elif is_new:
                     self._note_survivors()
-                    if source := self._source_of_standbys(record.load):
-                        self.live[record.load.generation].returned = source.returned
             case records.RingsMoved():
-                live = self.live[record.generation]
-                took_requests = self._names_in_use(live)
                 for name in record.rings:
-                    self._advance(live.rings[name], record.state, entry.at)
-                if not (self._names_in_use(live) or self.stopped(live)):
-                    live.served_last |= took_requests
+                    self._advance(self.live[record.generation].rings[name], record.state, entry.at)
             case records.MoveBegan():
                 ring = self.live[record.generation].rings[record.ring]
                 self._drop_move(ring, but_for=record.hosts)
@@ -249,8 +236,6 @@ class State(Struct):
                 live = self.live[record.generation]
                 newest = Completion(live.load.revision, live.load.plan, live.ring_names)
                 live.completion = record.remembered or newest
-                served = {name for name, ring in live.rings.items() if ring.served}
-                live.served_last = frozenset(live.completion.ring_names) & served
                 live.took_over = True
             case records.TookOver() if record.rollback:
                 self.rollback = record.generation
@@ -295,8 +280,6 @@ class State(Struct):
                 load = self.load(event.generation or 0)
                 if load and event.action == "unload":
                     load.unloaded = True
-                if load and event.action == "amend":
-                    load.returned -= {host for r in load.planned() for host in r.ring.standby}
         if isinstance(record, _CHANGES_OF_TRAFFIC):
             self._note_takeovers()
             self._note_takeover_in_part()
@@ -316,7 +299,6 @@ class State(Struct):
             live.was_whole |= whole and not self.undescribed(live)
             in_use = [ring for ring in live.planned() if not self.rests(ring)]
             serving = sum(ring.state == RingState.SERVING for ring in in_use)
-            self._note_served_last(live, in_use)
             if serving and not live.held and not self.stopped(live):
                 excused = 0 if older_serves else live.load.plan.reload.dead_rings
                 missing = len(in_use) - serving + len(self.undescribed(live))
@@ -328,28 +310,6 @@ class State(Struct):
                     live.took_over = True
                     self.rollback = live.generation
             older_serves |= bool(live.within(RingState.SERVING))
-
-    def _note_served_last(self, live: LiveLoad, in_use: list[LiveRing]) -> None:
-        serving, planned = live.names_serving(), frozenset(live.ring_names)
-        new = serving.intersection(ring.id.ring for ring in in_use) - live.served_last
-        completed = live.completion.ring_names if live.completion else ()
-        done = serving and planned.difference(completed) <= serving <= planned
-        if (new or done) and not self.stopped(live):
-            live.served_last = serving & planned
-
-    def _names_in_use(self, live: LiveLoad) -> frozenset[str]:
-        return frozenset(r.id.ring for r in live.within(RingState.SERVING) if not self.rests(r))
-
-    def _source_of_standbys(self, load: Load) -> LiveLoad | None:
-        if not load.rolls_back:
-            return None
-        if load.by == "loader":
-            return self.load(load.rolls_back)
-        others = [each for each in self.live.values() if each.generation != load.generation]
-        today = {(r.ring.hosts, r.ring.standby) for each in others for r in each.planned()}
-        if not all((r.hosts, r.standby) in today for r in load.plan.rings):
-            return None
-        return max(others, key=lambda each: (each.took_over, each.generation), default=None)
 
     def _note_takeover_in_part(self) -> None:
         answering = {ring.id.generation for ring in self.answering()}
@@ -402,9 +362,7 @@ class State(Struct):
     def _note_in_use(self, hosts: tuple[str, ...]) -> None:
         for host in hosts:
             self.replaced.pop(host, None)
-            if self.given_up.pop(host, None) is not None:
-                for live in self.live.values():
-                    live.returned |= {host}
+            self.given_up.pop(host, None)
 
     def _join(self, record: records.NodeJoined) -> None:
         role, name = record.role, record.name
@@ -502,7 +460,6 @@ class State(Struct):
             if load.rolls_back:
                 self._note_rejections(load, self.kept())
         live = self.live[load.generation]
-        live.served_last |= live.names_serving()
         live.was_held |= load.share is not None
         for ring in load.plan.rings:
             if kept := live.rings.get(ring.name):

@@ -172,13 +172,6 @@ class MoveOrder(Struct, frozen=True):
     hosts: tuple[str, ...]
 
 
-class RestOrder(Struct, frozen=True):
-    kind: str
-    name: str
-    drained: bool
-    at: float
-
-
 class LoadRow(Struct, frozen=True):
     generation: int
     state: str
@@ -259,7 +252,6 @@ class MoveBegan(_Record, frozen=True):
     automatic: bool
     by: str
     reason: str
-    struck: str = ""
 
 
 class MoveCalledOff(_Record, frozen=True):
@@ -332,7 +324,6 @@ class Slowed(_Record, frozen=True):
 class RestingSet(_Record, frozen=True):
     hosts: frozenset[str]
     rings: frozenset[str]
-    orders: tuple[RestOrder, ...] = ()
 
 
 class ChangeBegan(_Record, frozen=True):

@@ -1,0 +1,49 @@
+"""Runs this release on the cluster folders that earlier ones wrote. See `write.py`."""
+
+import json
+import tarfile
+from contextlib import ExitStack
+from pathlib import Path
+
+from ringserve.backends.stand_in import write_model
+from ringserve.cli.local.ports import HOST, reserve
+from ringserve.cluster import Cluster, Settings
+from ringserve.proof.local import wait_for
+from tests.migrate.write import API_KEYS
+
+RELEASES = ["0.5.0", "0.6.0", "325b3d3", "0.7.0"]
+
+
+def unpack(release, root):
+    """Return what the release's clients and operators were told."""
+    with tarfile.open(Path(__file__).with_name("written") / f"{release}.tar.xz") as packed:
+        packed.extractall(root, filter="data")
+    return json.loads((root / "seen.json").read_text())
+
+
+def start(cluster):
+    """Start every node on its old state, at a new address, and give no command."""
+    models = cluster.root / "models"
+    for seed in (1, 2, 3):
+        write_model(models / f"seed-{seed}-layers-4", 4, seed)
+    keys = cluster.write_api_keys(API_KEYS)
+    options = {
+        "loader": (),
+        "agent": ("--model-root", models),
+        "gateway": ("--model-root", models, "--api-keys", keys),
+    }
+    with ExitStack() as ports:
+        for role in options:
+            for folder in sorted(cluster.folder.glob(f"{role}-*")):
+                address = f"{HOST}:{ports.enter_context(reserve(0)).getsockname()[1]}"
+                if role == "loader":
+                    Settings(Cluster(cluster.folder).id, (address,)).write(cluster.folder)
+                if role == "gateway":
+                    cluster.gateways.append(f"http://{address}")
+                cluster.start(role, folder.name.partition("-")[2], address, *options[role])
+        wait_for(cluster.all_joined, "every node to join")
+    wait_for(lambda: _is_sound(cluster.json("status")), "every ring to serve")
+
+
+def _is_sound(status):
+    return status["rings"] and all(ring["healthy"] for ring in status["rings"])

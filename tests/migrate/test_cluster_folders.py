@@ -1,0 +1,121 @@
+"""A cluster that an earlier release stopped starts under this one, whole and with no command."""
+
+import json
+import time
+from collections import Counter
+
+import pytest
+
+from ringserve.proof.local import wait_for
+from ringserve.proof.oracle import Oracle
+from tests.migrate import folders
+from tests.migrate.write import complete
+
+DAY_S = 86_400
+BILLED = ("prompt_tokens", "completion_tokens")
+
+
+def rings(status):
+    keys = ("generation", "ring", "state", "drained", "placement", "standby")
+    return [[row[key] for key in keys] for row in status["rings"]]
+
+
+def stages(status):
+    keys = ("generation", "ring", "index", "host", "layers")
+    return [[row[key] for key in keys] for row in status["stages"]]
+
+
+def assigned(cluster):
+    """What each node has stored of the loads that it is to run, and of those that it must not."""
+    found = {}
+    for path in sorted(cluster.folder.glob("*/assignment.json")):
+        known = json.loads(path.read_text())["known"]
+        loads = [
+            (
+                {key: each["load"][key] for key in ("generation", "load_id", "share")},
+                each["load"]["plan"]["rings"],
+                each["load"]["pin"]["digests"],
+                each["load"]["placements"],
+                each["states"],
+                each["resting"],
+            )
+            for each in known["loads"]
+        ]
+        found[path.parent.name] = loads, known["tombstones"]
+    return found
+
+
+def bills(cluster):
+    lines = cluster.json("usage", "--by", "tenant", "--require-complete")["tenants"]
+    return {(line["tenant"], key): line[key] for line in lines for key in (*BILLED, "completed")}
+
+
+def owed(requests):
+    sums = Counter()
+    for request in requests:
+        sums[request["tenant"], "completed"] += 1
+        sums.update({(request["tenant"], key): request["answer"]["usage"][key] for key in BILLED})
+    return dict(sums)
+
+
+def check_exports(cluster, seen):
+    details_expired = time.time() - seen["at"] > 6 * DAY_S
+    for export in seen["exports"]:
+        if not details_expired or export["since"] % 3600 == export["until"] % 3600 == 0:
+            assert cluster.run(*export["words"]).stdout == export["text"], export["words"]
+
+
+def resend_all(cluster, seen):
+    """Return the resends that were rightly taken for new requests, since their keys had expired."""
+    age_s = time.time() - seen["at"]
+    new = []
+    for request in seen["requests"]:
+        first = request["answer"]
+        key = request["headers"].get("Idempotency-Key")
+        headers = request["headers"] | {"Idempotency-Key": key or first["id"]}
+        reply = complete(cluster.gateways[0], request["tenant"], request["body"], headers)
+        if reply.status_code != 200:
+            assert reply.status_code == 410, reply.text
+            assert request["generation"] < 3 or age_s > DAY_S - 3600, reply.text
+        elif reply.json()["id"] == first["id"]:
+            assert reply.json()["choices"] == first["choices"]
+        else:
+            assert key and age_s > DAY_S - 3600, f"{first['id']} got a second answer"
+            new.append(request | {"answer": reply.json()})
+    return new
+
+
+def ask(cluster, seed):
+    body = {"model": "m", "prompt": "after the upgrade", "max_tokens": 6}
+    reply = complete(cluster.gateways[1], "acme", body, {}).raise_for_status()
+    model = str(cluster.root / "models" / f"seed-{seed}-layers-4")
+    assert reply.json()["choices"][0]["text"] == Oracle().answer(model, body, 1000).text
+    return int(reply.headers["Ringserve-Generation"]), reply.json()
+
+
+@pytest.mark.parametrize("release", folders.RELEASES)
+def test_a_cluster_of_an_earlier_release_opens_whole_and_serves(cluster, release):
+    seen = folders.unpack(release, cluster.root)
+    before = assigned(cluster)
+    folders.start(cluster)
+
+    status = cluster.json("status")
+    assert (rings(status), stages(status)) == (rings(seen["status"]), stages(seen["status"]))
+    assert assigned(cluster) == before
+    assert cluster.json("history") == seen["history"]
+    check_exports(cluster, seen)
+    assert bills(cluster) == owed(seen["requests"])
+
+    generation, answer = ask(cluster, seed=1)
+    assert generation == 3
+    new = [{"tenant": "acme", "answer": answer}, *resend_all(cluster, seen)]
+    assert bills(cluster) == owed([*seen["requests"], *new])
+    check_exports(cluster, seen)
+    wait_for(lambda: not cluster.json("status")["problems"], "`status` to show no problem")
+
+    cluster.run("promote", 4)
+    assert ask(cluster, seed=3)[0] == 4
+    cluster.run("rollback")
+    assert ask(cluster, seed=1)[0] == 5
+    cluster.run("rollback", 2)
+    assert ask(cluster, seed=2)[0] == 6
