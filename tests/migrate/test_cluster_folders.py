@@ -35,7 +35,7 @@ def assigned(cluster):
                 {key: each["load"][key] for key in ("generation", "load_id", "share")},
                 each["load"]["plan"]["rings"],
                 each["load"]["pin"]["digests"],
-                each["load"]["placements"],
+                {ring: each["load"]["placements"].get(ring, 0) for ring in each["states"]},
                 each["states"],
                 each["resting"],
             )

@@ -12,6 +12,7 @@ import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -25,16 +26,22 @@ from ringserve.loader.state import State
 from ringserve.protocol.marks import next_term
 from ringserve.sql import Database, StoreError
 
+if TYPE_CHECKING:
+    from ringserve.migrate.journal import Import
+
 FORMAT = 6
-"""Each format adds kinds of record. A loader reads all, and raises the format when it leads."""
+"""The first loader to lead a journal in an earlier format imports it. See `migrate.journal`."""
 SNAPSHOT_FORMAT = 13
 """Raise this with any change to `State`. A snapshot in another format is ignored."""
 
+JOURNAL_TABLE = (
+    "CREATE TABLE journal (sequence BIGINT, term BIGINT, entry BYTEA NOT NULL,"
+    " PRIMARY KEY (sequence, term))"
+)
 TABLES = (
     "CREATE TABLE leader (format BIGINT NOT NULL, cluster_id TEXT NOT NULL,"
     " term BIGINT NOT NULL, beat BIGINT NOT NULL, holder TEXT NOT NULL)",
-    "CREATE TABLE journal (sequence BIGINT, term BIGINT, entry BYTEA NOT NULL,"
-    " PRIMARY KEY (sequence, term))",
+    JOURNAL_TABLE,
     "CREATE TABLE snapshots (sequence BIGINT, term BIGINT, format BIGINT NOT NULL,"
     " state BYTEA NOT NULL, PRIMARY KEY (sequence, term))",
 )
@@ -43,6 +50,7 @@ UNFINISHED = (
     " AND oid IN (to_regclass('journal'), to_regclass('snapshots'))"
 )
 """A dump's indexes are made last. What is written before then could keep them from being made."""
+ENTRIES = "SELECT sequence, entry FROM journal WHERE sequence > ? AND (SELECT format FROM leader)"
 APPEND = "INSERT INTO journal VALUES (?, ?, ?)"
 ENTRY = msgspec.msgpack.Decoder(Entry)
 
@@ -109,6 +117,7 @@ class Store:
         """The room inside the journal's own files, at the least."""
         self._beat = 0
         """A copy that is put back under this leader has its term, but a lower beat."""
+        self._old: Import | None = None
 
     def _room(self, payload_bytes: int = 0) -> AbstractContextManager[None]:
         """Put this around whatever may write to a SQLite journal. Opening one does."""
@@ -160,13 +169,31 @@ class Store:
                 (term, name, seen.term, seen.beat),
             )
             if won:
-                [(self._beat,)] = database.execute("SELECT beat FROM leader")
-                database.execute("UPDATE leader SET format = ?", (FORMAT,))
+                [(self._beat, version)] = database.execute("SELECT beat, format FROM leader")
+                if version < FORMAT:
+                    old = self._read_old(self._old_rows())
+                    old.replace(database, JOURNAL_TABLE, term, time.time())
+                    database.execute("UPDATE leader SET format = ?", (FORMAT,))
                 self._halt_a_backup(term)
         # Safeguard: a claim is a compare-and-set
         if not won:
             raise DeposedError("another loader has the lead")
+        self._old = None
         return term
+
+    def _old_rows(self) -> list[tuple[int, bytes]]:
+        """The entries in an earlier format that have yet to be read."""
+        read = self._old.state.sequence if self._old else 0
+        return self._database.execute(f"{ENTRIES} < ? ORDER BY sequence", (read, FORMAT))
+
+    def _read_old(self, rows: list[tuple[int, bytes]]) -> "Import":
+        from ringserve.migrate.journal import Import
+
+        self._old = self._old or Import()
+        for sequence, entry in rows:
+            with _naming_damage(sequence):
+                self._old.read(entry)
+        return self._old
 
     def _halt_a_backup(self, term: int) -> None:
         database = self._database
@@ -185,6 +212,10 @@ class Store:
                 "SELECT state FROM snapshots WHERE format = ? ORDER BY sequence DESC LIMIT 1",
                 (SNAPSHOT_FORMAT,),
             )
+            self._old = None
+            old_rows = self._old_rows()
+        if old_rows:  # Outside a transaction, since a long journal takes seconds.
+            self._read_old(old_rows)
         state = State()
         if snapshots:
             with suppress(msgspec.DecodeError, TypeError):  # The entries hold all that it did.
@@ -195,8 +226,7 @@ class Store:
         """Apply the entries that the state lacks, and count them."""
         with self._database.transaction():
             rows = self._database.execute(
-                "SELECT sequence, entry FROM journal WHERE sequence > ? ORDER BY sequence",
-                (state.sequence,),
+                f"{ENTRIES} = ? ORDER BY sequence", (state.sequence, FORMAT)
             )
         for sequence, entry in rows:
             with _naming_damage(sequence):

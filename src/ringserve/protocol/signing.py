@@ -75,9 +75,9 @@ class Signer:
                 return msgspec.msgpack.decode(zlib.decompress(sealed), type=Assignment)
             return sealed
         if _signed(self.signers, seal.signature, FORMAT_1_SEAL + seal.body):
-            from ringserve.migrate import assignment
+            from ringserve.migrate.seal import unsealed
 
-            return assignment.unsealed(seal.body)
+            return unsealed(seal.body)
         return None
 
     def believed(self, known: Assignment) -> Assignment | None:

@@ -22,8 +22,8 @@ LOST_MARGIN = 1000
 T = TypeVar("T")
 
 
-def _as(kind: type[T], old: object, **fields: Any) -> T:
-    """Today's struct, with the fields of the same names."""
+def converted(kind: type[T], old: object, **fields: Any) -> T:
+    """The other release's struct, from the fields of the same names."""
     return msgspec.convert(msgspec.to_builtins(old) | msgspec.to_builtins(fields), kind)
 
 
@@ -32,7 +32,7 @@ def imported(state: fold.State, unix_time: float) -> list[records.Record]:
     if state.lost:  # The old loader would have jumped at its next load.
         following = max(following + LOST_MARGIN, int(unix_time))
     past = {
-        generation: live.PastLoad(_as(LoadRow, row), load_id)
+        generation: live.PastLoad(converted(LoadRow, row), load_id)
         for generation, (row, load_id) in sorted(
             ({g: (row, 0) for g, row in state.recalled.items()} | state.past).items()
         )
@@ -40,8 +40,8 @@ def imported(state: fold.State, unix_time: float) -> list[records.Record]:
     leftovers: dict[str, frozenset[int]] = {}
     for host, generation in state.leftovers:
         leftovers[host] = leftovers.get(host, frozenset()) | {generation}
-    events = tuple(_as(Event, event) for event in state.events)
-    tombstones = _as(Tombstones, state.tombstones)
+    events = tuple(converted(Event, event) for event in state.events)
+    tombstones = converted(Tombstones, state.tombstones)
     return [
         records.NumbersRaised(state.highest_generation, following),
         *(
@@ -52,7 +52,7 @@ def imported(state: fold.State, unix_time: float) -> list[records.Record]:
             for (role, name), source in state.sources.items()
         ),
         records.RunsNoted(tuple(runs.current(state.runs.values()))),
-        records.Imported(_standing(state), tombstones, past, leftovers, events),
+        records.Imported(standing(state), tombstones, past, leftovers, events),
     ]  # fmt: skip
 
 
@@ -64,17 +64,17 @@ def halt(state: fold.State, unix_time: float) -> Iterable[records.Record]:
     return marks.halt(why, unix_time)
 
 
-def _standing(state: fold.State) -> live.Standing:
+def standing(state: fold.State) -> live.Standing:
     old = wishes(state)
-    good = old.good and _settled(state, old.good)
+    good = _settled(state, old.good) if old.good else None
     rolls_back = old.good and old.good.load.rolls_back and not old.good.took_over
     intent = Intent(
-        want=old.want and _newest(state, old.want),
+        want=_newest(state, old.want) if old.want else None,
         good=good,
-        canary=old.canary and _newest(state, old.canary),
+        canary=_newest(state, old.canary) if old.canary else None,
         share=(old.canary and old.canary.load.share) or 0,
         previous=old.previous,
-        layout=old.layout and _settled(state, old.layout),
+        layout=_settled(state, old.layout) if old.layout else None,
         rollback=good.generation if good and rolls_back else state.rollback,
         floor=state.rollback,
     )
@@ -94,7 +94,9 @@ def _standing(state: fold.State) -> live.Standing:
         state.replaced,
         state.given_up,
         tuple(
-            _as(live.Slowed, s, model=n) for n in sorted(names) for s in state.slowdowns.values()
+            converted(live.Slowed, s, model=n)
+            for n in sorted(names)
+            for s in state.slowdowns.values()
         ),
     )
 
@@ -129,13 +131,13 @@ def _target(state: fold.State, load: fold.LiveLoad, rings: Iterable[Ring]) -> Ta
     first = load.load
     while first.rolls_back and (earlier := state.load(first.rolls_back)):
         first = earlier.load
-    plans = (_as(Plan, load.load.plan, rings=each) for each in (placed, written))
+    plans = (converted(Plan, load.load.plan, rings=each) for each in (placed, written))
     return Target(load.generation, first.rolls_back or first.generation, *plans)
 
 
 def _load(state: fold.State, load: fold.LiveLoad) -> live.LiveLoad:
     return live.LiveLoad(
-        _as(Load, load.load),
+        converted(Load, load.load),
         _settled(state, load),
         LINEAGE,
         rings={name: _ring(state, ring) for name, ring in load.rings.items()},
@@ -151,7 +153,7 @@ def _ring(state: fold.State, ring: fold.LiveRing) -> live.LiveRing:
     model = (
         state.live[number].load.plan.name if number in state.live else state.past[number][0].name
     )
-    return _as(
+    return converted(
         live.LiveRing,
         ring,
         hosts=ring.hosts,
