@@ -1,17 +1,104 @@
-"""A key of the client's own, while the loader is away."""
+"""A key of the client's own, while the loader is away or its store is lost."""
 
+import pytest
+from msgspec.structs import replace
+
+from ringserve.api.ids import parse_completion_id
 from ringserve.proof.local import wait_for
+from ringserve.proof.processes import alive
+from ringserve.proof.watch import settle
 from tests.faults.scenario import BRISK, EAST, completion
+
+TABLES = {"stand_in": BRISK, "limits": {"queue_s": 1}}
 
 
 def test_a_key_that_was_never_answered_is_free_after_a_reload(cluster, start):
-    tables = {"stand_in": BRISK, "limits": {"queue_s": 1}}
-    run = start(cluster.plan(EAST, **tables))
+    run = start(cluster.plan(EAST, **TABLES))
     wait_for(lambda: run.ask(completion(seed=1), key="first").generation, "keys to be bound")
     with cluster.paused("loader"):
         refused = run.ask(completion(), key="k")
     wait_for(lambda: run.ask(completion(seed=2), key="next").generation, "keys to be bound")
-    cluster.load(cluster.plan(EAST, model=cluster.model(2), **tables))
+    cluster.load(cluster.plan(EAST, model=cluster.model(2), **TABLES))
     assert refused.status == 503
     tries = (run.ask(refused.body, key="k") for _ in range(60))
     assert next(each for each in tries if each.status != 503).generation == 2
+
+
+def lose_the_store(cluster, run, how):
+    """Answer under a key at gw1, load other weights, and take the store back to before both."""
+    old_disk = cluster.copy_disk("loader")
+    first = run.ask(completion(), key="k")
+    assert first.generation == 1
+    cluster.load(cluster.plan(EAST, model=cluster.model(2), **TABLES))
+    cluster.kill("gw1")
+    cluster.wipe("loader", old_disk if how == "old" else None)
+    if how == "empty":
+        cluster.run("recover", "--state-dir", cluster.node("loader").state_dir)
+    return first
+
+
+def await_keys(cluster, *, awaited):
+    wait_for(lambda: ("keys_awaited" in cluster.problems()) == awaited, "the wait for key logs")
+
+
+def answer_of(run, body, key):
+    """The first outcome at gw2 that is no 503."""
+    tries = (run.ask(body, key=key, gateway=1) for _ in range(30))
+    return next(each for each in tries if each.status != 503)
+
+
+@pytest.mark.parametrize("how", ["old", "empty"])
+def test_a_key_that_the_store_lost_comes_back_from_its_gateway(cluster, start, how):
+    run = start(cluster.plan(EAST, **TABLES), "--gateways", 2)
+    first = lose_the_store(cluster, run, how)
+    cluster.restart("loader")
+    wait_for(lambda: "halted" in cluster.problems(), "the loader to halt")
+    assert run.ask(first.body, key="k", gateway=1).status == 503
+    wait_for(lambda: cluster.run("recover", "--yes", check=False).returncode == 0, "recovery")
+    await_keys(cluster, awaited=True)
+    assert run.ask(first.body, key="k", gateway=1).error == "store_unavailable"
+    assert run.ask(first.body, gateway=1).generation == 2
+    cluster.restart("gw1")
+    await_keys(cluster, awaited=False)
+    assert answer_of(run, first.body, "k").status == 410
+    assert answer_of(run, first.body, "new").generation == 2
+    run.judge(may_fail=["store_unavailable", "generation_retired"])
+
+
+def test_a_key_that_is_lost_with_the_store_and_its_gateway_is_new_once_that_is_forgotten(
+    cluster, start
+):
+    run = start(cluster.plan(EAST, **TABLES), "--gateways", 2)
+    first = lose_the_store(cluster, run, "old")
+    cluster.wipe("gw1")
+    for node in "gw1", "loader":
+        cluster.restart(node)
+    cluster.recover()
+    settle(cluster)
+    assert run.ask(first.body, key="k", gateway=1).error == "store_unavailable"
+    process = cluster.node("gw1").process
+    process.terminate()  # A gateway that only stops has not been forgotten.
+    wait_for(lambda: not alive(process), "the gateway to stop")
+    assert run.ask(first.body, key="k", gateway=1).error == "store_unavailable"
+    cluster.run("forget", "gateway", "gw1")
+    await_keys(cluster, awaited=False)
+    cluster.restart("gw1")
+    assert answer_of(run, first.body, "k").generation == 2
+
+
+def test_a_gateway_that_has_restarted_learns_the_horizon_from_the_ledger(cluster, start):
+    run = start(cluster.plan(EAST, **TABLES))
+    first = run.ask(completion())
+    name = parse_completion_id(first.completion)
+    cluster.kill("gw1")
+    cluster.restart("gw1")
+    settle(cluster)
+
+    def born_earlier(days):
+        key = str(replace(name, born=name.born - days * 86_400_000))
+        tries = (run.ask(first.body, key=key) for _ in range(30))
+        return next(each for each in tries if each.status != 503)
+
+    assert born_earlier(0).completion == first.completion
+    assert born_earlier(1).outcome == "complete"
+    assert born_earlier(8).error == "resend_expired"
