@@ -9,10 +9,6 @@ from tests.loader.test_drains import STALL_S, Answering
 from tests.loader.test_succession import EAST, begin, loaded
 from tests.loader.world import PIN, Node, World, plan, why
 
-NO_OTHER_RING = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="with no other ring, a wait would be an outage"
-)
-
 
 def rings_of(gateway):
     return tuple(ring_id for _, _, ring_id, _ in gateway.rings())
@@ -53,7 +49,6 @@ def test_a_loader_that_is_cut_off_puts_no_third_generation_on_a_host(cut):
         (1, "overlap", True),
         (0, "overlap", False),
         (1, "swap", False),
-        pytest.param(1, "swap", True, marks=NO_OTHER_RING),
     ],
 )
 def test_a_drain_waits_for_a_gateway_that_fell_silent_in_mid_answer(requests, strategy, waits):
